@@ -1,0 +1,27 @@
+//! What devices and the relay share: wire messages, identifiers, limits, and the signatures that both verify.
+
+mod client_config;
+mod device_list;
+mod error;
+mod ids;
+pub mod limits;
+mod signatures;
+mod time;
+
+pub use client_config::ClientConfig;
+pub use device_list::{Device, DeviceList, DeviceListError};
+pub use ids::{AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId};
+pub use signatures::{TokenError, build_login_text, verify_signature};
+pub use time::Now;
+
+/// The messages of the `.proto` files.
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub mod wire {
+    include!(concat!(env!("OUT_DIR"), "/ruvo.v1.rs"));
+}
+
+/// The version of the device protocol that this build speaks.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The path of the relay's WebSocket endpoint.
+pub const WEBSOCKET_PATH: &str = "/v1";

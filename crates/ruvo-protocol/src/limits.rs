@@ -1,0 +1,48 @@
+//! The protocol's limits. The relay refuses input above them with `LIMIT_EXCEEDED`.
+
+use crate::wire::Envelope;
+
+/// The size of an operation's shared body.
+pub const MAX_BODY_BYTES: usize = 128 << 10;
+/// The size of one per-device header.
+pub const MAX_HEADER_BYTES: usize = 16 << 10;
+/// The recipient accounts of one send.
+pub const MAX_RECIPIENT_COUNT: usize = 5_000;
+/// The encoded size of one send, with all of its headers.
+pub const MAX_SEND_BYTES: usize = 4 << 20;
+/// The size of one WebSocket message, in either direction.
+pub const MAX_FRAME_BYTES: usize = MAX_SEND_BYTES + (64 << 10);
+/// The size of one WebSocket message from a device before `Welcome`.
+pub const MAX_LOGIN_FRAME_BYTES: usize = 4 << 10;
+/// How far a send's `send_sequence` may exceed its `confirmed_sequence`.
+pub const SEND_WINDOW: u64 = 1_024;
+/// The unanswered requests of one connection.
+pub const MAX_PENDING_REQUEST_COUNT: usize = 256;
+/// The active devices of one account.
+pub const MAX_DEVICE_COUNT: usize = 16;
+/// The entries of one device list.
+pub const MAX_DEVICE_LIST_LENGTH: usize = 2_048;
+/// The encoded size of one device list change.
+pub const MAX_DEVICE_LIST_CHANGE_BYTES: usize = 512;
+/// The stored one-time keys of one device. Beyond it, the oldest are discarded.
+pub const MAX_ONE_TIME_KEY_COUNT: usize = 100;
+/// The size of one prekey with its signature.
+pub const MAX_PREKEY_BYTES: usize = 256;
+/// The size of a link record.
+pub const MAX_LINK_RECORD_BYTES: usize = 1 << 10;
+/// The size of a recovery record.
+pub const MAX_RECOVERY_RECORD_BYTES: usize = 512 << 10;
+/// The credit that an envelope costs in addition to its body and header.
+pub const ENVELOPE_OVERHEAD_BYTES: u64 = 32;
+
+impl Envelope {
+    /// The credit that delivering this envelope consumes.
+    pub fn credit_bytes(&self) -> u64 {
+        compute_credit_bytes(&self.body, &self.header)
+    }
+}
+
+/// Returns the credit that an envelope with `body` and `header` consumes.
+pub fn compute_credit_bytes(body: &[u8], header: &[u8]) -> u64 {
+    (body.len() + header.len()) as u64 + ENVELOPE_OVERHEAD_BYTES
+}

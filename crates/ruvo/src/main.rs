@@ -1,0 +1,47 @@
+//! The `ruvo` command: arguments and output only.
+
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::output::{Failure, Output};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// End-to-end encrypted chat history on every device.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// Print one JSON value on standard output.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print the protocol version.
+    Version,
+}
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return output::report_usage_error(&error),
+    };
+    let output = Output { json: arguments.json };
+    match run_command(arguments.command, output) {
+        Ok(exit_code) => exit_code,
+        Err(failure) => output.report_failure(&failure),
+    }
+}
+
+fn run_command(command: Command, output: Output) -> Result<ExitCode, Failure> {
+    match command {
+        Command::Version => output.print_result(&1, || "1".to_owned()).map(|()| ExitCode::SUCCESS),
+    }
+}
