@@ -1,0 +1,123 @@
+//! The `admin.toml` file and the blocking client of the admin API.
+
+use std::io;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::ServerName;
+use ruvo_protocol::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{AdminRequest, RelayStatus, read_line, write_line};
+use crate::certificates::build_node_name;
+use crate::config::{read_toml_file, resolve_path};
+use crate::tls_config::{TlsIdentity, parse_name};
+use crate::{ConfigError, TlsConfigError, TlsFiles};
+
+const MAX_RESPONSE_BYTES: u64 = 64 << 20;
+
+/// What an operator needs to administer a cluster. In the file, a relative path is relative to the file's directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdminConfig {
+    /// The `server_name` of the nodes.
+    pub server_name: String,
+    /// The private key of `tls.ca_certificate`, for issuing certificates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca_private_key: Option<PathBuf>,
+    /// The private key that signs sign-up tokens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_private_key: Option<PathBuf>,
+    /// The admin certificate.
+    pub tls: TlsFiles,
+    /// The nodes' admin listeners.
+    pub nodes: Vec<AdminNode>,
+}
+
+/// The admin listener of one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdminNode {
+    /// The node whose certificate the client expects.
+    pub node_id: NodeId,
+    /// Its `host:port`.
+    pub address: String,
+}
+
+impl AdminConfig {
+    /// Reads the file at `path` and resolves its relative paths.
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml_file(path)?;
+        for named_path in config.ca_private_key.iter_mut().chain(&mut config.token_private_key) {
+            resolve_path(named_path, path);
+        }
+        config.tls.resolve_paths(path);
+        Ok(config)
+    }
+}
+
+/// Sends requests to nodes, each on a new connection.
+#[derive(Clone)]
+pub struct AdminClient {
+    tls_config: Arc<rustls::ClientConfig>,
+    server_name: String,
+    timeout: Duration,
+}
+
+/// Why an admin request failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AdminError {
+    #[error(transparent)]
+    Tls(#[from] TlsConfigError),
+    #[error("the request to node {node_id} at {address} failed")]
+    Connection { node_id: NodeId, address: String, source: io::Error },
+    #[error("node {node_id} refused the request: {message}")]
+    Refused { node_id: NodeId, message: String },
+}
+
+impl AdminClient {
+    /// Reads the certificates. `timeout` applies to connecting, and to each read and write.
+    pub fn new(config: &AdminConfig, timeout: Duration) -> Result<Self, AdminError> {
+        let tls_config = TlsIdentity::read(&config.tls)?.build_client_config()?;
+        Ok(Self { tls_config, server_name: config.server_name.clone(), timeout })
+    }
+
+    /// Returns the status of `node`.
+    pub fn get_status(&self, node: &AdminNode) -> Result<RelayStatus, AdminError> {
+        self.send_request(node, &AdminRequest::GetStatus)
+    }
+
+    fn send_request<T: DeserializeOwned>(&self, node: &AdminNode, request: &AdminRequest) -> Result<T, AdminError> {
+        let &AdminNode { node_id, ref address } = node;
+        let name = parse_name(&build_node_name(node_id, &self.server_name))?;
+        self.exchange_lines::<Result<T, String>>(address, name, request)
+            .map_err(|source| AdminError::Connection { node_id, address: address.clone(), source })?
+            .map_err(|message| AdminError::Refused { node_id, message })
+    }
+
+    fn exchange_lines<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        name: ServerName<'static>,
+        request: &AdminRequest,
+    ) -> io::Result<T> {
+        let mut socket = Err(io::Error::other("the host has no address"));
+        for socket_address in address.to_socket_addrs()? {
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&socket_address, self.timeout));
+        }
+        let socket = socket?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(self.timeout))?;
+        socket.set_write_timeout(Some(self.timeout))?;
+        let connection = rustls::ClientConnection::new(self.tls_config.clone(), name).map_err(io::Error::other)?;
+        let mut stream = rustls::StreamOwned::new(connection, socket);
+        write_line(&mut stream, request).and_then(|()| read_line(&mut stream, MAX_RESPONSE_BYTES)).map_err(|error| {
+            // Linux reports an expired socket timeout as EAGAIN.
+            if error.kind() == io::ErrorKind::WouldBlock { io::ErrorKind::TimedOut.into() } else { error }
+        })
+    }
+}

@@ -1,0 +1,68 @@
+//! The admin API. A connection uses mutual TLS with an admin certificate, and carries one [`AdminRequest`] and its
+//! answer, each as one line of JSON.
+
+mod client;
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+
+use ruvo_protocol::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use self::client::{AdminClient, AdminConfig, AdminError, AdminNode};
+
+/// What an operator asks of one node. The answer is a `Result` of the type that the variant names, or of a message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "request", rename_all = "snake_case", deny_unknown_fields)]
+pub enum AdminRequest {
+    /// Answered with a [`RelayStatus`].
+    GetStatus,
+}
+
+/// The state of one relay process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// The node that answered.
+    pub node_id: NodeId,
+    /// Its process ID.
+    pub pid: u32,
+    /// The state of its replicas and devices.
+    pub node: NodeStatus,
+    /// The work of its sockets.
+    pub transport: TransportCounters,
+}
+
+/// The state of a node's replicas and devices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Whether all replicas are current voters.
+    pub ready: bool,
+    /// The shards that the node leads.
+    pub leader_count: usize,
+    /// The connected devices.
+    pub connection_count: usize,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransportCounters {
+    /// Write system calls on device sockets, after their WebSocket upgrade.
+    pub device_write_count: u64,
+}
+
+fn write_line(stream: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+    let mut line = serde_json::to_vec(value)?;
+    line.push(b'\n');
+    stream.write_all(&line)?;
+    stream.flush()
+}
+
+fn read_line<T: DeserializeOwned>(stream: &mut impl Read, max_bytes: u64) -> io::Result<T> {
+    let mut line = Vec::new();
+    BufReader::new(stream.take(max_bytes)).read_until(b'\n', &mut line)?;
+    if line.last() != Some(&b'\n') {
+        let message = format!("expected a line of at most {max_bytes} bytes, but {} bytes have no newline", line.len());
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(serde_json::from_slice(&line)?)
+}

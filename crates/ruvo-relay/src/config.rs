@@ -1,0 +1,196 @@
+//! The configuration file of a node.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ruvo_controller::{ClusterMap, ClusterMapError};
+use ruvo_protocol::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The settings of one node. In the file, a relative path is relative to the file's directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayConfig {
+    /// This node's entry in the cluster map.
+    pub node_id: NodeId,
+    /// The TOML file with the [`ClusterMap`] that all nodes share.
+    pub cluster_map: PathBuf,
+    /// The DNS name that every node's certificate carries and that devices verify.
+    pub server_name: String,
+    /// The directory of all replicated data.
+    pub data_directory: PathBuf,
+    /// A directory on tmpfs, for the sync counter. It must survive a restart of the process and must not survive a
+    /// reboot.
+    pub runtime_directory: PathBuf,
+    /// The addresses to bind.
+    pub listen: ListenAddresses,
+    /// This node's certificate.
+    pub tls: TlsFiles,
+    /// The `host:port` at which this node reaches a peer, if that is not the peer's `peer_address` in the cluster map,
+    /// as behind a proxy or NAT.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub peer_address_overrides: BTreeMap<NodeId, String>,
+    /// The tuning of the sockets and threads.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub transport: TransportOptions,
+}
+
+/// The addresses that a node binds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListenAddresses {
+    /// For devices.
+    pub device: SocketAddr,
+    /// For other nodes.
+    pub peer: SocketAddr,
+    /// For `ruvo admin`.
+    pub admin: SocketAddr,
+}
+
+/// The PEM files of one party to mutual TLS.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The certificate of the cluster's certificate authority.
+    pub ca_certificate: PathBuf,
+    /// The party's certificate, followed by any intermediate certificates.
+    pub certificate: PathBuf,
+    /// The private key of `certificate`.
+    pub private_key: PathBuf,
+}
+
+/// The tuning of the sockets and threads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TransportOptions {
+    /// The threads that serve device sockets. With 0, the node's thread serves them. The default depends on the
+    /// available cores.
+    pub io_thread_count: Option<usize>,
+    /// The least time between the starts of two rounds of the event loop under load. With 0, each input is flushed at
+    /// once.
+    #[serde(with = "humantime_serde")]
+    pub flush_interval: Duration,
+    /// The time that a connection has for its TLS handshake and its WebSocket upgrade or peer hello.
+    #[serde(with = "humantime_serde")]
+    pub handshake_timeout: Duration,
+}
+
+impl Default for TransportOptions {
+    fn default() -> Self {
+        Self { io_thread_count: None, flush_interval: Duration::ZERO, handshake_timeout: Duration::from_secs(10) }
+    }
+}
+
+/// Why a configuration cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ConfigError {
+    #[error("cannot read {}", path.display())]
+    Read { path: PathBuf, source: std::io::Error },
+    #[error("{} is invalid", path.display())]
+    Parse { path: PathBuf, source: Box<toml::de::Error> },
+    #[error("the cluster map {} is invalid", path.display())]
+    ClusterMap { path: PathBuf, source: ClusterMapError },
+    #[error("{key} names node {node_id}, which is not in the cluster map {}", path.display())]
+    UnknownNode { key: &'static str, node_id: NodeId, path: PathBuf },
+}
+
+impl RelayConfig {
+    /// Reads the file at `path` and resolves its relative paths.
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml_file(path)?;
+        for named_path in [&mut config.cluster_map, &mut config.data_directory, &mut config.runtime_directory] {
+            resolve_path(named_path, path);
+        }
+        config.tls.resolve_paths(path);
+        Ok(config)
+    }
+
+    /// Reads and validates the cluster map.
+    pub fn read_cluster_map(&self) -> Result<ClusterMap, ConfigError> {
+        let path = self.cluster_map.clone();
+        let cluster_map: ClusterMap = read_toml_file(&path)?;
+        if let Err(source) = cluster_map.validate() {
+            return Err(ConfigError::ClusterMap { path, source });
+        }
+        let overridden_nodes = self.peer_address_overrides.keys().map(|&node_id| ("peer_address_overrides", node_id));
+        for (key, node_id) in overridden_nodes.chain([("node_id", self.node_id)]) {
+            if cluster_map.find_node(node_id).is_none() {
+                return Err(ConfigError::UnknownNode { key, node_id, path });
+            }
+        }
+        Ok(cluster_map)
+    }
+}
+
+impl TlsFiles {
+    pub(crate) fn resolve_paths(&mut self, config_path: &Path) {
+        for named_path in [&mut self.ca_certificate, &mut self.certificate, &mut self.private_key] {
+            resolve_path(named_path, config_path);
+        }
+    }
+}
+
+pub(crate) fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = std::fs::read_to_string(path).map_err(|source| ConfigError::Read { path: path.to_owned(), source })?;
+    toml::from_str(&text).map_err(|source| ConfigError::Parse { path: path.to_owned(), source: Box::new(source) })
+}
+
+/// Makes a relative `named_path` relative to the directory of `config_path`.
+pub(crate) fn resolve_path(named_path: &mut PathBuf, config_path: &Path) {
+    *named_path = config_path.with_file_name("").join(&named_path);
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = r#"
+node_id = 1
+cluster_map = "../cluster.toml"
+server_name = "relay.example"
+data_directory = "data"
+runtime_directory = "/run/ruvo"
+listen = { device = "127.0.0.1:1", peer = "127.0.0.1:2", admin = "[::1]:3" }
+tls = { ca_certificate = "ca.pem", certificate = "node.pem", private_key = "node.key" }
+peer_address_overrides = { 2 = "127.0.0.1:4" }
+"#;
+
+    fn read_text(text: &str) -> (tempfile::TempDir, Result<RelayConfig, ConfigError>) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("relay.toml");
+        std::fs::write(&path, text).unwrap();
+        (directory, RelayConfig::read(&path))
+    }
+
+    #[test]
+    fn read_resolves_relative_paths_and_round_trips() {
+        let (directory, config) = read_text(EXAMPLE);
+        let config = config.unwrap();
+        assert_eq!(config.data_directory, directory.path().join("data"));
+        assert_eq!(config.tls.private_key, directory.path().join("node.key"));
+        assert_eq!(config.runtime_directory, Path::new("/run/ruvo"));
+        assert_eq!(config.peer_address_overrides[&NodeId(2)], "127.0.0.1:4");
+        assert_eq!(read_text(&toml::to_string(&config).unwrap()).1.unwrap(), config);
+    }
+
+    #[test]
+    fn read_accepts_byte_order_mark_and_crlf() {
+        read_text(&format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n"))).1.unwrap();
+    }
+
+    #[test]
+    fn read_names_unknown_key() {
+        let Err(ConfigError::Parse { source, .. }) = read_text(&format!("{EXAMPLE}[transport]\nthreads = 2")).1 else {
+            panic!("expected a parse error");
+        };
+        assert!(source.to_string().contains("unknown field `threads`"), "{source}");
+    }
+}

@@ -1,0 +1,114 @@
+//! The rustls configurations of the three listeners and their clients. All use TLS 1.3 without resumption.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
+
+use crate::TlsFiles;
+
+/// The contents of [`TlsFiles`].
+pub(crate) struct TlsIdentity {
+    provider: Arc<CryptoProvider>,
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    private_key: PrivateKeyDer<'static>,
+}
+
+/// Why the certificates cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum TlsConfigError {
+    #[error("cannot read the PEM file {}", path.display())]
+    Read { path: PathBuf, source: pem::Error },
+    #[error("the certificates or the private key are invalid")]
+    Invalid(#[from] rustls::Error),
+    #[error("ca_certificate is invalid")]
+    Authority(#[from] VerifierBuilderError),
+    #[error("{name:?} is not a DNS name")]
+    InvalidName { name: String },
+    #[error("the certificate does not carry the name {name}")]
+    MissingName { name: String },
+}
+
+impl TlsIdentity {
+    pub fn read(files: &TlsFiles) -> Result<Self, TlsConfigError> {
+        let mut roots = RootCertStore::empty();
+        for certificate in read_certificates(&files.ca_certificate)? {
+            roots.add(certificate)?;
+        }
+        let private_key = PrivateKeyDer::from_pem_file(&files.private_key)
+            .map_err(|source| TlsConfigError::Read { path: files.private_key.clone(), source })?;
+        // AES-128-GCM has the fewest rounds, and the handshake that it selects hashes with SHA-256.
+        let mut provider = aws_lc_rs::default_provider();
+        provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let chain = read_certificates(&files.certificate)?;
+        Ok(Self { provider: Arc::new(provider), roots: Arc::new(roots), chain, private_key })
+    }
+
+    /// Checks that the own certificate carries `name`.
+    pub fn verify_own_name(&self, name: &str) -> Result<(), TlsConfigError> {
+        verify_name(self.chain.first(), name)
+    }
+
+    /// Returns the configuration of the device listener, which asks for no client certificate.
+    pub fn build_device_server_config(&self) -> Result<Arc<ServerConfig>, TlsConfigError> {
+        self.build_server_config(WebPkiClientVerifier::no_client_auth())
+    }
+
+    /// Returns the configuration of a listener that requires a certificate from the cluster's authority. The caller
+    /// must still check the certificate's name with [`verify_peer_name`].
+    pub fn build_mutual_server_config(&self) -> Result<Arc<ServerConfig>, TlsConfigError> {
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone());
+        self.build_server_config(verifier.build()?)
+    }
+
+    /// Returns the configuration of a client that presents the own certificate.
+    pub fn build_client_config(&self) -> Result<Arc<ClientConfig>, TlsConfigError> {
+        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(self.roots.clone())
+            .with_client_auth_cert(self.chain.clone(), self.private_key.clone_key())?;
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(Arc::new(config))
+    }
+
+    fn build_server_config(&self, verifier: Arc<dyn ClientCertVerifier>) -> Result<Arc<ServerConfig>, TlsConfigError> {
+        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(self.chain.clone(), self.private_key.clone_key())?;
+        config.ignore_client_order = true;
+        // Resumption would save 15% of a handshake, and cost a packet and a cache entry for every connection.
+        config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        Ok(Arc::new(config))
+    }
+}
+
+/// Checks that the certificate that the other party proved in its handshake carries `name`.
+pub(crate) fn verify_peer_name(connection: &CommonState, name: &str) -> Result<(), TlsConfigError> {
+    verify_name(connection.peer_certificates().and_then(<[_]>::first), name)
+}
+
+pub(crate) fn parse_name(name: &str) -> Result<ServerName<'static>, TlsConfigError> {
+    ServerName::try_from(name.to_owned()).map_err(|_| TlsConfigError::InvalidName { name: name.to_owned() })
+}
+
+fn verify_name(certificate: Option<&CertificateDer<'_>>, name: &str) -> Result<(), TlsConfigError> {
+    let build_error = || TlsConfigError::MissingName { name: name.to_owned() };
+    let certificate = ParsedCertificate::try_from(certificate.ok_or_else(build_error)?)?;
+    rustls::client::verify_server_name(&certificate, &parse_name(name)?).map_err(|_| build_error())
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsConfigError> {
+    CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+        .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
+        .map_err(|source| TlsConfigError::Read { path: path.to_owned(), source })
+}
