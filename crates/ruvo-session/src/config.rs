@@ -1,0 +1,118 @@
+//! What a session starts from.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ruvo_protocol::wire::{Cursor, SignUp};
+use ruvo_protocol::{AccountId, ClientConfig, ClusterId};
+
+/// The settings that any number of sessions share.
+#[derive(Clone, Debug)]
+pub struct SessionConfig {
+    /// The cluster that the device expects to find.
+    pub cluster_id: ClusterId,
+    /// The `host:port` of some nodes.
+    pub addresses: Vec<String>,
+    /// Limits and timeouts.
+    pub options: SessionOptions,
+}
+
+impl SessionConfig {
+    /// Takes the cluster ID and the addresses from `client_config`.
+    pub fn new(client_config: &ClientConfig, options: SessionOptions) -> Self {
+        Self { cluster_id: client_config.cluster_id, addresses: client_config.addresses.clone(), options }
+    }
+}
+
+/// Limits and timeouts. The three failure timeouts are minimums: they grow while the relay is slow to answer.
+#[derive(Clone, Debug)]
+pub struct SessionOptions {
+    /// How many bytes the relay may deliver beyond those that the caller has stored.
+    pub credit_bytes: u64,
+    /// How long an acknowledgement waits for other envelopes, or for a frame that it can share.
+    pub ack_delay: Duration,
+    /// The silence after which a session that waits for an answer sends a ping.
+    pub ping_delay: Duration,
+    /// The silence after which an idle session sends a ping. The relay closes a connection after 10 minutes.
+    pub keepalive_interval: Duration,
+    /// The failure timeout from a ping to any frame.
+    pub pong_timeout: Duration,
+    /// The failure timeout from the start of a connection to `Challenge`.
+    pub connect_timeout: Duration,
+    /// The failure timeout from `Login` to `Welcome`.
+    pub login_timeout: Duration,
+    /// How long a node may answer only pings while a send, request or check is outstanding.
+    pub stall_timeout: Duration,
+    /// The longest delay before a retry, unless the relay asks for more.
+    pub max_backoff: Duration,
+}
+
+impl Default for SessionOptions {
+    fn default() -> Self {
+        Self {
+            credit_bytes: 1 << 20,
+            ack_delay: Duration::from_secs(1),
+            ping_delay: Duration::from_millis(300),
+            keepalive_interval: Duration::from_secs(240),
+            pong_timeout: Duration::from_millis(600),
+            connect_timeout: Duration::from_millis(500),
+            login_timeout: Duration::from_millis(1_500),
+            stall_timeout: Duration::from_secs(20),
+            max_backoff: Duration::from_secs(4),
+        }
+    }
+}
+
+/// Returns the Ed25519 signature of its argument.
+pub type Signer = Arc<dyn Fn(&[u8]) -> [u8; 64] + Send + Sync>;
+
+/// Who logs in.
+#[derive(Clone)]
+pub struct Identity {
+    /// The device's account.
+    pub account_id: AccountId,
+    /// The device within the account, or 0 for a recovery login, which may only make requests.
+    pub device_index: u32,
+    /// Signs with the device's key, or with the recovery key.
+    pub signer: Signer,
+}
+
+/// An identity, and the durable state from which its session resumes.
+#[derive(Clone)]
+pub struct Credentials {
+    /// Who logs in.
+    pub identity: Identity,
+    /// Random and nonzero. It changes after every [`crate::StopReason`] that says so.
+    pub incarnation: u64,
+    /// The relay's current incarnation if this one replaces it, and otherwise 0. Keep it until the first `Welcome`.
+    pub replaced_incarnation: u64,
+    /// The shard's epoch in this incarnation's first `Welcome`, if there was one.
+    pub epoch: Option<u64>,
+    /// Creates the account at login. Keep it until the first `Welcome`.
+    pub sign_up: Option<Box<SignUp>>,
+    /// The caller has stored the outcome of every send through this sequence, and queues the later ones again.
+    pub confirmed_sequence: u64,
+    /// The ID of the send at `confirmed_sequence`, or 0 if there is none.
+    pub confirmed_send_id: u64,
+    /// The last envelope that the caller has stored.
+    pub cursor: Option<Cursor>,
+    /// False for a session that only sends and makes requests, until [`crate::Session::subscribe`].
+    pub subscribe: bool,
+}
+
+impl Credentials {
+    /// Returns the credentials of a device that has sent and received nothing, and that subscribes to its mailbox.
+    pub fn new(identity: Identity, incarnation: u64) -> Self {
+        Self {
+            subscribe: identity.device_index != 0,
+            identity,
+            incarnation,
+            replaced_incarnation: 0,
+            epoch: None,
+            sign_up: None,
+            confirmed_sequence: 0,
+            confirmed_send_id: 0,
+            cursor: None,
+        }
+    }
+}

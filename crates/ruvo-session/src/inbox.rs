@@ -1,0 +1,214 @@
+//! The receiving side: subscription, cursor checks, credit and acknowledgements.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use ruvo_protocol::ClusterId;
+use ruvo_protocol::wire::client_message::Kind;
+use ruvo_protocol::wire::{Ack, CaughtUp, CheckMailbox, Cursor, Deliver, Envelope, ResyncRequired, Subscribe};
+
+use crate::SessionOptions;
+use crate::event::{Event, ProtocolViolation};
+use crate::frame::FrameBuilder;
+
+pub(crate) struct Inbox {
+    pub is_enabled: bool,
+    /// The last envelope that was reported to the caller.
+    received_cursor: Option<Cursor>,
+    /// The reported batches that the caller has not completely stored. The credit bounds them.
+    unstored_batches: VecDeque<Batch>,
+    stored_sequence: u64,
+    /// The cursor of a `ResyncRequired` that the caller has not confirmed.
+    resume_cursor: Option<Cursor>,
+    last_check_id: u64,
+    subscription: Option<Subscription>,
+}
+
+struct Batch {
+    last_sequence: u64,
+    credit_bytes: u64,
+}
+
+/// The state of a `Subscribe` on the current connection.
+struct Subscription {
+    /// The checks that the `Subscribe` implies.
+    implied_check_id: u64,
+    transmitted_check_id: u64,
+    is_caught_up: bool,
+    /// The credit of stored envelopes that the next `Ack` returns.
+    freed_credit_bytes: u64,
+    ack_at: Option<Instant>,
+}
+
+impl Inbox {
+    pub fn new(cursor: Option<Cursor>, is_enabled: bool) -> Self {
+        Self {
+            is_enabled,
+            stored_sequence: cursor.as_ref().map_or(0, |cursor| cursor.sequence),
+            received_cursor: cursor,
+            unstored_batches: VecDeque::new(),
+            resume_cursor: None,
+            last_check_id: 0,
+            subscription: None,
+        }
+    }
+
+    pub fn reset_connection(&mut self) {
+        self.subscription = None;
+    }
+
+    pub fn ack_at(&self) -> Option<Instant> {
+        self.subscription.as_ref()?.ack_at
+    }
+
+    /// Whether a `CaughtUp` is outstanding and the caller withholds no credit.
+    pub fn is_owed_answer(&self) -> bool {
+        self.unstored_batches.is_empty() && self.subscription.as_ref().is_some_and(|state| !state.is_caught_up)
+    }
+
+    pub fn request_check(&mut self) -> u64 {
+        self.is_enabled = true;
+        self.last_check_id += 1;
+        self.last_check_id
+    }
+
+    /// Returns a `Subscribe` if one is due. It acknowledges its cursor, so it waits until the caller has stored
+    /// everything from the previous subscription; no envelope is thus reported twice.
+    pub fn start_subscription(&mut self, options: &SessionOptions) -> Option<Subscribe> {
+        let is_stored = self.unstored_batches.is_empty() && self.resume_cursor.is_none();
+        if !self.is_enabled || self.subscription.is_some() || !is_stored {
+            return None;
+        }
+        self.subscription = Some(Subscription {
+            implied_check_id: self.last_check_id,
+            transmitted_check_id: self.last_check_id,
+            is_caught_up: false,
+            freed_credit_bytes: 0,
+            ack_at: None,
+        });
+        Some(Subscribe { cursor: self.received_cursor.clone(), credit_bytes: options.credit_bytes })
+    }
+
+    pub fn handle_deliver(
+        &mut self,
+        deliver: Deliver,
+        cluster_id: ClusterId,
+        epoch: u64,
+    ) -> Result<Option<Event>, ProtocolViolation> {
+        let Deliver { first_sequence, envelopes } = deliver;
+        let expected = self.check_subscription("Deliver", cluster_id, epoch)? + 1;
+        if first_sequence != expected {
+            return Err(ProtocolViolation::WrongSequence { expected, actual: first_sequence });
+        }
+        if envelopes.is_empty() {
+            return Ok(None);
+        }
+        let cursor = self.received_cursor.get_or_insert_with(|| Cursor {
+            cluster_id: cluster_id.to_bytes(),
+            epoch,
+            sequence: 0,
+        });
+        cursor.sequence += envelopes.len() as u64;
+        let credit_bytes = envelopes.iter().map(Envelope::credit_bytes).sum();
+        self.unstored_batches.push_back(Batch { last_sequence: cursor.sequence, credit_bytes });
+        Ok(Some(Event::Envelopes { first_sequence, envelopes, cursor: cursor.clone() }))
+    }
+
+    pub fn handle_caught_up(
+        &mut self,
+        CaughtUp { sequence, mut check_id }: CaughtUp,
+        cluster_id: ClusterId,
+        epoch: u64,
+    ) -> Result<Event, ProtocolViolation> {
+        let received_sequence = self.check_subscription("CaughtUp", cluster_id, epoch)?;
+        if sequence > received_sequence {
+            return Err(ProtocolViolation::EarlyCaughtUp { sequence, received_sequence });
+        }
+        if let Some(subscription) = &mut self.subscription {
+            check_id = check_id.max(subscription.implied_check_id);
+            subscription.is_caught_up |= check_id >= subscription.transmitted_check_id;
+        }
+        Ok(Event::CaughtUp { sequence, check_id })
+    }
+
+    pub fn handle_resync(&mut self, resync: ResyncRequired) -> Result<Event, ProtocolViolation> {
+        let has_valid_cursor = resync.resume_cursor.as_ref().is_some_and(|cursor| cursor.sequence < u64::MAX / 2);
+        if self.subscription.take().is_none() || !has_valid_cursor {
+            return Err(ProtocolViolation::UnexpectedMessage { name: "ResyncRequired" });
+        }
+        self.resume_cursor.clone_from(&resync.resume_cursor);
+        Ok(Event::ResyncRequired(Box::new(resync)))
+    }
+
+    pub fn confirm_resync(&mut self) {
+        if let Some(cursor) = self.resume_cursor.take() {
+            self.unstored_batches.clear();
+            self.stored_sequence = cursor.sequence;
+            self.received_cursor = Some(cursor);
+        }
+    }
+
+    pub fn mark_stored(&mut self, sequence: u64, options: &SessionOptions, now: Instant) {
+        let received_sequence = self.received_sequence();
+        assert!(sequence <= received_sequence, "sequence {sequence} exceeds received_sequence {received_sequence}");
+        if sequence <= self.stored_sequence {
+            return;
+        }
+        self.stored_sequence = sequence;
+        let mut credit_bytes = 0;
+        while let Some(batch) = self.unstored_batches.pop_front_if(|batch| batch.last_sequence <= sequence) {
+            credit_bytes += batch.credit_bytes;
+        }
+        if let Some(subscription) = &mut self.subscription {
+            subscription.freed_credit_bytes += credit_bytes;
+            subscription.ack_at.get_or_insert(now + options.ack_delay);
+            if subscription.freed_credit_bytes >= options.credit_bytes / 4 {
+                subscription.ack_at = Some(now);
+            }
+        }
+    }
+
+    pub fn flush_ack(&mut self, now: Instant) {
+        if let Some(subscription) = &mut self.subscription {
+            subscription.ack_at = subscription.ack_at.map(|_| now);
+        }
+    }
+
+    /// Call this last, so that an acknowledgement can share a frame with other messages.
+    pub fn write_messages(&mut self, frame: &mut FrameBuilder, options: &SessionOptions, now: Instant) {
+        if let Some(subscribe) = self.start_subscription(options) {
+            frame.push(Kind::Subscribe(subscribe));
+        }
+        let Some(subscription) = &mut self.subscription else { return };
+        if subscription.transmitted_check_id < self.last_check_id {
+            subscription.transmitted_check_id = self.last_check_id;
+            subscription.is_caught_up = false;
+            frame.push(Kind::CheckMailbox(CheckMailbox { check_id: self.last_check_id }));
+        }
+        if subscription.ack_at.take_if(|ack_at| *ack_at <= now || !frame.is_empty()).is_some() {
+            let credit_bytes = std::mem::take(&mut subscription.freed_credit_bytes);
+            frame.push(Kind::Ack(Ack { sequence: self.stored_sequence, credit_bytes }));
+        }
+    }
+
+    fn received_sequence(&self) -> u64 {
+        self.received_cursor.as_ref().map_or(0, |cursor| cursor.sequence)
+    }
+
+    /// Returns the last received sequence if the relay may continue from it.
+    fn check_subscription(
+        &self,
+        name: &'static str,
+        cluster_id: ClusterId,
+        epoch: u64,
+    ) -> Result<u64, ProtocolViolation> {
+        let is_foreign = |cursor: &Cursor| cursor.epoch != epoch || cursor.cluster_id != cluster_id.0[..];
+        if self.subscription.is_none() {
+            Err(ProtocolViolation::UnexpectedMessage { name })
+        } else if self.received_cursor.as_ref().is_some_and(is_foreign) {
+            Err(ProtocolViolation::ForeignCursor { epoch })
+        } else {
+            Ok(self.received_sequence())
+        }
+    }
+}

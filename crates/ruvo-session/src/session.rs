@@ -1,0 +1,246 @@
+//! The session's state and the application's side of its API. `connection` has the transport's side.
+
+mod connection;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use ruvo_protocol::wire::{Recipient, Send, SignUp, request};
+
+use crate::addresses::AddressSelector;
+use crate::inbox::Inbox;
+use crate::outbox::Outbox;
+use crate::requests::Requests;
+use crate::timing::{Backoff, FailureDetector, Timer};
+use crate::{Credentials, Event, Identity, SendError, SessionConfig};
+
+/// One incarnation's side of the relay protocol, across any number of connections. It keeps nothing durable.
+///
+/// Call [`Self::connect`] first. After every input, call [`Self::poll_event`] and then [`Self::poll_action`] until they
+/// return `None`, and arrange to call [`Self::handle_timeout`] at [`Self::poll_timeout`]. [`crate::transport::Driver`]
+/// does all of that.
+pub struct Session {
+    config: Arc<SessionConfig>,
+    /// `None` for a session that never logs in.
+    login: Option<LoginState>,
+    state: State,
+    /// Whether the transport has a connection, or an attempt, that the session has abandoned.
+    must_close: bool,
+    addresses: AddressSelector,
+    /// The redirects and failed connections since the last `Welcome`.
+    redirect_count: u32,
+    /// The same since the last connection that lasted, so that one that fails right after `Welcome` also backs off.
+    failure_count: u32,
+    backoff: Backoff,
+    detector: FailureDetector,
+    /// The relay's wall clock in Unix milliseconds, and when it was received.
+    relay_time: Option<(u64, Instant)>,
+    outbox: Outbox,
+    inbox: Inbox,
+    requests: Requests,
+    events: VecDeque<Event>,
+}
+
+struct LoginState {
+    identity: Identity,
+    incarnation: u64,
+    replaced_incarnation: u64,
+    epoch: Option<u64>,
+    sign_up: Option<Box<SignUp>>,
+}
+
+enum State {
+    Offline,
+    BackingOff {
+        connect_at: Instant,
+    },
+    AwaitingChallenge(Timer),
+    /// `login_frame` is present until it is transmitted.
+    AwaitingWelcome {
+        timer: Timer,
+        login_frame: Option<Bytes>,
+    },
+    Established {
+        since: Instant,
+        epoch: u64,
+    },
+    Stopped,
+}
+
+impl Session {
+    /// Creates an offline session. `seed` must be random: it determines the send IDs, by which clones are detected.
+    pub fn new(config: Arc<SessionConfig>, credentials: Credentials, now: Instant, seed: u64) -> Self {
+        let Credentials { identity, incarnation, replaced_incarnation, epoch, sign_up, .. } = credentials;
+        Self {
+            login: Some(LoginState { identity, incarnation, replaced_incarnation, epoch, sign_up }),
+            outbox: Outbox::new(credentials.confirmed_sequence, credentials.confirmed_send_id),
+            inbox: Inbox::new(credentials.cursor, credentials.subscribe),
+            ..Self::without_login(config, now, seed)
+        }
+    }
+
+    /// Creates an offline session for a device without an account. Its only valid request is `GetLinkRecord`.
+    pub fn without_login(config: Arc<SessionConfig>, now: Instant, seed: u64) -> Self {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self {
+            login: None,
+            state: State::Offline,
+            must_close: false,
+            addresses: AddressSelector::new(rng.random::<u32>() as usize),
+            redirect_count: 0,
+            failure_count: 0,
+            backoff: Backoff { rng, max_delay: config.options.max_backoff },
+            detector: FailureDetector::new(now),
+            relay_time: None,
+            outbox: Outbox::new(0, 0),
+            inbox: Inbox::new(None, false),
+            requests: Requests::default(),
+            events: VecDeque::new(),
+            config,
+        }
+    }
+
+    /// Makes the session connect, and reconnect until [`Self::disconnect`]. No effect unless it is offline.
+    pub fn connect(&mut self, now: Instant) {
+        if matches!(self.state, State::Offline) {
+            self.state = State::BackingOff { connect_at: now };
+        }
+    }
+
+    /// Drops the connection and goes offline. Sends, requests and the cursor remain for the next [`Self::connect`].
+    pub fn disconnect(&mut self) {
+        if self.is_established() {
+            self.addresses.restart_at_current();
+            self.failure_count = 0;
+        }
+        if !self.is_stopped() {
+            self.leave_connection(State::Offline);
+        }
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Returns the send that follows the last queued one, with a random ID, and does not queue it.
+    pub fn build_send(&mut self, recipients: Vec<Recipient>, body: Bytes) -> Send {
+        Send {
+            send_sequence: self.outbox.last_sequence() + 1,
+            send_id: self.backoff.rng.random_range(1..=u64::MAX),
+            previous_send_id: self.outbox.last_send_id(),
+            recipients,
+            body,
+            confirmed_sequence: 0,
+        }
+    }
+
+    /// Queues a send that follows the last one, and ignores its `confirmed_sequence`. A caller that can restart must
+    /// store it first. Of a send that it knows as complete, only the sequence and the two IDs are needed.
+    pub fn queue_send(&mut self, send: Send) -> Result<(), SendError> {
+        self.outbox.push(send)
+    }
+
+    /// Builds and queues a send, and returns its sequence.
+    pub fn send_operation(&mut self, recipients: Vec<Recipient>, body: Bytes) -> Result<u64, SendError> {
+        let send = self.build_send(recipients, body);
+        self.queue_send(send).map(|()| self.outbox.last_sequence())
+    }
+
+    /// Declares that the outcome of every send through `sequence` is stored. Only `SEND_WINDOW` further sends are
+    /// transmitted.
+    ///
+    /// # Panics
+    /// If `sequence` exceeds [`Self::completed_sequence`].
+    pub fn confirm_sends(&mut self, sequence: u64) {
+        self.outbox.confirm(sequence);
+    }
+
+    /// Queues a request and returns the ID of its [`Event::Response`]. The caller bounds their number and size.
+    pub fn send_request(&mut self, kind: request::Kind) -> u64 {
+        self.requests.push(kind)
+    }
+
+    /// Starts delivery in a session that was created without it.
+    pub fn subscribe(&mut self) {
+        self.inbox.is_enabled = true;
+    }
+
+    /// Subscribes if necessary, and asks for an [`Event::CaughtUp`] with at least the returned `check_id`.
+    pub fn check_mailbox(&mut self) -> u64 {
+        self.inbox.request_check()
+    }
+
+    /// Declares that every envelope through `sequence` is stored durably, so that the relay may trim it.
+    ///
+    /// # Panics
+    /// If that envelope has not been received.
+    pub fn mark_stored(&mut self, sequence: u64, now: Instant) {
+        self.inbox.mark_stored(sequence, &self.config.options, now);
+    }
+
+    /// Declares that the last [`Event::ResyncRequired`] and all envelopes before it are stored, and resumes delivery.
+    pub fn confirm_resync(&mut self) {
+        self.inbox.confirm_resync();
+    }
+
+    /// Makes a delayed acknowledgement due now.
+    pub fn flush_ack(&mut self, now: Instant) {
+        self.inbox.flush_ack(now);
+    }
+
+    /// Tries these replicas first. They are the [`Self::replica_addresses`] of an earlier session.
+    pub fn prefer_addresses(&mut self, addresses: Vec<String>) {
+        self.addresses.prefer(addresses);
+    }
+
+    /// The known replicas of the home shard.
+    pub fn replica_addresses(&self) -> &[String] {
+        self.addresses.replicas()
+    }
+
+    /// The address of the current or last connection attempt.
+    pub fn current_address(&self) -> Option<&str> {
+        self.addresses.current()
+    }
+
+    /// Whether the session is logged in or, if it has no credentials, connected.
+    pub fn is_established(&self) -> bool {
+        matches!(self.state, State::Established { .. })
+    }
+
+    /// Whether the session has ended with [`Event::Stopped`].
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.state, State::Stopped)
+    }
+
+    /// Every send through this sequence is complete. Some of their events may not have been polled yet.
+    pub fn completed_sequence(&self) -> u64 {
+        self.outbox.completed_sequence()
+    }
+
+    /// Every send through this sequence is known to complete without further action by the device.
+    pub fn accepted_sequence(&self) -> u64 {
+        self.outbox.accepted_sequence()
+    }
+
+    /// The sequence of the last queued send.
+    pub fn last_sequence(&self) -> u64 {
+        self.outbox.last_sequence()
+    }
+
+    /// The number of requests without a final answer.
+    pub fn request_count(&self) -> usize {
+        self.requests.count()
+    }
+
+    /// Returns the relay's wall clock in Unix milliseconds, once a `Welcome` has reported it.
+    pub fn estimate_relay_time_ms(&self, now: Instant) -> Option<u64> {
+        let (time_ms, received_at) = self.relay_time?;
+        Some(time_ms.saturating_add(now.saturating_duration_since(received_at).as_millis() as u64))
+    }
+}

@@ -1,0 +1,280 @@
+//! The transport's side of a session: login, dispatch of the relay's messages, timeouts and reconnects.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::wire::server_message::Kind;
+use ruvo_protocol::wire::{Challenge, Login, Ping, ServerFrame, Welcome, client_message};
+use ruvo_protocol::{PROTOCOL_VERSION, build_login_text};
+
+use super::{Session, State};
+use crate::event::Failure;
+use crate::frame::FrameBuilder;
+use crate::timing::Timer;
+use crate::{Action, DisconnectReason, Event, ProtocolViolation, StopReason};
+
+/// A connection that lasts this long resets the backoff.
+const STABLE_CONNECTION_DURATION: Duration = Duration::from_secs(2);
+/// This many failures in a row are normal, because a node redirects to the home shard and a follower to its leader.
+const EXPECTED_FAILURE_COUNT: u32 = 2;
+
+impl Session {
+    /// Handles one binary WebSocket message of the current connection.
+    pub fn handle_frame(&mut self, frame: Bytes, now: Instant) {
+        if self.has_connection()
+            && let Err(failure) = self.dispatch_frame(frame, now)
+        {
+            self.handle_failure(failure, now);
+        }
+    }
+
+    /// Handles the end of the current connection, or the failure to open it.
+    pub fn handle_connection_lost(&mut self, cause: String, now: Instant) {
+        if self.has_connection() {
+            self.handle_failure(Failure::Reconnect(DisconnectReason::Transport(cause)), now);
+        }
+        self.must_close = false;
+    }
+
+    /// Abandons a connection whose node has not answered in time. Pass all received frames to the session first.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if let Some(Timer { timeout, .. }) = self.find_failure_timer().filter(|timer| timer.deadline() <= now) {
+            self.detector.record_timeout(timeout.min(self.detector.scale_timeout(self.config.options.pong_timeout)));
+            self.handle_failure(Failure::Reconnect(DisconnectReason::Timeout { timeout }), now);
+        }
+    }
+
+    /// Returns when [`Self::handle_timeout`] and [`Self::poll_action`] are due next.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let failure_at = self.find_failure_timer().map(|timer| timer.deadline());
+        match self.state {
+            State::BackingOff { connect_at } => Some(connect_at),
+            State::Established { .. } => {
+                let retry_times = [self.outbox.retry_at(), self.requests.find_retry_time()];
+                [failure_at, self.compute_ping_time(), self.inbox.ack_at()]
+                    .into_iter()
+                    .chain(retry_times)
+                    .flatten()
+                    .min()
+            }
+            _ => failure_at,
+        }
+    }
+
+    /// Returns what the transport must do next.
+    pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        if std::mem::take(&mut self.must_close) {
+            return Some(Action::Close);
+        }
+        match &mut self.state {
+            State::BackingOff { connect_at } if *connect_at <= now => self.start_connection(now),
+            State::AwaitingWelcome { login_frame, .. } => login_frame.take().map(Action::Transmit),
+            State::Established { .. } => self.build_frame(now).map(Action::Transmit),
+            _ => None,
+        }
+    }
+
+    pub(super) fn leave_connection(&mut self, next_state: State) {
+        self.must_close |= self.has_connection();
+        self.state = next_state;
+        self.outbox.rewind();
+        self.inbox.reset_connection();
+        self.requests.reset_connection();
+    }
+
+    fn has_connection(&self) -> bool {
+        matches!(self.state, State::AwaitingChallenge(_) | State::AwaitingWelcome { .. } | State::Established { .. })
+    }
+
+    fn start_connection(&mut self, now: Instant) -> Option<Action> {
+        let Some(address) = self.addresses.select_next(&self.config.addresses) else {
+            self.handle_failure(StopReason::NoAddresses.into(), now);
+            return None;
+        };
+        let timeout = self.detector.scale_timeout(self.config.options.connect_timeout);
+        self.state = State::AwaitingChallenge(Timer { start: now, timeout });
+        Some(Action::Connect(address))
+    }
+
+    fn find_failure_timer(&self) -> Option<Timer> {
+        match self.state {
+            State::AwaitingChallenge(timer) | State::AwaitingWelcome { timer, .. } => Some(timer),
+            State::Established { .. } => self.detector.find_failure_timer(&self.config.options),
+            _ => None,
+        }
+    }
+
+    fn compute_ping_time(&self) -> Option<Instant> {
+        self.detector.compute_ping_time(&self.config.options)
+    }
+
+    fn build_frame(&mut self, now: Instant) -> Option<Bytes> {
+        let mut frame = FrameBuilder::default();
+        // A ping precedes the sends of its frame, so that their processing does not delay the pong.
+        if self.compute_ping_time().is_some_and(|ping_at| ping_at <= now) {
+            self.detector.record_ping(now);
+            frame.push(client_message::Kind::Ping(Ping {}));
+        }
+        self.requests.write_requests(&mut frame, now);
+        self.outbox.write_sends(&mut frame, now);
+        self.inbox.write_messages(&mut frame, &self.config.options, now);
+
+        let is_owed_answer =
+            self.outbox.has_unaccepted_transmissions() || self.requests.is_owed_answer() || self.inbox.is_owed_answer();
+        self.detector.set_waiting(is_owed_answer || self.outbox.has_incomplete_transmissions(), is_owed_answer, now);
+        frame.finish()
+    }
+
+    fn handle_failure(&mut self, failure: Failure, now: Instant) {
+        match failure {
+            Failure::Stop(reason) => {
+                self.leave_connection(State::Stopped);
+                self.events.push_back(Event::Stopped(reason));
+            }
+            Failure::Reconnect(reason) => {
+                let connect_at = now + self.draw_reconnect_delay(&reason, now);
+                self.leave_connection(State::BackingOff { connect_at });
+                self.redirect_count = self.redirect_count.saturating_add(1);
+                self.failure_count = self.failure_count.saturating_add(1);
+                self.events.push_back(Event::Disconnected(reason));
+            }
+        }
+    }
+
+    fn draw_reconnect_delay(&mut self, reason: &DisconnectReason, now: Instant) -> Duration {
+        if matches!(self.state, State::Established { since, .. } if now >= since + STABLE_CONNECTION_DURATION) {
+            self.failure_count = 0;
+        }
+        let retry_count = self.failure_count.saturating_sub(EXPECTED_FAILURE_COUNT);
+        match reason {
+            DisconnectReason::Refused(error) => self.backoff.draw_delay(retry_count, error.retry_after_ms),
+            DisconnectReason::Redirected | DisconnectReason::Timeout { .. }
+                if self.failure_count < EXPECTED_FAILURE_COUNT =>
+            {
+                Duration::ZERO
+            }
+            _ => self.backoff.draw_delay(retry_count, 0),
+        }
+    }
+
+    fn dispatch_frame(&mut self, frame: Bytes, now: Instant) -> Result<(), Failure> {
+        let frame = ServerFrame::decode(frame).map_err(ProtocolViolation::from)?;
+        frame
+            .messages
+            .into_iter()
+            .filter_map(|message| message.kind)
+            .try_for_each(|kind| self.dispatch_message(kind, now))
+    }
+
+    fn dispatch_message(&mut self, kind: Kind, now: Instant) -> Result<(), Failure> {
+        match (kind, &self.state) {
+            (Kind::Redirect(redirect), _) => {
+                self.addresses.prefer(redirect.addresses);
+                Err(Failure::Reconnect(DisconnectReason::Redirected))
+            }
+            (Kind::Error(error), _) if error.code().is_retryable() => {
+                Err(Failure::Reconnect(DisconnectReason::Refused(error)))
+            }
+            (Kind::Error(error), _) => Err(StopReason::Refused(error).into()),
+            (Kind::Challenge(challenge), &State::AwaitingChallenge(timer)) => {
+                self.detector.record_latency(now.saturating_duration_since(timer.start));
+                self.handle_challenge(&challenge, now)
+            }
+            (Kind::Welcome(welcome), State::AwaitingWelcome { .. }) => self.handle_welcome(welcome, now),
+            (kind, &State::Established { epoch, .. }) => self.dispatch_established_message(kind, epoch, now),
+            _ => Err(ProtocolViolation::UnexpectedMessage { name: "pre-login" }.into()),
+        }
+    }
+
+    fn dispatch_established_message(&mut self, kind: Kind, epoch: u64, now: Instant) -> Result<(), Failure> {
+        match kind {
+            Kind::Pong(_) => self.detector.record_pong(now),
+            _ => self.detector.record_progress(now),
+        }
+        let cluster_id = self.config.cluster_id;
+        let event = match kind {
+            Kind::Deliver(deliver) => self.inbox.handle_deliver(deliver, cluster_id, epoch)?,
+            Kind::CaughtUp(caught_up) => Some(self.inbox.handle_caught_up(caught_up, cluster_id, epoch)?),
+            Kind::ResyncRequired(resync) => Some(self.inbox.handle_resync(resync)?),
+            Kind::SendAck(ack) => self.outbox.handle_send_ack(ack, &mut self.events).map(|()| None)?,
+            Kind::Retransmit(retransmit) => {
+                self.outbox.handle_retransmit(&retransmit, &mut self.backoff, now);
+                retransmit.refusal.map(Event::SendDeferred)
+            }
+            Kind::Response(response) => self.requests.handle_response(response, &mut self.backoff, now),
+            Kind::DeviceListChanged(change) => Some(Event::DeviceListChanged { version: change.version }),
+            Kind::Pong(pong) => {
+                self.relay_time = Some((pong.relay_time_ms, now));
+                None
+            }
+            Kind::Challenge(_) | Kind::Welcome(_) | Kind::Redirect(_) | Kind::Error(_) => {
+                return Err(ProtocolViolation::UnexpectedMessage { name: "login" }.into());
+            }
+        };
+        self.events.extend(event);
+        Ok(())
+    }
+
+    fn handle_challenge(&mut self, challenge: &Challenge, now: Instant) -> Result<(), Failure> {
+        let cluster_id = self.config.cluster_id;
+        let (min_version, max_version) = (challenge.min_protocol_version, challenge.max_protocol_version);
+        if challenge.cluster_id != cluster_id.0[..] {
+            return Err(StopReason::WrongCluster { expected: cluster_id }.into());
+        }
+        if !(min_version..=max_version).contains(&PROTOCOL_VERSION) {
+            return Err(StopReason::UnsupportedVersion { min_version, max_version }.into());
+        }
+        let Some(login) = &self.login else {
+            self.enter_established_state(0, now);
+            return Ok(());
+        };
+        let identity = &login.identity;
+        let text = build_login_text(cluster_id, &challenge.nonce, identity.account_id, identity.device_index);
+        let mut frame = FrameBuilder::default();
+        frame.push(client_message::Kind::Login(Login {
+            protocol_version: PROTOCOL_VERSION,
+            account_id: identity.account_id.to_bytes(),
+            device_index: identity.device_index,
+            signature: Bytes::copy_from_slice(&(identity.signer)(&text)),
+            incarnation: login.incarnation,
+            replaced_incarnation: login.replaced_incarnation,
+            redirect_count: self.redirect_count,
+            sign_up: login.sign_up.as_deref().cloned(),
+            subscribe: self.inbox.start_subscription(&self.config.options),
+        }));
+        let timer = Timer { start: now, timeout: self.detector.scale_timeout(self.config.options.login_timeout) };
+        self.state = State::AwaitingWelcome { timer, login_frame: frame.finish() };
+        Ok(())
+    }
+
+    fn handle_welcome(&mut self, mut welcome: Welcome, now: Instant) -> Result<(), Failure> {
+        let epoch = welcome.epoch;
+        self.addresses.handle_welcome(&welcome.replica_addresses);
+        if let Some(login) = &mut self.login {
+            if *login.epoch.get_or_insert(epoch) != epoch {
+                return Err(StopReason::EpochChanged { epoch }.into());
+            }
+            login.replaced_incarnation = 0;
+            login.sign_up = None;
+        }
+        let send_state = welcome.send_state.take().unwrap_or_default();
+        let (expected, actual) = (self.outbox.accepted_sequence(), send_state.accepted_sequence);
+        if actual < expected {
+            return Err(ProtocolViolation::AcceptedSequenceRegressed { expected, actual }.into());
+        }
+        // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
+        let event_index = self.events.len();
+        self.outbox.handle_send_ack(send_state, &mut self.events)?;
+        self.relay_time = Some((welcome.relay_time_ms, now));
+        self.events.insert(event_index, Event::LoggedIn(Box::new(welcome)));
+        self.enter_established_state(epoch, now);
+        Ok(())
+    }
+
+    fn enter_established_state(&mut self, epoch: u64, now: Instant) {
+        self.redirect_count = 0;
+        self.detector.reset_connection(now);
+        self.state = State::Established { since: now, epoch };
+    }
+}

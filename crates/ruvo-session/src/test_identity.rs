@@ -1,0 +1,115 @@
+//! Accounts with plain Ed25519 keys and stand-ins for prekeys, for the benchmark, the simulator and tests.
+//!
+//! Every key is derived from the account's seed, so separate processes can build the same account. None is secret.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ed25519_dalek::{Signer, SigningKey};
+use ruvo_protocol::wire::{
+    AppendDeviceList, DeviceKeys, DeviceListChange, DeviceListEntry, Prekey, SignUp, SignUpToken, request,
+};
+use ruvo_protocol::{AccountId, DeviceIndex, DeviceList, DeviceListError};
+
+use crate::Identity;
+
+/// The device that creates an account.
+pub const FIRST_DEVICE_INDEX: DeviceIndex = DeviceIndex(1);
+/// The `device_index` of a recovery login.
+const RECOVERY_KEY_INDEX: DeviceIndex = DeviceIndex(0);
+
+/// An account and the device list that it will have once the relay has accepted every request returned so far.
+#[derive(Clone, Debug)]
+pub struct TestAccount {
+    seed: u128,
+    first_entry: DeviceListEntry,
+    device_list: DeviceList,
+}
+
+impl TestAccount {
+    /// Creates an account with one device and a recovery key. Equal seeds give equal accounts.
+    pub fn new(seed: u128) -> Self {
+        let key = derive_key(seed, FIRST_DEVICE_INDEX);
+        let recovery_key = derive_key(seed, RECOVERY_KEY_INDEX).verifying_key().to_bytes();
+        let first_entry = DeviceListChange::create_account(build_device_keys(&key), Some(&recovery_key))
+            .sign(|text| key.sign(text).to_bytes());
+        let device_list = DeviceList::from_verified_entries(first_entry.derive_account_id(), [&first_entry])
+            .expect("create_account builds a valid first entry");
+        Self { seed, first_entry, device_list }
+    }
+
+    /// The account's ID.
+    pub fn account_id(&self) -> AccountId {
+        self.device_list.account_id()
+    }
+
+    /// The device list after all changes so far.
+    pub fn device_list(&self) -> &DeviceList {
+        &self.device_list
+    }
+
+    /// Returns the value of [`crate::Credentials::sign_up`] for the first device.
+    pub fn build_sign_up(&self, token: SignUpToken) -> Box<SignUp> {
+        let first_entry = Some(self.first_entry.clone());
+        Box::new(SignUp { token: Some(token), first_entry, fallback_key: Some(build_fallback_key()) })
+    }
+
+    /// Returns the identity of a device. Without revocations, the devices have the indexes 1, 2, 3 and so on.
+    pub fn build_identity(&self, device_index: DeviceIndex) -> Identity {
+        let key = derive_key(self.seed, device_index);
+        let signer = Arc::new(move |text: &[u8]| key.sign(text).to_bytes());
+        Identity { account_id: self.account_id(), device_index: device_index.0, signer }
+    }
+
+    /// Returns the identity for a recovery login.
+    pub fn build_recovery_identity(&self) -> Identity {
+        self.build_identity(RECOVERY_KEY_INDEX)
+    }
+
+    /// Adds a device, signed by `signer` or else by the recovery key. Returns its index and the request that adds it.
+    /// Send each request after the response to the previous one, since a retry can reorder them.
+    pub fn add_device(&mut self, signer: Option<DeviceIndex>) -> Result<(DeviceIndex, request::Kind), DeviceListError> {
+        let mut change = self.device_list.prepare_change(signer);
+        let device_index = DeviceIndex(change.version);
+        change.add_device = Some(build_device_keys(&derive_key(self.seed, device_index)));
+        Ok((device_index, self.append_change(&change, Some(build_fallback_key()))?))
+    }
+
+    /// Revokes a device, signed by `signer` or else by the recovery key, and returns the request that does so.
+    pub fn revoke_device(
+        &mut self,
+        signer: Option<DeviceIndex>,
+        device_index: DeviceIndex,
+    ) -> Result<request::Kind, DeviceListError> {
+        let change =
+            DeviceListChange { revoke_device_index: device_index.0, ..self.device_list.prepare_change(signer) };
+        self.append_change(&change, None)
+    }
+
+    fn append_change(
+        &mut self,
+        change: &DeviceListChange,
+        fallback_key: Option<Prekey>,
+    ) -> Result<request::Kind, DeviceListError> {
+        let key = derive_key(self.seed, DeviceIndex(change.signer_device_index));
+        let entry = change.sign(|text| key.sign(text).to_bytes());
+        self.device_list.append(&entry)?;
+        Ok(request::Kind::AppendDeviceList(AppendDeviceList { entry: Some(entry), fallback_key }))
+    }
+}
+
+fn derive_key(seed: u128, device_index: DeviceIndex) -> SigningKey {
+    let mut secret = [0; 32];
+    secret[..16].copy_from_slice(&seed.to_le_bytes());
+    secret[16..20].copy_from_slice(&device_index.0.to_le_bytes());
+    SigningKey::from_bytes(&secret)
+}
+
+fn build_device_keys(key: &SigningKey) -> DeviceKeys {
+    let public_key = Bytes::copy_from_slice(key.verifying_key().as_bytes());
+    DeviceKeys { signing_key: public_key.clone(), identity_key: public_key }
+}
+
+fn build_fallback_key() -> Prekey {
+    Prekey { key: Bytes::from_static(&[1; 32]), signature: Bytes::from_static(&[2; 64]) }
+}

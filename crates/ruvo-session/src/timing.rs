@@ -1,0 +1,141 @@
+//! Backoff, and the detection of a failed node.
+
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use crate::SessionOptions;
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(25);
+/// Bounds the delay that a relay can ask for.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
+/// A failure timeout is at least this multiple of the latency estimate.
+const LATENCY_MULTIPLIER: u32 = 4;
+const MAX_LATENCY_ESTIMATE: Duration = Duration::from_secs(8);
+/// The ping delay doubles with each pong that brings no progress, this many times at most.
+const MAX_PING_DOUBLING_COUNT: u32 = 3;
+
+/// Draws the delays of retries.
+pub(crate) struct Backoff {
+    pub rng: Xoshiro256PlusPlus,
+    pub max_delay: Duration,
+}
+
+impl Backoff {
+    /// Returns a delay of at least `retry_after_ms` that doubles with `retry_count`. Its upper half is random.
+    pub fn draw_delay(&mut self, retry_count: u32, retry_after_ms: u32) -> Duration {
+        let exponential = FIRST_BACKOFF.saturating_mul(1 << retry_count.min(20)).min(self.max_delay / 2);
+        let minimum = exponential.max(Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER));
+        minimum.mul_f64(self.rng.random_range(1.0..2.0))
+    }
+}
+
+/// Tells a failed node from a slow one.
+///
+/// A node that is slow but answers raises the latency estimate, and so does every timeout. Overload thus lengthens the
+/// timeouts before it causes reconnects, and a slow link eventually gets a timeout that is long enough.
+pub(crate) struct FailureDetector {
+    latency_estimate: Duration,
+    /// The last frame from the relay, or the start of the wait for one.
+    silent_since: Instant,
+    /// The start of the wait for something other than a pong, if the relay owes the device an answer.
+    stalled_since: Option<Instant>,
+    is_waiting: bool,
+    ping_sent_at: Option<Instant>,
+    fruitless_pong_count: u32,
+}
+
+impl FailureDetector {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            latency_estimate: Duration::ZERO,
+            silent_since: now,
+            stalled_since: None,
+            is_waiting: false,
+            ping_sent_at: None,
+            fruitless_pong_count: 0,
+        }
+    }
+
+    pub fn reset_connection(&mut self, now: Instant) {
+        *self = Self { latency_estimate: self.latency_estimate, ..Self::new(now) };
+    }
+
+    pub fn scale_timeout(&self, minimum: Duration) -> Duration {
+        minimum.max(self.latency_estimate * LATENCY_MULTIPLIER)
+    }
+
+    /// The estimate rises at once and falls by a quarter of the difference.
+    pub fn record_latency(&mut self, sample: Duration) {
+        self.latency_estimate = sample.max((self.latency_estimate * 3 + sample) / 4).min(MAX_LATENCY_ESTIMATE);
+    }
+
+    /// Makes the next timeouts 1.5 times as long as `timeout`.
+    pub fn record_timeout(&mut self, timeout: Duration) {
+        self.latency_estimate = (timeout * 3 / (2 * LATENCY_MULTIPLIER)).min(MAX_LATENCY_ESTIMATE);
+    }
+
+    /// Records a message other than a pong. Any message proves that the node runs.
+    pub fn record_progress(&mut self, now: Instant) {
+        if let Some(start) = self.ping_sent_at.or(self.is_waiting.then_some(self.silent_since)) {
+            // Without a ping, the relay may have waited for another node, so the sample can only lower the estimate.
+            let limit = if self.ping_sent_at.is_some() { MAX_LATENCY_ESTIMATE } else { self.latency_estimate };
+            self.record_latency(now.saturating_duration_since(start).min(limit));
+        }
+        self.reset_connection(now);
+    }
+
+    pub fn record_pong(&mut self, now: Instant) {
+        if let Some(sent_at) = self.ping_sent_at.take() {
+            self.record_latency(now.saturating_duration_since(sent_at));
+        }
+        self.silent_since = now;
+        self.fruitless_pong_count =
+            (self.fruitless_pong_count + u32::from(self.is_waiting)).min(MAX_PING_DOUBLING_COUNT);
+    }
+
+    /// `is_owed_answer` implies `is_waiting`, which also covers accepted sends that wait for another shard.
+    pub fn set_waiting(&mut self, is_waiting: bool, is_owed_answer: bool, now: Instant) {
+        if is_waiting && !self.is_waiting {
+            self.silent_since = now;
+        }
+        if is_owed_answer && self.stalled_since.is_none() {
+            self.fruitless_pong_count = 0;
+        }
+        self.is_waiting = is_waiting;
+        self.stalled_since = is_owed_answer.then(|| self.stalled_since.unwrap_or(now));
+    }
+
+    /// When the next ping is due, unless one is outstanding.
+    pub fn compute_ping_time(&self, options: &SessionOptions) -> Option<Instant> {
+        let delay = match self.is_waiting {
+            true => options.ping_delay * (1 << self.fruitless_pong_count),
+            false => options.keepalive_interval,
+        };
+        self.ping_sent_at.is_none().then(|| self.silent_since + delay)
+    }
+
+    pub fn record_ping(&mut self, now: Instant) {
+        self.ping_sent_at = Some(now);
+    }
+
+    /// Returns the timer that ends the connection first.
+    pub fn find_failure_timer(&self, options: &SessionOptions) -> Option<Timer> {
+        let pong = self.ping_sent_at.map(|start| Timer { start, timeout: self.scale_timeout(options.pong_timeout) });
+        let stall = self.stalled_since.map(|start| Timer { start, timeout: self.scale_timeout(options.stall_timeout) });
+        pong.into_iter().chain(stall).min_by_key(Timer::deadline)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Timer {
+    pub start: Instant,
+    pub timeout: Duration,
+}
+
+impl Timer {
+    pub fn deadline(&self) -> Instant {
+        self.start + self.timeout
+    }
+}

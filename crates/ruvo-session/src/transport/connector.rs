@@ -1,0 +1,109 @@
+//! Opens connections to relay nodes.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use ruvo_protocol::limits::MAX_FRAME_BYTES;
+use ruvo_protocol::{ClientConfig, WEBSOCKET_PATH};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{WebSocketStream, tungstenite};
+
+/// tungstenite zeroes its whole read buffer before each read, and its default of 128 KiB would dominate the memory of a
+/// load generator.
+const READ_BUFFER_BYTES: usize = 2 << 10;
+
+/// A connection after the WebSocket upgrade.
+pub type Connection = WebSocketStream<TlsStream<TcpStream>>;
+
+/// Why a connector or a connection cannot be created.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum TransportError {
+    #[error("ca_certificate is not a valid PEM certificate: {cause}")]
+    InvalidCertificate { cause: String },
+    #[error("server_name {server_name:?} is not a DNS name or an IP address")]
+    InvalidServerName { server_name: String },
+    #[error("cannot connect to {address:?}: {cause}")]
+    Connect { address: String, cause: io::Error },
+    #[error("the WebSocket upgrade at {address:?} failed: {cause}")]
+    Upgrade { address: String, cause: Box<tungstenite::Error> },
+}
+
+/// Opens connections to the nodes of one cluster. Clones share their TLS configuration.
+#[derive(Clone)]
+pub struct Connector {
+    tls: TlsConnector,
+    server_name: Arc<ServerName<'static>>,
+    local_address: Option<IpAddr>,
+}
+
+impl Connector {
+    /// Creates a connector that trusts only the certificate authority in `config`.
+    pub fn new(config: &ClientConfig) -> Result<Self, TransportError> {
+        let server_name = ServerName::try_from(config.server_name.clone())
+            .map_err(|_| TransportError::InvalidServerName { server_name: config.server_name.clone() })?;
+        let roots = parse_roots(&config.ca_certificate)
+            .map_err(|cause| TransportError::InvalidCertificate { cause: cause.to_string() })?;
+        let tls = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("aws-lc-rs supports TLS 1.3")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Self { tls: Arc::new(tls).into(), server_name: Arc::new(server_name), local_address: None })
+    }
+
+    /// Binds connections to `local_address`. Each local address has its own ephemeral ports.
+    #[must_use]
+    pub fn with_local_address(self, local_address: IpAddr) -> Self {
+        Self { local_address: Some(local_address), ..self }
+    }
+
+    /// Connects to the node at `address`, which is `host:port`. It has no timeout of its own.
+    pub async fn connect(&self, address: &str) -> Result<Connection, TransportError> {
+        let stream = self
+            .connect_tls(address)
+            .await
+            .map_err(|cause| TransportError::Connect { address: address.to_owned(), cause })?;
+        let config = WebSocketConfig::default()
+            .read_buffer_size(READ_BUFFER_BYTES)
+            .max_frame_size(Some(MAX_FRAME_BYTES))
+            .max_message_size(Some(MAX_FRAME_BYTES));
+        tokio_tungstenite::client_async_with_config(format!("wss://{address}{WEBSOCKET_PATH}"), stream, Some(config))
+            .await
+            .map(|(connection, _)| connection)
+            .map_err(|cause| TransportError::Upgrade { address: address.to_owned(), cause: Box::new(cause) })
+    }
+
+    async fn connect_tls(&self, address: &str) -> io::Result<TlsStream<TcpStream>> {
+        let stream = match self.local_address {
+            Some(local_address) => connect_from(local_address, address).await?,
+            None => TcpStream::connect(address).await?,
+        };
+        stream.set_nodelay(true)?;
+        self.tls.connect(ServerName::clone(&self.server_name), stream).await
+    }
+}
+
+fn parse_roots(pem: &str) -> Result<rustls::RootCertStore, Box<dyn std::error::Error>> {
+    let mut roots = rustls::RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() { Err("it has no CERTIFICATE section".into()) } else { Ok(roots) }
+}
+
+async fn connect_from(local_address: IpAddr, address: &str) -> io::Result<TcpStream> {
+    let remote_address = tokio::net::lookup_host(address)
+        .await?
+        .find(|remote_address| remote_address.is_ipv4() == local_address.is_ipv4())
+        .ok_or_else(|| io::Error::other(format!("it has no address in the family of {local_address}")))?;
+    let socket = if local_address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.bind(SocketAddr::new(local_address, 0))?;
+    socket.connect(remote_address).await
+}
