@@ -3,5 +3,5 @@
 mod connector;
 mod driver;
 
-pub use connector::{Connection, Connector, TransportError};
+pub use connector::{Connection, Connector, TransportError, build_websocket_config};
 pub use driver::Driver;

@@ -58,6 +58,16 @@ impl Connector {
         Ok(Self { tls: Arc::new(tls).into(), server_name: Arc::new(server_name), local_address: None })
     }
 
+    /// The TLS configuration, for a caller with its own event loop.
+    pub fn tls_config(&self) -> &Arc<rustls::ClientConfig> {
+        self.tls.config()
+    }
+
+    /// The name that every node's certificate must have.
+    pub fn server_name(&self) -> &ServerName<'static> {
+        &self.server_name
+    }
+
     /// Binds connections to `local_address`. Each local address has its own ephemeral ports.
     #[must_use]
     pub fn with_local_address(self, local_address: IpAddr) -> Self {
@@ -70,10 +80,7 @@ impl Connector {
             .connect_tls(address)
             .await
             .map_err(|cause| TransportError::Connect { address: address.to_owned(), cause })?;
-        let config = WebSocketConfig::default()
-            .read_buffer_size(READ_BUFFER_BYTES)
-            .max_frame_size(Some(MAX_FRAME_BYTES))
-            .max_message_size(Some(MAX_FRAME_BYTES));
+        let config = build_websocket_config();
         tokio_tungstenite::client_async_with_config(format!("wss://{address}{WEBSOCKET_PATH}"), stream, Some(config))
             .await
             .map(|(connection, _)| connection)
@@ -88,6 +95,14 @@ impl Connector {
         stream.set_nodelay(true)?;
         self.tls.connect(ServerName::clone(&self.server_name), stream).await
     }
+}
+
+/// Returns the WebSocket settings of a device.
+pub fn build_websocket_config() -> WebSocketConfig {
+    WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_frame_size(Some(MAX_FRAME_BYTES))
+        .max_message_size(Some(MAX_FRAME_BYTES))
 }
 
 fn parse_roots(pem: &str) -> Result<rustls::RootCertStore, Box<dyn std::error::Error>> {

@@ -17,9 +17,9 @@ use crate::{Action, Event, Session};
 /// How long [`Driver::close`] waits for the relay.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A session with its connection. It makes progress only while the caller polls it.
+/// The connection and the timer of one session. It borrows the session only during a call, so the session may be behind
+/// a mutex. A change to the session takes effect when the driver is polled next.
 pub struct Driver {
-    session: Session,
     connector: Connector,
     link: Link,
     /// Never later than the session's timeout, but possibly earlier: moving it later would cost more than a wake-up.
@@ -33,44 +33,34 @@ enum Link {
 }
 
 impl Driver {
-    /// Takes a session that is offline or about to connect. Call [`Session::connect`] before or after.
-    pub fn new(session: Session, connector: Connector) -> Self {
-        Self { session, connector, link: Link::Closed, timer: None }
-    }
-
-    /// The session.
-    pub fn session(&self) -> &Session {
-        &self.session
-    }
-
-    /// The session. A change takes effect when the driver is polled next.
-    pub fn session_mut(&mut self) -> &mut Session {
-        &mut self.session
+    /// Creates a driver without a connection. Call [`Session::connect`] to start one.
+    pub fn new(connector: Connector) -> Self {
+        Self { connector, link: Link::Closed, timer: None }
     }
 
     /// Runs the session until its next event, which never comes while it is offline or stopped. Cancel-safe.
-    pub async fn next_event(&mut self) -> Event {
-        poll_fn(|context| self.poll_event(context)).await
+    pub async fn next_event(&mut self, session: &mut Session) -> Event {
+        poll_fn(|context| self.poll_event(session, context)).await
     }
 
     /// The polling form of [`Self::next_event`].
-    pub fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
+    pub fn poll_event(&mut self, session: &mut Session, context: &mut Context<'_>) -> Poll<Event> {
         loop {
             // Events come first, so that the caller's reactions to one frame share the next frame.
-            if let Some(event) = self.session.poll_event() {
+            if let Some(event) = session.poll_event() {
                 return Poll::Ready(event);
             }
-            self.execute_actions();
-            if let Some(event) = self.session.poll_event() {
+            self.execute_actions(session);
+            if let Some(event) = session.poll_event() {
                 return Poll::Ready(event);
             }
             // Frames come before timeouts, so that a caller that was busy does not blame the relay.
             match self.link.poll_frame(context) {
-                Poll::Ready(Ok(frame)) => self.session.handle_frame(frame, Instant::now()),
-                Poll::Ready(Err(cause)) => self.handle_link_failure(cause),
+                Poll::Ready(Ok(frame)) => session.handle_frame(frame, Instant::now()),
+                Poll::Ready(Err(cause)) => self.handle_link_failure(session, cause),
                 Poll::Pending => {
-                    ready!(self.poll_timer(context));
-                    self.session.handle_timeout(Instant::now());
+                    ready!(self.poll_timer(session, context));
+                    session.handle_timeout(Instant::now());
                 }
             }
         }
@@ -78,28 +68,30 @@ impl Driver {
 
     /// Transmits what is due, including a delayed acknowledgement, closes the connection and takes the session offline.
     /// Frames that arrive meanwhile are discarded; the next connection repeats their content.
-    pub async fn close(&mut self) {
-        if self.session.is_established() {
-            self.session.flush_ack(Instant::now());
-            self.execute_actions();
+    pub fn close(&mut self, session: &mut Session) -> impl Future<Output = ()> + Send + use<> {
+        if session.is_established() {
+            session.flush_ack(Instant::now());
+            self.execute_actions(session);
         }
-        let was_established = self.session.is_established();
-        self.session.disconnect();
+        let was_established = session.is_established();
+        session.disconnect();
         let link = std::mem::replace(&mut self.link, Link::Closed);
-        if was_established && let Link::Open { mut connection, .. } = link {
-            // Dropping a socket with unread data resets it, and the relay could then lose the acknowledgement.
-            let closing = async {
-                SinkExt::close(&mut *connection).await.ok()?;
-                while connection.next().await?.is_ok() {}
-                Some(())
-            };
-            let _ = tokio::time::timeout(CLOSE_TIMEOUT, closing).await;
+        async move {
+            if was_established && let Link::Open { mut connection, .. } = link {
+                // Dropping a socket with unread data resets it, and the relay could then lose the acknowledgement.
+                let closing = async {
+                    SinkExt::close(&mut *connection).await.ok()?;
+                    while connection.next().await?.is_ok() {}
+                    Some(())
+                };
+                let _ = tokio::time::timeout(CLOSE_TIMEOUT, closing).await;
+            }
         }
     }
 
-    fn execute_actions(&mut self) {
+    fn execute_actions(&mut self, session: &mut Session) {
         let now = Instant::now();
-        while let Some(action) = self.session.poll_action(now) {
+        while let Some(action) = session.poll_action(now) {
             match action {
                 Action::Connect(address) => {
                     let connector = self.connector.clone();
@@ -107,7 +99,7 @@ impl Driver {
                 }
                 Action::Transmit(frame) => {
                     if let Err(cause) = self.link.queue_frame(frame) {
-                        self.handle_link_failure(cause);
+                        self.handle_link_failure(session, cause);
                     }
                 }
                 Action::Close => self.link = Link::Closed,
@@ -115,13 +107,13 @@ impl Driver {
         }
     }
 
-    fn handle_link_failure(&mut self, cause: String) {
+    fn handle_link_failure(&mut self, session: &mut Session, cause: String) {
         self.link = Link::Closed;
-        self.session.handle_connection_lost(cause, Instant::now());
+        session.handle_connection_lost(cause, Instant::now());
     }
 
-    fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let Some(deadline) = self.session.poll_timeout().map(tokio::time::Instant::from_std) else {
+    fn poll_timer(&mut self, session: &Session, context: &mut Context<'_>) -> Poll<()> {
+        let Some(deadline) = session.poll_timeout().map(tokio::time::Instant::from_std) else {
             return Poll::Pending;
         };
         let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(deadline)));
