@@ -1,0 +1,42 @@
+//! A node's durable state: one write-ahead log ([`Wal`]) and one ordered key-value [`Store`].
+//!
+//! [`Storage::open`] opens them on a real disk and [`SimulatedDisk::open`] in memory, with the same code above the
+//! file system and the store engine. Opening verifies the disk and reports its [`DiskCondition`]. The caller records
+//! what that condition requires, and then calls [`Storage::activate`].
+//!
+//! Calls block, so a sans-IO state machine wraps them in a [`Job`]. `docs/storage.md` describes the formats.
+//!
+//! ```
+//! use ruvo_storage::{DiskCondition, SimulatedDisk};
+//!
+//! let disk = SimulatedDisk::new(1);
+//! let storage = disk.open()?;
+//! assert_eq!(storage.condition(), DiskCondition::Empty);
+//! storage.activate()?;
+//! let position = storage.wal.append(&["hello, ", "world"])?;
+//!
+//! disk.lose_power();
+//! let storage = disk.open()?;
+//! assert_eq!(storage.condition(), DiskCondition::Rebooted);
+//! assert_eq!(storage.wal.read(position, 7, 5)?.as_deref(), Some(&b"world"[..]));
+//! # Ok::<(), ruvo_storage::StorageError>(())
+//! ```
+
+mod disk_state;
+mod error;
+mod file_system;
+mod job;
+mod local_disk;
+mod metadata;
+mod simulation;
+mod storage;
+mod store;
+mod wal;
+
+pub use error::StorageError;
+pub use job::{Job, JobQueue};
+pub use local_disk::{DiskSpace, read_disk_space};
+pub use simulation::{DiskImage, SimulatedDisk};
+pub use storage::{DiskCondition, Storage, StorageOptions};
+pub use store::{MAX_KEY_BYTES, MemoryStore, ScanVisitor, Store, StoreView, WriteBatch};
+pub use wal::{MAX_RECORD_BYTES, Wal, WalPosition};

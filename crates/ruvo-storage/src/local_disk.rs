@@ -1,0 +1,118 @@
+//! A disk in directories of the operating system.
+
+use std::fs::{self, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, OsDirectory};
+use crate::storage::{Disk, STORE_NAME, Storage, StorageOptions};
+use crate::store::{FjallStore, Store};
+
+const LOCK_NAME: &str = "lock";
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
+/// The capacity of a file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    /// The bytes that an unprivileged process can still allocate.
+    pub available_bytes: u64,
+    /// The size of the file system.
+    pub total_bytes: u64,
+}
+
+/// Returns the capacity of the file system that contains `path`.
+pub fn read_disk_space(path: &Path) -> Result<DiskSpace> {
+    let statistics = rustix::fs::statvfs(path).map_err(|error| StorageError::io("stat", path, error))?;
+    Ok(DiskSpace {
+        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+        total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
+    })
+}
+
+struct LocalDisk<'a> {
+    data_directory: Arc<OsDirectory>,
+    runtime_directory: Arc<OsDirectory>,
+    options: &'a StorageOptions,
+}
+
+impl Storage {
+    /// Opens and locks `data_directory`, creating both directories if necessary.
+    ///
+    /// `runtime_directory` holds the sync counter. It must belong to this node alone, be on tmpfs, and survive a
+    /// restart of the process. A disk that is behind or corrupt is not an error: see [`Storage::condition`].
+    pub fn open(data_directory: &Path, runtime_directory: &Path, options: &StorageOptions) -> Result<Self> {
+        let lock = lock_directory(data_directory)?;
+        let disk = LocalDisk {
+            data_directory: Arc::new(OsDirectory { path: data_directory.to_owned(), _lock: Some(lock) }),
+            runtime_directory: Arc::new(create_directory(runtime_directory)?),
+            options,
+        };
+        if rustix::fs::statfs(runtime_directory).is_ok_and(|statistics| statistics.f_type != TMPFS_MAGIC) {
+            tracing::warn!(?runtime_directory, "runtime_directory is not on tmpfs, so an old disk may go undetected");
+        }
+        let storage = Self::open_disk(&disk, options)?;
+        storage.wal.spawn_preparation_thread().map_err(|error| StorageError::io("open", data_directory, error))?;
+        Ok(storage)
+    }
+}
+
+impl Disk for LocalDisk<'_> {
+    fn data_directory(&self) -> Arc<dyn Directory> {
+        self.data_directory.clone()
+    }
+
+    fn runtime_directory(&self) -> Arc<dyn Directory> {
+        self.runtime_directory.clone()
+    }
+
+    fn open_store(&self) -> Result<Arc<dyn Store>> {
+        let store = FjallStore::open(self.data_directory.path.join(STORE_NAME), self.options)?;
+        self.data_directory.sync()?;
+        Ok(Arc::new(store))
+    }
+
+    fn quarantine_entries(&self, names: &[String]) -> Result<()> {
+        let existing_names = self.data_directory.list_names()?;
+        let quarantine_name = (1_u64..)
+            .map(|index| format!("quarantine-{index}"))
+            .find(|name| !existing_names.contains(name))
+            .expect("a directory has a finite number of entries");
+        let quarantine = create_directory(&self.data_directory.path.join(&quarantine_name))?;
+        tracing::warn!(path = ?quarantine.path, "moving the data aside; delete it once the node is ready");
+        for name in names {
+            self.data_directory.rename_file(name, &format!("{quarantine_name}/{name}"))?;
+        }
+        quarantine.sync()?;
+        self.data_directory.sync()
+    }
+
+    fn generate_random_number(&self) -> u64 {
+        rand::random()
+    }
+}
+
+/// Creates `path` and its ancestors durably, accessible only to their owner.
+fn create_directory(path: &Path) -> Result<OsDirectory> {
+    let create = || -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let new_paths: Vec<PathBuf> = path.ancestors().take_while(|path| !path.exists()).map(Path::to_owned).collect();
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        new_paths.iter().filter_map(|path| path.parent()).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+    };
+    create().map_err(|error| StorageError::io("create", path, error))?;
+    Ok(OsDirectory { path: path.to_owned(), _lock: None })
+}
+
+fn lock_directory(data_directory: &Path) -> Result<fs::File> {
+    create_directory(data_directory)?;
+    let path = data_directory.join(LOCK_NAME);
+    let file = fs::File::create(&path).map_err(|error| StorageError::io("create", &path, error))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StorageError::Locked { data_directory: data_directory.to_owned() }),
+        Err(TryLockError::Error(error)) => Err(StorageError::io("lock", path, error)),
+    }
+}

@@ -1,0 +1,171 @@
+//! A deterministic disk in memory, with faults, under the production WAL and verification code.
+
+mod files;
+mod handles;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::files::FileTable;
+use self::handles::Process;
+use crate::error::Result;
+use crate::storage::{Storage, StorageOptions};
+use crate::store::{MemoryStore, StoreView};
+
+/// One machine's disk and tmpfs. Clones refer to the same machine, and equal seeds give equal faults.
+///
+/// [`SimulatedDisk::open`] starts a process. Every method that says so ends it: each later operation of its
+/// [`Storage`] fails, so that a job that is still queued cannot change the disk.
+#[derive(Clone)]
+pub struct SimulatedDisk {
+    machine: Arc<Mutex<Machine>>,
+    options: StorageOptions,
+}
+
+/// A copy of a [`SimulatedDisk`]'s data directory, without the sync counter.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    files: FileTable,
+    store: StoreImage,
+}
+
+#[derive(Clone, Default)]
+struct StoreImage {
+    entries: MemoryStore,
+    /// Reading this key fails its checksum.
+    damaged_key: Option<Vec<u8>>,
+}
+
+struct Machine {
+    image: DiskImage,
+    runtime_files: FileTable,
+    random: ChaCha8Rng,
+    /// Identifies the running process.
+    generation: u64,
+    /// The modifications that succeed before the injected failure.
+    remaining_operation_count: Option<u64>,
+    has_failed: bool,
+    capacity_bytes: Option<usize>,
+}
+
+impl SimulatedDisk {
+    /// Creates an empty disk whose WAL segments have 4 to 16 KiB, so that short runs recycle them.
+    pub fn new(seed: u64) -> Self {
+        let options = StorageOptions {
+            min_segment_bytes: 4 << 10,
+            max_segment_bytes: 16 << 10,
+            wal_reserve_bytes: 0,
+            ..StorageOptions::default()
+        };
+        Self::with_options(seed, options)
+    }
+
+    /// Creates an empty disk with the WAL sizes of `options`.
+    pub fn with_options(seed: u64, options: StorageOptions) -> Self {
+        let machine = Machine {
+            image: DiskImage::default(),
+            runtime_files: FileTable::default(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            generation: 0,
+            remaining_operation_count: None,
+            has_failed: false,
+            capacity_bytes: None,
+        };
+        Self { machine: Arc::new(Mutex::new(machine)), options }
+    }
+
+    /// Starts a process, like [`Storage::open`]. It replaces the previous process, and keeps an injected failure.
+    pub fn open(&self) -> Result<Storage> {
+        let generation = {
+            let mut machine = self.machine.lock();
+            machine.generation += 1;
+            machine.generation
+        };
+        Storage::open_disk(&Process { machine: Arc::clone(&self.machine), generation }, &self.options)
+    }
+
+    /// Ends the process and cancels an injected failure. Unsynced writes stay in the page cache.
+    pub fn crash_process(&self) {
+        let mut machine = self.machine.lock();
+        machine.generation += 1;
+        machine.remaining_operation_count = None;
+        machine.has_failed = false;
+    }
+
+    /// Ends the process and deletes the sync counter, keeping all writes, like an orderly reboot.
+    pub fn reboot(&self) {
+        self.crash_process();
+        self.machine.lock().runtime_files = FileTable::default();
+    }
+
+    /// Reboots, and loses or tears unsynced writes and directory changes at random.
+    pub fn lose_power(&self) {
+        self.reboot();
+        let machine = &mut *self.machine.lock();
+        machine.image.files.lose_power(&mut machine.random);
+    }
+
+    /// Copies the data directory.
+    pub fn save_image(&self) -> DiskImage {
+        self.machine.lock().image.clone()
+    }
+
+    /// Ends the process and replaces the data directory with `image`. The sync counter stays.
+    pub fn restore_image(&self, image: &DiskImage) {
+        self.crash_process();
+        self.machine.lock().image = image.clone();
+    }
+
+    /// Ends the process and empties the data directory. The sync counter stays.
+    pub fn wipe(&self) {
+        self.restore_image(&DiskImage::default());
+    }
+
+    /// Flips a bit in a random file or store value. The process continues. Unused space may absorb the damage.
+    pub fn flip_random_bit(&self) {
+        let Machine { image, random, .. } = &mut *self.machine.lock();
+        let Some(inode) = image.files.inodes.values_mut().choose(random) else { return };
+        if inode.contents.is_empty() {
+            // The empty file stands for the store.
+            let mut keys = Vec::new();
+            let scan_result = image.store.entries.scan(&[], &[u8::MAX], &mut |key, _| {
+                keys.push(key.to_vec());
+                ControlFlow::Continue(())
+            });
+            scan_result.expect("a MemoryStore never fails");
+            image.store.damaged_key = keys.into_iter().choose(random);
+        } else {
+            let used_length = inode.contents.iter().rposition(|&byte| byte != 0).map_or(1, |index| index + 1);
+            inode.contents[random.random_range(0..used_length)] ^= 1 << random.random_range(0..8);
+        }
+    }
+
+    /// Ends the process and truncates a random file at a random length.
+    pub fn truncate_random_file(&self) {
+        self.crash_process();
+        let Machine { image, random, .. } = &mut *self.machine.lock();
+        if let Some(inode) = image.files.inodes.values_mut().filter(|inode| !inode.contents.is_empty()).choose(random) {
+            inode.contents.truncate(random.random_range(0..inode.contents.len()));
+            inode.sync();
+        }
+    }
+
+    /// Lets `operation_count` more modifications succeed, and fails all later ones until the process is ended.
+    ///
+    /// The first one that fails may still take effect. A WAL append is three modifications (write, sync, counter)
+    /// and a store commit two, so this followed by [`SimulatedDisk::lose_power`] interrupts a job at any step.
+    pub fn fail_after(&self, operation_count: u64) {
+        self.machine.lock().remaining_operation_count = Some(operation_count);
+    }
+
+    /// Limits the growth of the files to `available_bytes` from now on, or removes the limit. The store is exempt.
+    pub fn set_available_bytes(&self, available_bytes: Option<usize>) {
+        let mut machine = self.machine.lock();
+        machine.capacity_bytes = available_bytes.map(|bytes| machine.image.files.count_used_bytes() + bytes);
+    }
+}

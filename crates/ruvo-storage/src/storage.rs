@@ -1,0 +1,218 @@
+//! Opening a disk: verification, its condition, and the reset of a disk that lost data.
+
+use std::sync::Arc;
+
+use crate::disk_state::{CORRUPTION_MARKER_NAME, DiskState};
+use crate::error::{Result, StorageError};
+use crate::file_system::Directory;
+use crate::metadata::{self, MANIFEST_NAME, Manifest, SyncCounter, WriteCounts};
+use crate::store::{CountedStore, Store};
+use crate::wal::{self, RecoveredLog, Wal};
+
+/// The name of the store in the data directory.
+pub(crate) const STORE_NAME: &str = "store";
+
+/// What opening a disk found. With the last three, the WAL and the store are empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskCondition {
+    /// The sync counter proves that the disk has every write that it confirmed.
+    Current,
+    /// The disk is consistent but may be old: there is no sync counter, as after a reboot.
+    Rebooted,
+    /// The disk has no data, or was never activated.
+    Empty,
+    /// The disk lacked confirmed writes, or was another disk. Its files were moved to a quarantine directory.
+    Behind,
+    /// The disk was damaged. Its files were moved to a quarantine directory.
+    Corrupt,
+}
+
+impl DiskCondition {
+    /// Whether the node has no data, so that its replicas must rejoin under new replica IDs.
+    pub fn is_data_lost(self) -> bool {
+        matches!(self, Self::Empty | Self::Behind | Self::Corrupt)
+    }
+}
+
+/// Sizes of files and caches. The defaults keep the store within about 64 MiB of memory.
+#[derive(Clone, Debug)]
+pub struct StorageOptions {
+    /// The size of the first WAL segment. Each new segment doubles it.
+    pub min_segment_bytes: u64,
+    /// The size at which WAL segments stop growing.
+    pub max_segment_bytes: u64,
+    /// Disk space that is allocated ahead of time, for the WAL to use when the disk is full.
+    pub wal_reserve_bytes: u64,
+    /// The size of one memtable. Commits wait while two full ones are being flushed.
+    pub memtable_bytes: u64,
+    /// The size of the store's block cache.
+    pub block_cache_bytes: u64,
+}
+
+impl Default for StorageOptions {
+    fn default() -> Self {
+        Self {
+            min_segment_bytes: 256 << 10,
+            max_segment_bytes: 16 << 20,
+            wal_reserve_bytes: 16 << 20,
+            memtable_bytes: 16 << 20,
+            block_cache_bytes: 16 << 20,
+        }
+    }
+}
+
+/// An open disk. Clones share it, and it closes when the last clone and the last WAL or store handle are dropped.
+///
+/// Each WAL append and store commit updates the sync counter before it returns. Corruption that a read of the WAL
+/// or the store finds makes the next start report [`DiskCondition::Corrupt`].
+#[derive(Clone)]
+pub struct Storage {
+    /// The write-ahead log.
+    pub wal: Arc<Wal>,
+    /// The key-value store.
+    pub store: Arc<dyn Store>,
+    state: Arc<DiskState>,
+    initial_condition: DiskCondition,
+    next_disk_id: u64,
+}
+
+/// What differs between a real and a simulated disk.
+pub(crate) trait Disk {
+    fn data_directory(&self) -> Arc<dyn Directory>;
+    /// The directory of the sync counter, which a reboot empties.
+    fn runtime_directory(&self) -> Arc<dyn Directory>;
+    /// Opens the store engine, or creates an empty one.
+    fn open_store(&self) -> Result<Arc<dyn Store>>;
+    /// Moves the entries `names` out of the data directory, durably and in order.
+    fn quarantine_entries(&self, names: &[String]) -> Result<()>;
+    fn generate_random_number(&self) -> u64;
+}
+
+/// The contents of a disk whose WAL and store are consistent with each other.
+struct VerifiedContents {
+    manifest: Manifest,
+    log: RecoveredLog,
+    engine: Arc<dyn Store>,
+    counts: WriteCounts,
+}
+
+impl Storage {
+    /// The condition that opening found, or [`DiskCondition::Current`] after [`Storage::activate`].
+    pub fn condition(&self) -> DiskCondition {
+        if self.state.has_sync_counter() { DiskCondition::Current } else { self.initial_condition }
+    }
+
+    /// Renews the disk ID and creates the sync counter, unless the disk is already current.
+    ///
+    /// Call it once the consequences of [`Storage::condition`] are durable (the bootstrap, or the marks of
+    /// recovering replicas), and before any reply that depends on the disk. If the process ends before this call, the
+    /// next start finds a rebooted disk rebooted again, and discards what was written to one that had no data.
+    pub fn activate(&self) -> Result<()> {
+        if self.state.has_sync_counter() {
+            return Ok(());
+        }
+        self.state.update_manifest(|manifest| manifest.disk_id = self.next_disk_id)?;
+        self.state.create_sync_counter()
+    }
+
+    /// Makes the next start treat the disk as corrupt if `error` is [`StorageError::Corrupt`].
+    ///
+    /// Call it for corruption that the caller detects itself, such as a value that does not decode.
+    pub fn record_failure(&self, error: &StorageError) {
+        self.state.record_failure(error);
+    }
+
+    pub(crate) fn open_disk(disk: &dyn Disk, options: &StorageOptions) -> Result<Self> {
+        let counter = SyncCounter::read(&*disk.runtime_directory())?;
+        let (condition, contents) = match verify_contents(disk) {
+            Ok(Some(contents)) => match counter {
+                None => (DiskCondition::Rebooted, Some(contents)),
+                Some(counter) if contents.satisfies(counter) => (DiskCondition::Current, Some(contents)),
+                Some(counter) => {
+                    let (disk_id, counts) = (contents.manifest.disk_id, contents.counts);
+                    tracing::error!(?counter, disk_id, ?counts, "the disk is behind its sync counter");
+                    (DiskCondition::Behind, None)
+                }
+            },
+            Ok(None) => (DiskCondition::Empty, None),
+            Err(StorageError::Corrupt { detail }) => {
+                tracing::error!(detail, "the disk is corrupt");
+                (DiskCondition::Corrupt, None)
+            }
+            Err(error) => return Err(error),
+        };
+        let VerifiedContents { manifest, log, engine, counts } = contents.map_or_else(|| reset_disk(disk), Ok)?;
+
+        let state = Arc::new(DiskState::new(disk.data_directory(), disk.runtime_directory(), manifest, counts));
+        let wal = Arc::new(Wal::open(Arc::clone(&state), log, options)?);
+        if condition == DiskCondition::Current {
+            state.create_sync_counter()?;
+        }
+        let store = Arc::new(CountedStore::new(engine, Arc::clone(&state)));
+        Ok(Self { wal, store, state, initial_condition: condition, next_disk_id: disk.generate_random_number() | 1 })
+    }
+}
+
+impl VerifiedContents {
+    fn satisfies(&self, counter: SyncCounter) -> bool {
+        self.manifest.disk_id == counter.disk_id
+            && self.counts.wal_record_count >= counter.counts.wal_record_count
+            && self.counts.store_commit_count >= counter.counts.store_commit_count
+    }
+}
+
+/// Reads the disk without changing its WAL. Returns `None` if it has no data or was never activated.
+fn verify_contents(disk: &dyn Disk) -> Result<Option<VerifiedContents>> {
+    let directory = disk.data_directory();
+    if let Some(detail) = metadata::read_small_file(&*directory, CORRUPTION_MARKER_NAME)? {
+        return Err(StorageError::corrupt(String::from_utf8_lossy(&detail)));
+    }
+    let Some(manifest) = Manifest::read(&*directory)? else {
+        return match list_data_names(&*directory)?.first() {
+            Some(name) => Err(StorageError::corrupt(format!("{name} exists, but {MANIFEST_NAME} does not"))),
+            None => Ok(None),
+        };
+    };
+    if manifest.disk_id == 0 {
+        return Ok(None);
+    }
+
+    let log = RecoveredLog::scan(&*directory, &manifest)?;
+    let engine = disk.open_store()?;
+    let store_counts = CountedStore::read_counts(&*engine)?;
+    // Each side records how far the other had come, so neither can lose its end unnoticed while the other continues.
+    if store_counts.store_commit_count < log.counts.store_commit_count
+        || log.counts.wal_record_count < store_counts.wal_record_count
+    {
+        let detail = format!("the WAL ends at {:?}, but the store at {store_counts:?}", log.counts);
+        return Err(StorageError::corrupt(detail));
+    }
+    let counts = WriteCounts { store_commit_count: store_counts.store_commit_count, ..log.counts };
+    Ok(Some(VerifiedContents { manifest, log, engine, counts }))
+}
+
+/// Moves any data aside and creates an empty disk that is not yet activated.
+fn reset_disk(disk: &dyn Disk) -> Result<VerifiedContents> {
+    let directory = disk.data_directory();
+    let names = list_data_names(&*directory)?;
+    if !names.is_empty() {
+        disk.quarantine_entries(&names)?;
+    }
+    let counts = WriteCounts::default();
+    let wal_salt = disk.generate_random_number();
+    let manifest = Manifest { disk_id: 0, wal_salt, first_segment: 1, released_counts: counts };
+    manifest.write(&*directory)?;
+    let log = RecoveredLog::scan(&*directory, &manifest)?;
+    Ok(VerifiedContents { manifest, log, engine: disk.open_store()?, counts })
+}
+
+/// Lists the entries that hold data. The manifest is first, so that an interrupted quarantine leaves a corrupt disk.
+fn list_data_names(directory: &dyn Directory) -> Result<Vec<String>> {
+    let mut names = directory.list_names()?;
+    names.retain(|name| {
+        [MANIFEST_NAME, STORE_NAME, CORRUPTION_MARKER_NAME].contains(&name.as_str())
+            || wal::parse_segment_name(name).is_some()
+    });
+    names.sort_by_key(|name| name != MANIFEST_NAME);
+    Ok(names)
+}

@@ -1,0 +1,97 @@
+//! Numbers the commits of a store engine, so that a lost commit is detected.
+//!
+//! fjall silently truncates a journal at the first entry that does not decode, and still replays later journals.
+//! Each commit therefore inserts a marker key with its number and deletes the previous one. An intact store has exactly
+//! one marker: lost commits at the end leave an old number, and lost commits in the middle leave a second marker.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::{ScanVisitor, Store, StoreView, WriteBatch};
+use crate::disk_state::DiskState;
+use crate::error::{Result, StorageError};
+use crate::metadata::WriteCounts;
+
+const MARKER_PREFIX: u8 = 0;
+const DATA_PREFIX: u8 = 1;
+
+/// Adds commit markers to an engine, updates the sync counter, and records corruption that reads find.
+pub(crate) struct CountedStore<E: ?Sized = dyn Store> {
+    engine: Arc<E>,
+    state: Arc<DiskState>,
+    /// Serializes commits. It is true from the start of a commit until its success.
+    is_poisoned: Mutex<bool>,
+}
+
+impl<E: ?Sized> CountedStore<E> {
+    pub fn new(engine: Arc<E>, state: Arc<DiskState>) -> Self {
+        Self { engine, state, is_poisoned: Mutex::new(false) }
+    }
+}
+
+impl CountedStore {
+    /// Returns the number of commits in `engine`, and the number of WAL records at the time of the last one.
+    pub fn read_counts(engine: &dyn Store) -> Result<WriteCounts> {
+        let mut markers = Vec::new();
+        engine.scan(&[MARKER_PREFIX], &[MARKER_PREFIX + 1], &mut |key, value| {
+            markers.push((decode_count(&key[1..]), decode_count(&value)));
+            if markers.len() > 1 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        match markers[..] {
+            [] => Ok(WriteCounts::default()),
+            [(Some(store_commit_count), Some(wal_record_count))] => {
+                Ok(WriteCounts { wal_record_count, store_commit_count })
+            }
+            _ => Err(StorageError::corrupt(format!("the store lost commits: its commit markers are {markers:?}"))),
+        }
+    }
+}
+
+impl<E: StoreView + ?Sized> StoreView for CountedStore<E> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.engine.get(&encode_data_key(key)).inspect_err(|error| self.state.record_failure(error))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        self.engine
+            .scan(&encode_data_key(start), &encode_data_key(end), &mut |key, value| visit(&key[1..], value))
+            .inspect_err(|error| self.state.record_failure(error))
+    }
+}
+
+impl Store for CountedStore {
+    fn snapshot(&self) -> Arc<dyn StoreView> {
+        Arc::new(CountedStore::new(self.engine.snapshot(), Arc::clone(&self.state)))
+    }
+
+    fn commit(&self, batch: WriteBatch) -> Result<()> {
+        let mut is_poisoned = self.is_poisoned.lock();
+        if std::mem::replace(&mut *is_poisoned, true) {
+            return Err(StorageError::Poisoned { component: "store" });
+        }
+        let counts = self.state.counts();
+        let writes = batch.writes.into_iter().map(|(key, value)| (encode_data_key(&key), value)).collect();
+        let mut batch = WriteBatch { writes, size_bytes: batch.size_bytes };
+        batch.delete(encode_marker_key(counts.store_commit_count));
+        batch.put(encode_marker_key(counts.store_commit_count + 1), counts.wal_record_count.to_be_bytes().to_vec());
+        self.engine.commit(batch).inspect_err(|error| self.state.record_failure(error))?;
+        self.state.count_write(|counts| counts.store_commit_count += 1)?;
+        *is_poisoned = false;
+        Ok(())
+    }
+}
+
+fn encode_data_key(key: &[u8]) -> Vec<u8> {
+    [&[DATA_PREFIX], key].concat()
+}
+
+fn encode_marker_key(commit_count: u64) -> Vec<u8> {
+    [&[MARKER_PREFIX][..], &commit_count.to_be_bytes()].concat()
+}
+
+fn decode_count(bytes: &[u8]) -> Option<u64> {
+    bytes.try_into().ok().map(u64::from_be_bytes)
+}

@@ -1,0 +1,168 @@
+//! The store engine of a real disk: one keyspace of the LSM tree `fjall`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode, Readable, Snapshot};
+
+use super::{ScanVisitor, Store, StoreView, WriteBatch};
+use crate::error::{Result, StorageError};
+use crate::local_disk::read_disk_space;
+use crate::storage::StorageOptions;
+
+const KEYSPACE_NAME: &str = "data";
+const BLOCK_BYTES: u32 = 16 << 10;
+/// With one worker, flushes wait behind compactions. With two, one busy-loops while the other compacts.
+const WORKER_THREAD_COUNT: usize = 4;
+/// fjall's minimum. It bounds the journal that a start replays.
+const MAX_JOURNAL_BYTES: u64 = 64 << 20;
+const MAX_OPEN_TABLE_COUNT: usize = 256;
+const MAX_SEALED_MEMTABLE_COUNT: usize = 2;
+/// Disk space that a commit leaves for metadata files.
+const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
+const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct FjallStore {
+    keyspace: Keyspace,
+    database: Database,
+    path: Arc<Path>,
+}
+
+struct FjallSnapshot {
+    snapshot: Snapshot,
+    keyspace: Keyspace,
+    path: Arc<Path>,
+}
+
+impl FjallStore {
+    /// Opens the store in the directory `path`, or creates it.
+    pub fn open(path: PathBuf, options: &StorageOptions) -> Result<Self> {
+        let database = Database::builder(&path)
+            .worker_threads(WORKER_THREAD_COUNT)
+            .cache_size(options.block_cache_bytes)
+            .max_journaling_size(MAX_JOURNAL_BYTES)
+            .max_cached_files(Some(MAX_OPEN_TABLE_COUNT))
+            .open()
+            .map_err(|error| convert_error("open", &path, error))?;
+        let create_options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(options.memtable_bytes)
+                .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
+                // Ciphertext does not compress, and scans, the most frequent reads, do not use filters.
+                .data_block_compression_policy(CompressionPolicy::disabled())
+                .filter_policy(FilterPolicy::disabled())
+        };
+        let keyspace =
+            database.keyspace(KEYSPACE_NAME, create_options).map_err(|error| convert_error("open", &path, error))?;
+        Ok(Self { keyspace, database, path: path.into() })
+    }
+
+    fn create_snapshot(&self) -> FjallSnapshot {
+        FjallSnapshot { snapshot: self.database.snapshot(), keyspace: self.keyspace.clone(), path: self.path.clone() }
+    }
+
+    /// Waits until the journal and the next flush fit on the disk, since a failed write poisons the database.
+    fn wait_for_disk_space(&self, batch_bytes: u64) -> Result<()> {
+        let mut is_logged = false;
+        loop {
+            let required_bytes = 2 * batch_bytes + self.database.write_buffer_size() + MIN_AVAILABLE_BYTES;
+            let available_bytes = read_disk_space(&self.path)?.available_bytes;
+            if available_bytes >= required_bytes {
+                return Ok(());
+            }
+            if !std::mem::replace(&mut is_logged, true) {
+                tracing::warn!(available_bytes, required_bytes, "the disk is full; store commits wait for space");
+            }
+            std::thread::sleep(DISK_SPACE_POLL_INTERVAL);
+        }
+    }
+
+    fn write_batch(&self, batch: WriteBatch) -> fjall::Result<()> {
+        while self.keyspace.sealed_memtable_count() >= MAX_SEALED_MEMTABLE_COUNT {
+            // Fails if a worker has poisoned the database, after which no flush completes.
+            self.database.persist(PersistMode::Buffer)?;
+            std::thread::sleep(FLUSH_POLL_INTERVAL);
+        }
+        let mut engine_batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        for (key, value) in batch.writes {
+            match value {
+                Some(value) => engine_batch.insert(&self.keyspace, key, &value[..]),
+                None => engine_batch.remove(&self.keyspace, key),
+            }
+        }
+        engine_batch.commit()
+    }
+
+    /// Reads every block. fjall does not report why a worker failed, and a compaction that meets a damaged block
+    /// would fail again after each restart.
+    fn find_corruption(&self) -> Option<StorageError> {
+        let error = self.keyspace.iter().find_map(|entry| entry.key().err())?;
+        Some(convert_error("read", &self.path, error)).filter(|error| matches!(error, StorageError::Corrupt { .. }))
+    }
+}
+
+impl StoreView for FjallStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        // A read without a snapshot could see a part of a batch.
+        self.create_snapshot().get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        self.create_snapshot().scan(start, end, visit)
+    }
+}
+
+impl Store for FjallStore {
+    fn snapshot(&self) -> Arc<dyn StoreView> {
+        Arc::new(self.create_snapshot())
+    }
+
+    fn commit(&self, batch: WriteBatch) -> Result<()> {
+        self.wait_for_disk_space(batch.size_bytes() as u64)?;
+        self.write_batch(batch).map_err(|error| match convert_error("write", &self.path, error) {
+            error @ StorageError::Poisoned { .. } => self.find_corruption().unwrap_or(error),
+            error => error,
+        })
+    }
+}
+
+// Values are copied, because a reference to a small value would retain its whole block.
+impl StoreView for FjallSnapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let value = self.snapshot.get(&self.keyspace, key).map_err(|error| convert_error("read", &self.path, error))?;
+        Ok(value.as_deref().map(Bytes::copy_from_slice))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        if start >= end {
+            return Ok(());
+        }
+        for entry in self.snapshot.range(&self.keyspace, start..end) {
+            let (key, value) = entry.into_inner().map_err(|error| convert_error("read", &self.path, error))?;
+            if visit(&key, Bytes::copy_from_slice(&value)).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Separates failures of the environment, which a restart may cure, from damaged contents.
+fn convert_error(operation: &'static str, path: &Path, error: fjall::Error) -> StorageError {
+    use io::ErrorKind::{AlreadyExists, InvalidInput, NotFound};
+    match error {
+        fjall::Error::Io(cause) | fjall::Error::Storage(LsmError::Io(cause))
+            if cause.raw_os_error().is_some() && !matches!(cause.kind(), AlreadyExists | InvalidInput | NotFound) =>
+        {
+            StorageError::io(operation, path, cause)
+        }
+        fjall::Error::Poisoned => StorageError::Poisoned { component: "store" },
+        fjall::Error::Locked => StorageError::Locked { data_directory: path.to_owned() },
+        error => StorageError::corrupt(format!("cannot {operation} {}: {error}", path.display())),
+    }
+}

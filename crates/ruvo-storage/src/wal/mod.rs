@@ -1,0 +1,260 @@
+//! The write-ahead log: checksummed records in a sequence of segment files.
+
+mod record;
+mod recovery;
+mod segments;
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use self::record::Header;
+pub(crate) use self::recovery::RecoveredLog;
+use self::recovery::UsedSegment;
+use self::segments::SegmentPool;
+pub(crate) use self::segments::parse_segment_name;
+use crate::disk_state::DiskState;
+use crate::error::{Result, StorageError};
+use crate::file_system::File;
+use crate::metadata::WriteCounts;
+use crate::storage::StorageOptions;
+
+/// The maximum length of a record's payload.
+pub const MAX_RECORD_BYTES: usize = 1 << 30;
+/// The encoding buffer shrinks to this capacity after a larger record.
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+/// The location of a record. Later records have greater positions, and the default precedes them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WalPosition {
+    /// The sequence number of the segment.
+    pub segment: u64,
+    /// The byte offset in the segment.
+    pub offset: u64,
+}
+
+impl WalPosition {
+    /// Encodes the position, preserving its order.
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.segment) << 64 | u128::from(self.offset)).to_be_bytes()
+    }
+
+    /// Decodes the result of [`WalPosition::to_bytes`].
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        let value = u128::from_be_bytes(bytes);
+        Self { segment: (value >> 64) as u64, offset: value as u64 }
+    }
+}
+
+/// A node's write-ahead log. Any thread may call any method; reads and releases do not delay appends.
+pub struct Wal {
+    state: Arc<DiskState>,
+    salt: u64,
+    pool: Arc<SegmentPool>,
+    /// The retained segments by sequence number; the last one receives appends. Never held during a file operation.
+    segments: Mutex<BTreeMap<u64, UsedSegment>>,
+    /// The encoding buffer, which serializes appends. A failed append leaves `None`.
+    append_buffer: Mutex<Option<Vec<u8>>>,
+    release_lock: Mutex<()>,
+    preparation_thread: OnceLock<(SyncSender<()>, JoinHandle<()>)>,
+}
+
+impl Wal {
+    /// Appends one record, the concatenation of `parts`, and returns when it is durable.
+    ///
+    /// A record is atomic: after a crash it is either complete or absent. After an error, every append fails.
+    /// Panics if the record exceeds [`MAX_RECORD_BYTES`].
+    pub fn append(&self, parts: &[impl AsRef<[u8]>]) -> Result<WalPosition> {
+        let payload_length = record::sum_lengths(parts);
+        assert!(payload_length <= MAX_RECORD_BYTES, "record length {payload_length} exceeds {MAX_RECORD_BYTES}");
+        let mut buffer_slot = self.append_buffer.lock();
+        let mut buffer = buffer_slot.take().ok_or(StorageError::Poisoned { component: "WAL" })?;
+
+        let record_length = record::compute_record_length(payload_length);
+        let mut tail = self.clone_last_segment();
+        if tail.end_offset > 0 && tail.end_offset + record_length > tail.segment.length {
+            tail = self.start_segment()?;
+        }
+        let position = WalPosition { segment: tail.segment.sequence, offset: tail.end_offset };
+        let mut counts = self.state.counts();
+        counts.wal_record_count += 1;
+        record::encode_record(&mut buffer, self.salt, position, counts, parts);
+        tail.segment.file.write_at(position.offset, &buffer)?;
+        tail.segment.file.sync()?;
+        self.state.count_write(|counts| counts.wal_record_count += 1)?;
+
+        // A new segment becomes visible only now, so that a crash cannot move `end_position` backwards.
+        tail.end_offset += record_length;
+        self.segments.lock().insert(position.segment, tail);
+        buffer.clear();
+        buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+        *buffer_slot = Some(buffer);
+        Ok(position)
+    }
+
+    /// Reads and verifies `length` bytes at `offset` in the payload of the record at `position`.
+    ///
+    /// Returns `None` if the record was released. Panics if the range exceeds the payload.
+    pub fn read(&self, position: WalPosition, offset: usize, length: usize) -> Result<Option<Bytes>> {
+        let find_file = || self.segments.lock().get(&position.segment).map(|used| Arc::clone(&used.segment.file));
+        let Some(file) = find_file() else { return Ok(None) };
+        let result = self.read_record(&*file, position, |payload_length| {
+            let end = offset + length;
+            assert!(end <= payload_length, "range end {end} exceeds payload_length {payload_length} at {position:?}");
+            offset..end
+        });
+        // A concurrent release may have recycled the file.
+        if find_file().is_none() {
+            return Ok(None);
+        }
+        result.map(|(_, payload)| Some(payload)).inspect_err(|error| self.state.record_failure(error))
+    }
+
+    /// Visits the retained records at or after `start`, in order. `WalPosition::default()` selects all of them.
+    ///
+    /// Releases wait until it returns, so `visit` must not call [`Wal::release_before`].
+    pub fn replay<E: From<StorageError>>(
+        &self,
+        start: WalPosition,
+        mut visit: impl FnMut(WalPosition, Bytes) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        let _release_guard = self.release_lock.lock();
+        let segments: Vec<_> = self.segments.lock().range(start.segment..).map(|(_, used)| used.clone()).collect();
+        for UsedSegment { segment, end_offset, .. } in segments {
+            let mut position = WalPosition { segment: segment.sequence, offset: 0 };
+            while position.offset < end_offset {
+                let (header, payload) = self
+                    .read_record(&*segment.file, position, |payload_length| 0..payload_length)
+                    .inspect_err(|error| self.state.record_failure(error))?;
+                if position >= start {
+                    visit(position, payload)?;
+                }
+                position.offset += header.record_length();
+            }
+        }
+        Ok(())
+    }
+
+    /// Discards the segments that contain only records before `position`, except the last segment.
+    ///
+    /// Call it after the store commit that replaces those records: from then on, a store without that commit is
+    /// corrupt. It syncs files if it discards a segment, so run it on [`crate::JobQueue::StoreWrite`].
+    pub fn release_before(&self, position: WalPosition) -> Result<()> {
+        let _release_guard = self.release_lock.lock();
+        let (first_segment, wal_record_count) = {
+            let segments = self.segments.lock();
+            match segments.range(..=position.segment).next_back() {
+                Some((&sequence, used)) if segments.range(..sequence).next().is_some() => {
+                    (sequence, used.preceding_record_count)
+                }
+                _ => return Ok(()),
+            }
+        };
+        let released_counts = WriteCounts { wal_record_count, ..self.state.counts() };
+        let result = self.state.update_manifest(|manifest| {
+            manifest.first_segment = first_segment;
+            manifest.released_counts = released_counts;
+        });
+        match result {
+            // The segments stay retained, and the next call tries again.
+            Err(error) if error.is_disk_full() => return Ok(()),
+            result => result?,
+        }
+        let released_segments: Vec<_> = self.segments.lock().extract_if(..first_segment, |_, _| true).collect();
+        released_segments.into_iter().try_for_each(|(_, used)| self.pool.recycle_segment(used.segment))
+    }
+
+    /// A position after every existing record, and not after any future one.
+    pub fn end_position(&self) -> WalPosition {
+        let tail = self.clone_last_segment();
+        WalPosition { segment: tail.segment.sequence, offset: tail.end_offset }
+    }
+
+    /// The size of the retained records at or after `start`, with their headers.
+    pub fn count_bytes_from(&self, start: WalPosition) -> u64 {
+        let segments = self.segments.lock();
+        let lengths = segments.range(start.segment..).map(|(&sequence, used)| {
+            used.end_offset.saturating_sub(if sequence == start.segment { start.offset } else { 0 })
+        });
+        lengths.sum()
+    }
+
+    pub(crate) fn open(state: Arc<DiskState>, log: RecoveredLog, options: &StorageOptions) -> Result<Self> {
+        log.persist_tail()?;
+        let manifest = state.manifest();
+        let last_segment = log.used_segments.last().map(|used| used.segment.clone());
+        let directory = Arc::clone(&state.data_directory);
+        let pool = SegmentPool::open(directory, options, manifest.first_segment, last_segment, log.spare_segments)?;
+        let wal = Self {
+            state,
+            salt: manifest.wal_salt,
+            pool: Arc::new(pool),
+            segments: Mutex::new(log.used_segments.into_iter().map(|used| (used.segment.sequence, used)).collect()),
+            append_buffer: Mutex::new(Some(Vec::new())),
+            release_lock: Mutex::new(()),
+            preparation_thread: OnceLock::new(),
+        };
+        if wal.segments.lock().is_empty() {
+            let used = wal.start_segment()?;
+            wal.segments.lock().insert(used.segment.sequence, used);
+        }
+        wal.pool.prepare_reserve()?;
+        Ok(wal)
+    }
+
+    /// Prepares segments in the background from now on. Without this thread, an append creates them.
+    pub(crate) fn spawn_preparation_thread(&self) -> std::io::Result<()> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let pool = Arc::clone(&self.pool);
+        let thread = std::thread::Builder::new().name("wal-prepare".to_owned()).spawn(move || {
+            for () in std::iter::once(()).chain(receiver) {
+                // An append that finds no segment repeats the attempt and reports its error.
+                if let Err(error) = pool.prepare_segment().and_then(|()| pool.prepare_reserve()) {
+                    tracing::warn!(%error, "cannot prepare a WAL segment");
+                }
+            }
+        })?;
+        self.preparation_thread.get_or_init(|| (sender, thread));
+        Ok(())
+    }
+
+    fn clone_last_segment(&self) -> UsedSegment {
+        self.segments.lock().last_key_value().expect("the last segment is never released").1.clone()
+    }
+
+    fn start_segment(&self) -> Result<UsedSegment> {
+        let segment = self.pool.take_segment()?;
+        let used = UsedSegment { segment, end_offset: 0, preceding_record_count: self.state.counts().wal_record_count };
+        if let Some((sender, _)) = self.preparation_thread.get() {
+            // A full channel already holds a request.
+            let _ = sender.try_send(());
+        }
+        Ok(used)
+    }
+
+    fn read_record(
+        &self,
+        file: &dyn File,
+        position: WalPosition,
+        select_range: impl FnOnce(usize) -> std::ops::Range<usize>,
+    ) -> Result<(Header, Bytes)> {
+        let create_error = || StorageError::corrupt(format!("the WAL record at {position:?} fails verification"));
+        let header = Header::read(file, self.salt, position)?.ok_or_else(create_error)?;
+        let payload = header.read_payload(file, position.offset, select_range(header.payload_length))?;
+        Ok((header, payload.ok_or_else(create_error)?))
+    }
+}
+
+impl Drop for Wal {
+    /// Stops the preparation thread, so that no file changes after the data directory is unlocked.
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.preparation_thread.take() {
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
+}

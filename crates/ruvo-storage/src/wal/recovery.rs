@@ -1,0 +1,132 @@
+//! Finds the end of the WAL, and distinguishes a torn write from corruption.
+//!
+//! Only one record is ever written but not synced. So an invalid record is a torn write only if no later record
+//! exists. A damaged last record looks the same here; the sync counter and the store's commit marker detect that.
+
+use std::sync::Arc;
+
+use super::WalPosition;
+use super::record::{ALIGNMENT_BYTES, HEADER_BYTES, Header};
+use super::segments::{Segment, parse_segment_name};
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, File};
+use crate::metadata::{Manifest, WriteCounts};
+
+/// The verified segments of a WAL.
+pub(crate) struct RecoveredLog {
+    /// The number of records ever appended, and of store commits before the last record or release.
+    pub counts: WriteCounts,
+    /// The segments up to the one with the last record.
+    pub(super) used_segments: Vec<UsedSegment>,
+    /// The later segments, which have no records.
+    pub(super) spare_segments: Vec<Segment>,
+    last_record_offset: u64,
+}
+
+/// A segment and the extent of its records.
+#[derive(Clone)]
+pub(super) struct UsedSegment {
+    pub segment: Segment,
+    pub end_offset: u64,
+    /// The number of records in all earlier segments, including released ones.
+    pub preceding_record_count: u64,
+}
+
+impl RecoveredLog {
+    /// Verifies every record from `manifest.first_segment` on, without changing any file.
+    pub fn scan(directory: &dyn Directory, manifest: &Manifest) -> Result<Self> {
+        let mut log = Self {
+            counts: manifest.released_counts,
+            used_segments: Vec::new(),
+            spare_segments: Vec::new(),
+            last_record_offset: 0,
+        };
+        for name in directory.list_names()? {
+            if let Some(sequence) = parse_segment_name(&name).filter(|&sequence| sequence >= manifest.first_segment)
+                && let Some(file) = directory.open_file(&name)?
+            {
+                log.scan_segment(Segment { sequence, length: file.read_length()?, file }, manifest.wal_salt)?;
+            }
+        }
+        for (segment, start_offset) in log.list_unused_ranges() {
+            log.check_no_later_record(segment, start_offset, manifest.wal_salt)?;
+        }
+        Ok(log)
+    }
+
+    /// Makes the end of the log durable as it was found.
+    pub(super) fn persist_tail(&self) -> Result<()> {
+        // The last record may be only in the page cache, even marked clean if its sync failed, so write it again.
+        if let Some(UsedSegment { segment, end_offset, .. }) = self.used_segments.last()
+            && let length = (end_offset - self.last_record_offset) as usize
+            && let Some(record) = segment.file.read_at(self.last_record_offset, length)?
+        {
+            segment.file.write_at(self.last_record_offset, &record)?;
+        }
+        // Erase a torn record's header, so that a second torn write cannot complete that record.
+        for (segment, start_offset) in self.list_unused_ranges().take(2) {
+            if start_offset + HEADER_BYTES as u64 <= segment.length {
+                segment.file.write_at(start_offset, &[0; HEADER_BYTES])?;
+            }
+            segment.file.sync()?;
+        }
+        Ok(())
+    }
+
+    fn scan_segment(&mut self, segment: Segment, salt: u64) -> Result<()> {
+        let preceding_record_count = self.counts.wal_record_count;
+        let mut position = WalPosition { segment: segment.sequence, offset: 0 };
+        while let Some(header) = read_valid_header(&segment.file, salt, position)? {
+            if header.counts.wal_record_count != self.counts.wal_record_count + 1 {
+                return Err(self.create_gap_error(header, position));
+            }
+            self.counts = WriteCounts {
+                wal_record_count: header.counts.wal_record_count,
+                store_commit_count: header.counts.store_commit_count.max(self.counts.store_commit_count),
+            };
+            self.last_record_offset = position.offset;
+            position.offset += header.record_length();
+        }
+        if position.offset == 0 {
+            self.spare_segments.push(segment);
+        } else {
+            self.spare_segments.clear();
+            self.used_segments.push(UsedSegment { segment, end_offset: position.offset, preceding_record_count });
+        }
+        Ok(())
+    }
+
+    /// Returns each segment that has space after the last record, and the offset of that space.
+    fn list_unused_ranges(&self) -> impl Iterator<Item = (&Segment, u64)> {
+        let tail = self.used_segments.last().map(|used| (&used.segment, used.end_offset));
+        tail.into_iter().chain(self.spare_segments.iter().map(|segment| (segment, 0)))
+    }
+
+    fn check_no_later_record(&self, segment: &Segment, start_offset: u64, salt: u64) -> Result<()> {
+        let length = segment.length.saturating_sub(start_offset) as usize;
+        let bytes = segment.file.read_at(start_offset, length)?.unwrap_or_default();
+        for (index, candidate) in bytes.windows(HEADER_BYTES).enumerate().step_by(ALIGNMENT_BYTES) {
+            let position = WalPosition { segment: segment.sequence, offset: start_offset + index as u64 };
+            if let Some(header) = Header::decode(candidate, salt, position)
+                && header.counts.wal_record_count > self.counts.wal_record_count + 1
+            {
+                return Err(self.create_gap_error(header, position));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_gap_error(&self, header: Header, position: WalPosition) -> StorageError {
+        StorageError::corrupt(format!(
+            "WAL record {} is damaged or missing, but record {} exists at {position:?}",
+            self.counts.wal_record_count + 1,
+            header.counts.wal_record_count,
+        ))
+    }
+}
+
+/// Returns the header at `position` if its whole record is valid.
+fn read_valid_header(file: &Arc<dyn File>, salt: u64, position: WalPosition) -> Result<Option<Header>> {
+    let Some(header) = Header::read(&**file, salt, position)? else { return Ok(None) };
+    Ok(header.read_payload(&**file, position.offset, 0..header.payload_length)?.map(|_| header))
+}

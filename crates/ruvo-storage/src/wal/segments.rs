@@ -1,0 +1,162 @@
+//! Creates, recycles and reserves WAL segment files.
+//!
+//! A sync after overwriting written blocks needs no file system journal commit, and is twice as fast as one after an
+//! append. So a segment is zero-filled or recycled, and has its final name, before the first record goes into it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::file_system::{Directory, File};
+use crate::storage::StorageOptions;
+
+const SEGMENT_PREFIX: &str = "wal-";
+const RESERVE_NAME: &str = "reserve";
+const TEMPORARY_NAME: &str = "segment.tmp";
+/// Released segments beyond this number are deleted.
+const MAX_SPARE_SEGMENT_COUNT: usize = 4;
+/// Zeros are synced in steps of this size, so that an append never waits for the disk to write more of them.
+const ZERO_FILL_STEP_BYTES: u64 = 1 << 20;
+
+/// A segment file. Records fill `length`; only a record that is larger than an empty segment extends it.
+#[derive(Clone)]
+pub(super) struct Segment {
+    pub sequence: u64,
+    pub length: u64,
+    pub file: Arc<dyn File>,
+}
+
+/// The segments that are ready for records, in sequence order.
+pub(super) struct SegmentPool {
+    directory: Arc<dyn Directory>,
+    options: StorageOptions,
+    spare_segments: Mutex<VecDeque<Segment>>,
+    /// Held during file operations. Locked before `spare_segments`, which is never held for long.
+    allocator: Mutex<Allocator>,
+}
+
+struct Allocator {
+    next_sequence: u64,
+    next_length: u64,
+}
+
+/// Returns the sequence number of the segment file `name`.
+pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
+    let sequence = u64::from_str_radix(name.strip_prefix(SEGMENT_PREFIX)?, 16).ok()?;
+    (format_segment_name(sequence) == name).then_some(sequence)
+}
+
+fn format_segment_name(sequence: u64) -> String {
+    format!("{SEGMENT_PREFIX}{sequence:016x}")
+}
+
+impl SegmentPool {
+    /// Creates a pool that continues after `last_segment`, and deletes the segments before `first_sequence`.
+    pub fn open(
+        directory: Arc<dyn Directory>,
+        options: &StorageOptions,
+        first_sequence: u64,
+        last_segment: Option<Segment>,
+        spare_segments: Vec<Segment>,
+    ) -> Result<Self> {
+        for name in directory.list_names()? {
+            if parse_segment_name(&name).is_some_and(|sequence| sequence < first_sequence) {
+                directory.remove_file(&name)?;
+            }
+        }
+        // The previous process may have ended between a rename and its sync.
+        directory.sync()?;
+        let last_segment = spare_segments.last().or(last_segment.as_ref());
+        let allocator = Allocator {
+            next_sequence: last_segment.map_or(first_sequence, |segment| segment.sequence + 1),
+            next_length: last_segment
+                .map_or(0, |segment| segment.length)
+                .clamp(options.min_segment_bytes, options.max_segment_bytes),
+        };
+        let spare_segments = Mutex::new(spare_segments.into());
+        Ok(Self { directory, options: options.clone(), spare_segments, allocator: Mutex::new(allocator) })
+    }
+
+    /// Removes the next segment from the pool. It is created now only if the background preparation lags.
+    pub fn take_segment(&self) -> Result<Segment> {
+        loop {
+            if let Some(segment) = self.spare_segments.lock().pop_front() {
+                return Ok(segment);
+            }
+            match self.prepare_segment() {
+                Err(error) if error.is_disk_full() && self.convert_reserve()? => {}
+                result => result?,
+            }
+        }
+    }
+
+    /// Creates a segment unless the pool has one.
+    pub fn prepare_segment(&self) -> Result<()> {
+        let mut allocator = self.allocator.lock();
+        if !self.spare_segments.lock().is_empty() {
+            return Ok(());
+        }
+        let length = allocator.next_length;
+        let file = self.create_temporary_file(|file| {
+            let zeros = vec![0; length.min(ZERO_FILL_STEP_BYTES) as usize];
+            (0..length).step_by(zeros.len()).try_for_each(|offset| {
+                file.write_at(offset, &zeros[..zeros.len().min((length - offset) as usize)])?;
+                file.sync()
+            })
+        })?;
+        allocator.next_length = (2 * length).min(self.options.max_segment_bytes);
+        self.add_spare_segment(&mut allocator, TEMPORARY_NAME, file, length)
+    }
+
+    /// Creates the reserve unless it exists or the disk is full.
+    pub fn prepare_reserve(&self) -> Result<()> {
+        let _allocator = self.allocator.lock();
+        if self.options.wal_reserve_bytes == 0 || self.directory.open_file(RESERVE_NAME)?.is_some() {
+            return Ok(());
+        }
+        let length = self.options.wal_reserve_bytes;
+        match self.create_temporary_file(|file| file.allocate(length).and_then(|()| file.sync())) {
+            Ok(_) => self.directory.rename_file(TEMPORARY_NAME, RESERVE_NAME),
+            Err(error) if error.is_disk_full() => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reuses a released segment, or deletes it if it has an outdated size or the pool is full.
+    pub fn recycle_segment(&self, segment: Segment) -> Result<()> {
+        let mut allocator = self.allocator.lock();
+        let name = format_segment_name(segment.sequence);
+        if segment.length < allocator.next_length || self.spare_segments.lock().len() >= MAX_SPARE_SEGMENT_COUNT {
+            return self.directory.remove_file(&name);
+        }
+        self.add_spare_segment(&mut allocator, &name, segment.file, segment.length)
+    }
+
+    /// Renames the reserve to a segment, so that no other writer can take its space. Returns false if there is none.
+    fn convert_reserve(&self) -> Result<bool> {
+        let mut allocator = self.allocator.lock();
+        let Some(file) = self.directory.open_file(RESERVE_NAME)? else { return Ok(false) };
+        let length = file.read_length()?;
+        tracing::warn!(reserve_bytes = length, "the disk is full; the WAL continues in its reserve");
+        self.add_spare_segment(&mut allocator, RESERVE_NAME, file, length).map(|()| true)
+    }
+
+    fn create_temporary_file(&self, fill: impl FnOnce(&dyn File) -> Result<()>) -> Result<Arc<dyn File>> {
+        let file = self.directory.create_file(TEMPORARY_NAME)?;
+        match fill(&*file) {
+            Ok(()) => Ok(file),
+            Err(error) => self.directory.remove_file(TEMPORARY_NAME).and(Err(error)),
+        }
+    }
+
+    fn add_spare_segment(&self, allocator: &mut Allocator, name: &str, file: Arc<dyn File>, length: u64) -> Result<()> {
+        let sequence = allocator.next_sequence;
+        self.directory.rename_file(name, &format_segment_name(sequence))?;
+        self.directory.sync()?;
+        allocator.next_sequence += 1;
+        self.spare_segments.lock().push_back(Segment { sequence, length, file });
+        Ok(())
+    }
+}
