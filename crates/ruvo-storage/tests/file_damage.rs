@@ -1,0 +1,187 @@
+//! Damages each file of a real data directory, and checks that the damage is harmless or detected.
+//!
+//! Each file is deleted, and is truncated and has a bit flipped at a sample of offsets. The ignored test covers every
+//! offset: run it with `cargo test --release -p ruvo-storage --test file_damage -- --ignored` after upgrading fjall.
+#![cfg(test)]
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use common::{verify_records, write_record};
+use rayon::prelude::*;
+use ruvo_storage::{DiskCondition, Storage, StorageError, StorageOptions};
+use tempfile::TempDir;
+
+const RECORD_COUNT: u64 = 58;
+/// fjall extends a journal to 64 MiB without writing it.
+const MAX_FILE_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    Delete,
+    Truncate { length: usize },
+    FlipBit { offset: usize, bit_index: usize },
+}
+
+/// The relative path and contents of each file, or `None` for a directory, in creation order.
+type Tree = Vec<(PathBuf, Option<Vec<u8>>)>;
+
+fn create_temporary_directory() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
+}
+
+fn open_storage(root: &Path) -> Result<Storage, StorageError> {
+    let options = StorageOptions {
+        min_segment_bytes: 4 << 10,
+        max_segment_bytes: 4 << 10,
+        wal_reserve_bytes: 4 << 10,
+        memtable_bytes: 8 << 10,
+        ..StorageOptions::default()
+    };
+    Storage::open(&root.join("data"), &root.join("run"), &options)
+}
+
+fn read_tree(root: &Path, relative_path: &Path, tree: &mut Tree) {
+    for entry in fs::read_dir(root.join(relative_path)).unwrap() {
+        let path = relative_path.join(entry.unwrap().file_name());
+        if root.join(&path).is_dir() {
+            tree.push((path.clone(), None));
+            read_tree(root, &path, tree);
+        } else {
+            let mut contents = fs::read(root.join(&path)).unwrap();
+            contents.truncate(MAX_FILE_BYTES);
+            tree.push((path, Some(contents)));
+        }
+    }
+}
+
+/// Returns a disk with released and retained WAL segments, tables, and commits that are only in the journal.
+fn create_tree() -> Tree {
+    let directory = create_temporary_directory();
+    let storage = open_storage(directory.path()).unwrap();
+    storage.activate().unwrap();
+    for index in 0..RECORD_COUNT {
+        write_record(&storage, index, || ()).unwrap();
+        // Lets background flushes run between commits.
+        std::thread::sleep(std::time::Duration::from_millis(3));
+    }
+    drop(storage);
+    let mut tree = Tree::new();
+    read_tree(directory.path(), Path::new(""), &mut tree);
+    tree
+}
+
+fn write_damaged_tree(tree: &Tree, damaged_path: &Path, damage: Damage) -> TempDir {
+    let directory = create_temporary_directory();
+    for (path, contents) in tree {
+        let path = directory.path().join(path);
+        contents.as_ref().map_or_else(|| fs::create_dir(&path), |contents| fs::write(&path, contents)).unwrap();
+    }
+    let path = directory.path().join(damaged_path);
+    let file = fs::File::options().read(true).write(true).open(&path).unwrap();
+    match damage {
+        Damage::Delete => fs::remove_file(path).unwrap(),
+        Damage::Truncate { length } => file.set_len(length as u64).unwrap(),
+        Damage::FlipBit { offset, bit_index } => {
+            let mut byte = [0];
+            file.read_exact_at(&mut byte, offset as u64).unwrap();
+            file.write_all_at(&[byte[0] ^ 1 << bit_index], offset as u64).unwrap();
+        }
+    }
+    directory
+}
+
+/// Returns whether the damage was detected. Panics or fails if it was neither detected nor harmless.
+fn check_damaged_disk(root: &Path) -> Result<bool, StorageError> {
+    let storage = open_storage(root)?;
+    let is_data_lost = storage.condition().is_data_lost();
+    let expected_count = if is_data_lost { 0 } else { RECORD_COUNT };
+    let end_count = expected_count + 3;
+    let result = verify_records(&storage).and_then(|record_count| {
+        assert_eq!(record_count, expected_count);
+        storage.activate()?;
+        (record_count..end_count).try_for_each(|index| write_record(&storage, index, || ()))?;
+        verify_records(&storage).map(|record_count| assert_eq!(record_count, end_count))
+    });
+    drop(storage);
+    match result {
+        Err(StorageError::Corrupt { .. }) if !is_data_lost => {
+            assert_eq!(open_storage(root)?.condition(), DiskCondition::Corrupt);
+            Ok(true)
+        }
+        result => result.map(|()| is_data_lost),
+    }
+}
+
+fn check_each_file(max_offset_count: usize) {
+    let tree = create_tree();
+    let mut failures = Vec::new();
+    for (path, contents) in &tree {
+        let Some(contents) = contents else { continue };
+        let used_length =
+            contents.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 64).min(contents.len());
+        let mut damages = vec![Damage::Delete];
+        for offset in (0..used_length).rev().step_by(used_length.div_ceil(max_offset_count).max(1)) {
+            damages.extend([Damage::Truncate { length: offset }, Damage::FlipBit { offset, bit_index: offset % 8 }]);
+        }
+        let results: Vec<_> = damages
+            .par_iter()
+            .map(|&damage| {
+                let directory = write_damaged_tree(&tree, path, damage);
+                match std::panic::catch_unwind(|| check_damaged_disk(directory.path())) {
+                    Ok(Ok(is_detected)) => Ok(is_detected),
+                    Ok(Err(error)) => Err(format!("{path:?}, {damage:?}: {error}")),
+                    Err(_) => Err(format!("{path:?}, {damage:?}: panic")),
+                }
+            })
+            .collect();
+        let detected_count = results.iter().filter(|result| **result == Ok(true)).count();
+        println!("{}: detected {detected_count} of {} damages", path.display(), results.len());
+        failures.extend(results.into_iter().filter_map(Result::err));
+    }
+    assert!(failures.is_empty(), "{} damages were mishandled:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn damage_at_sampled_offsets_is_harmless_or_detected() {
+    check_each_file(24);
+}
+
+#[test]
+#[ignore = "opens about 200,000 damaged disks"]
+fn damage_at_every_offset_is_harmless_or_detected() {
+    check_each_file(usize::MAX);
+}
+
+#[test]
+fn lost_data_is_moved_aside_and_other_files_stay() {
+    let directory = write_damaged_tree(&create_tree(), Path::new("data/manifest"), Damage::Delete);
+    let data_directory = directory.path().join("data");
+    fs::write(data_directory.join("notes.txt"), "the operator's file").unwrap();
+    assert_eq!(open_storage(directory.path()).unwrap().condition(), DiskCondition::Corrupt);
+    assert!(data_directory.join("quarantine-1/store/0.jnl").exists());
+    assert!(data_directory.join("notes.txt").exists());
+}
+
+#[test]
+fn data_directory_is_locked_until_the_last_handle_is_dropped() {
+    let directory = create_temporary_directory();
+    let snapshot = open_storage(directory.path()).unwrap().store.snapshot();
+    assert!(matches!(open_storage(directory.path()), Err(StorageError::Locked { .. })));
+    drop(snapshot);
+    open_storage(directory.path()).unwrap();
+}
+
+#[test]
+fn later_format_version_is_refused_without_a_reset() {
+    let directory = create_temporary_directory();
+    drop(open_storage(directory.path()).unwrap());
+    let mut manifest = b"RUVO\x02\0\0\0".to_vec();
+    manifest.extend(crc32fast::hash(&manifest).to_le_bytes());
+    fs::write(directory.path().join("data/manifest"), manifest).unwrap();
+    assert!(matches!(open_storage(directory.path()), Err(StorageError::UnsupportedVersion { version: 2, .. })));
+    assert!(!directory.path().join("data/quarantine-1").exists());
+}
