@@ -66,7 +66,7 @@ fn damage_is_harmless_or_detected() {
         match verify_records(&storage) {
             Ok(found_count) if storage.condition().is_data_lost() => assert_eq!(found_count, 0),
             Ok(found_count) => assert_eq!((storage.condition(), found_count), (DiskCondition::Current, record_count)),
-            Err(_) => return disk.open().unwrap().condition() == DiskCondition::Corrupt || panic!("seed {seed}"),
+            Err(_) => return open_expecting(&disk, DiskCondition::Corrupt).condition().is_data_lost(),
         }
         storage.condition().is_data_lost()
     });
