@@ -1,0 +1,77 @@
+//! Failure detection, address selection and backoff.
+
+use std::time::Duration;
+
+use ruvo_protocol::wire::client_message::Kind as Client;
+use ruvo_protocol::wire::server_message::Kind as Server;
+use ruvo_protocol::wire::{Error, ErrorCode, Pong, Redirect};
+use ruvo_session::{Action, Session, SessionOptions};
+
+use crate::fixture::Fixture;
+
+#[test]
+fn waiting_device_leaves_a_silent_node_within_a_second() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.send_operation();
+    let (address, delay) = fixture.wait_for_connect();
+    assert_eq!((address.as_str(), delay), ("b", Duration::from_millis(900)));
+}
+
+#[test]
+fn idle_device_sends_only_keepalives() {
+    let (messages, delay) = Fixture::start_logged_in(false).wait_for_frame();
+    assert!(matches!(messages[..], [Client::Ping(_)]));
+    assert_eq!(delay, SessionOptions::default().keepalive_interval);
+}
+
+#[test]
+fn node_that_slows_down_keeps_the_device_until_the_stall_timeout() {
+    let mut fixture = Fixture::start_logged_in(false);
+    let start = fixture.now;
+    fixture.send_operation();
+    fixture.take_messages();
+    let mut latency = Duration::from_millis(400);
+    let mut ping_count = 0;
+    while let Action::Transmit(_) = fixture.wait_for_action() {
+        fixture.now += latency;
+        fixture.session.handle_timeout(fixture.now);
+        fixture.receive(Server::Pong(Pong::default()));
+        latency = (latency * 2).min(Duration::from_secs(3));
+        ping_count += 1;
+    }
+    assert!(fixture.now - start >= SessionOptions::default().stall_timeout);
+    assert!(ping_count <= 8, "ping_count {ping_count}");
+}
+
+#[test]
+fn connect_timeouts_start_short_and_grow() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.wait_for_connect();
+    let delays: Vec<_> = (0..8).map(|_| fixture.wait_for_connect().1).collect();
+    assert_eq!(delays[0], Duration::from_millis(500));
+    assert!(delays.is_sorted() && delays[7] > Duration::from_secs(8), "{delays:?}");
+}
+
+#[test]
+fn nodes_that_redirect_to_each_other_do_not_hide_a_third() {
+    let mut fixture = Fixture::new(|_| {});
+    let redirect = |addresses: [&str; 2]| Server::Redirect(Redirect { addresses: addresses.map(str::to_owned).into() });
+    assert_eq!(fixture.wait_for_connect().0, "a");
+    fixture.receive(redirect(["b", "c"]));
+    assert_eq!(fixture.wait_for_connect(), ("b".to_owned(), Duration::ZERO));
+    fixture.receive(redirect(["a", "c"]));
+    assert_eq!(fixture.wait_for_connect().0, "c");
+}
+
+#[test]
+fn refused_login_waits_for_the_requested_delay() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.wait_for_connect();
+    fixture.receive(Server::Error(Error::new(ErrorCode::Overloaded, "").with_retry_delay(Duration::from_secs(9))));
+    assert!((9..18).contains(&fixture.wait_for_connect().1.as_secs()));
+}
+
+#[test]
+fn session_stays_small() {
+    assert!(size_of::<Session>() <= 1_024, "{} bytes", size_of::<Session>());
+}

@@ -1,0 +1,7 @@
+//! Drives a session with scripted relay messages, on a virtual clock.
+
+mod delivery;
+mod failover;
+mod fixture;
+mod login;
+mod sends;
