@@ -1,0 +1,7 @@
+//! Generates the Rust types of the `.proto` files.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let descriptors = protox::compile(["operation.proto", "state.proto"], ["proto"])?;
+    Ok(prost_build::Config::new().bytes(["."]).compile_fds(descriptors)?)
+}

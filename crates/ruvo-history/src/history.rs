@@ -1,0 +1,137 @@
+//! The engine. Its methods are in submodules, by task.
+
+mod apply;
+mod create;
+mod outbox;
+mod query;
+mod state;
+mod sync;
+
+use std::collections::BTreeSet;
+
+pub use create::{Change, Created, Draft, StateScope};
+pub use outbox::Sealed;
+pub use query::{ConversationSummary, Digest, Member, Message};
+use ruvo_protocol::{AccountId, DeviceAddress};
+use state::WorkingSet;
+pub use sync::{SyncCursor, SyncFilter, SyncPage, SyncRequest};
+
+use crate::merge::Subject;
+use crate::{
+    ConversationId, Dot, HistoryError, HistoryStore, Identity, Lane, MembershipCache, OperationHandle, Record,
+    StoreError, Stream,
+};
+
+/// The records that a scan loads at once.
+const SCAN_PAGE_SIZE: usize = 512;
+
+/// One device's conversations, for the duration of one transaction of its store.
+///
+/// - An own operation goes through [`create`](Self::create), where it takes effect as pending, and
+///   [`seal`](Self::seal) at upload.
+/// - Other devices' operations go through [`apply`](Self::apply), in any order and any number of times.
+///
+/// Each call leaves the store consistent. After a [`HistoryError::Store`], drop this value and roll back.
+pub struct History<'a> {
+    store: &'a mut dyn HistoryStore,
+    membership_cache: &'a mut MembershipCache,
+    local_device: LocalDevice,
+    working_set: WorkingSet,
+    changes: Changes,
+}
+
+/// The device that owns the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LocalDevice {
+    /// Its account and index.
+    pub address: DeviceAddress,
+    /// Its current incarnation.
+    pub incarnation: u64,
+}
+
+/// What the calls since the last [`History::take_changes`] did.
+#[derive(Clone, Debug, Default)]
+pub struct Changes {
+    /// The received operations that were applied at once or left the causal buffer.
+    pub applied_count: u64,
+    /// The received operations that were new, buffered or not, and those that gained their missing content.
+    pub new_operations: Vec<OperationHandle>,
+    /// The conversations in which anything changed.
+    pub conversations: BTreeSet<ConversationId>,
+    /// The messages that appeared, changed or disappeared, possibly with repetitions.
+    pub messages: Vec<(ConversationId, Identity)>,
+    /// The groups whose membership operations changed.
+    pub memberships: BTreeSet<ConversationId>,
+    /// The equivocations that were found.
+    pub conflicts: Vec<Conflict>,
+    /// Whether content was erased, so that the store's log must be truncated after the commit.
+    pub has_erased_content: bool,
+}
+
+/// An account created two different operations where there can be only one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conflict {
+    /// They have the same dot.
+    Dot(ConversationId, Dot),
+    /// They have the same identity.
+    Identity(ConversationId, Identity),
+}
+
+impl<'a> History<'a> {
+    /// Creates the engine without reading the store. The caller keeps `membership_cache` between transactions.
+    pub fn new(
+        store: &'a mut dyn HistoryStore,
+        membership_cache: &'a mut MembershipCache,
+        local_device: LocalDevice,
+    ) -> Self {
+        Self { store, membership_cache, local_device, working_set: WorkingSet::default(), changes: Changes::default() }
+    }
+
+    /// Returns and resets the record of changes.
+    pub fn take_changes(&mut self) -> Changes {
+        std::mem::take(&mut self.changes)
+    }
+
+    fn local_account_id(&self) -> AccountId {
+        self.local_device.address.account_id
+    }
+
+    fn local_stream(&self, lane: Lane) -> Stream {
+        Stream { device: self.local_device.address, incarnation: self.local_device.incarnation, lane }
+    }
+
+    fn load_record(&self, handle: OperationHandle) -> Result<Record, HistoryError> {
+        self.store.get_record(handle)?.ok_or(HistoryError::UnknownHandle { handle })
+    }
+
+    fn load_subject(&self, subject: &Subject) -> Result<Vec<Record>, StoreError> {
+        let mut records = self.store.list_by_subject(subject.key())?;
+        records.retain(|record| Subject::from_payload(&record.header.payload) == *subject);
+        Ok(records)
+    }
+
+    /// Returns the sealed records with `dot`. There are several only after an equivocation.
+    fn load_dot(&self, conversation_id: ConversationId, dot: Dot) -> Result<Vec<Record>, StoreError> {
+        let counters = dot.counter..=dot.counter;
+        let mut records =
+            self.store.list_by_dot(conversation_id, dot.stream, counters, OperationHandle::default(), usize::MAX)?;
+        records.retain(|record| !record.header.is_pending());
+        Ok(records)
+    }
+
+    /// Calls `visit` for each record whose resolution is waiting. It may change the records.
+    fn scan_waiting(
+        &mut self,
+        conversation_id: ConversationId,
+        mut visit: impl FnMut(&mut Self, &Record) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let mut after = OperationHandle::default();
+        while self.load_conversation(conversation_id)?.state.waiting_count > 0 {
+            let records = self.store.list_waiting(conversation_id, after, SCAN_PAGE_SIZE)?;
+            let Some(last) = records.last() else { break };
+            after = last.handle;
+            records.iter().try_for_each(|record| visit(self, record))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,237 @@
+//! Adds operations to the stored set, and brings everything that is derived from it up to date.
+
+use std::collections::BTreeSet;
+
+use super::{Conflict, History, SCAN_PAGE_SIZE};
+use crate::membership::Rescan;
+use crate::merge::{Subject, Winners, resolve};
+use crate::version_vector::subtract;
+use crate::{
+    Action, AuthenticOperation, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationHandle, Record,
+    Resolution, Status, StoreError, VersionVector,
+};
+
+impl History<'_> {
+    /// Applies other devices' operations. Duplicates are ignored, and an operation whose dependency is missing is
+    /// buffered. Only the store can make it fail.
+    ///
+    /// A batch resolves each message and each group's membership once, so batches of thousands are the fastest.
+    pub fn apply(&mut self, operations: impl IntoIterator<Item = AuthenticOperation>) -> Result<(), HistoryError> {
+        let mut new_operations = Vec::new();
+        let mut repeated_dots = Vec::new();
+        for AuthenticOperation(operation) in operations {
+            let (payload, dot) = (&operation.header.payload, operation.header.dot());
+            if self.load_stream(payload.conversation_id, dot.stream)?.known.contains(&dot.counter) {
+                repeated_dots.push(operation);
+            } else {
+                self.register_header(&operation.header)?;
+                new_operations.push((Subject::from_payload(payload), operation));
+            }
+        }
+        new_operations.sort_by(|first, second| first.0.cmp(&second.0));
+        for group in new_operations.chunk_by(|first, second| first.0 == second.0) {
+            self.update_subject(&group[0].0, group.iter().map(|entry| &entry.1))?;
+        }
+        for operation in &repeated_dots {
+            self.apply_repeated_dot(operation)?;
+        }
+        Ok(self.flush()?)
+    }
+
+    /// Applies an operation whose dot is already known: usually a duplicate.
+    fn apply_repeated_dot(&mut self, operation: &Operation) -> Result<(), StoreError> {
+        let header = &operation.header;
+        let (conversation_id, subject) = (header.payload.conversation_id, Subject::from_payload(&header.payload));
+        let records = self.load_dot(conversation_id, header.dot())?;
+        match (records.iter().find(|record| record.header.encoded == header.encoded), &operation.content) {
+            (Some(record), Some(content)) if record.resolution.status == Status::AwaitsContent => {
+                self.store.put_content(record.handle, content)?;
+                self.changes.new_operations.push(record.handle);
+                self.resolve_subject(&subject)
+            }
+            (Some(_), _) => Ok(()),
+            (None, _) => {
+                self.register_header(header)?;
+                self.update_subject(&subject, [operation])?;
+                self.rank_dot(conversation_id, header.dot())
+            }
+        }
+    }
+
+    /// Performs the effects of a header that depend on no other operation, all of which are monotonic.
+    pub(super) fn register_header(&mut self, header: &Header) -> Result<(), StoreError> {
+        let (payload, dot, local_account_id) = (&header.payload, header.dot(), self.local_account_id());
+        let state = self.edit_conversation(payload.conversation_id)?;
+        if let Some(peer) = payload.direct_peer.filter(|_| state.direct_peer.is_empty()) {
+            state.direct_peer = if peer == local_account_id { payload.identity.author } else { peer }.to_bytes();
+        }
+        state.last_timestamp = state.last_timestamp.max(header.placement.timestamp);
+        if payload.action == Action::Message {
+            state.last_message_timestamp = state.last_message_timestamp.max(header.placement.timestamp);
+        }
+        if !header.is_pending() {
+            let first_counter = header.find_previous_counter(local_account_id) + 1;
+            self.edit_stream(payload.conversation_id, dot.stream)?.known.insert(first_counter..=dot.counter);
+        }
+        if let Action::MarkRead(dots) = &payload.action {
+            self.merge_read_marker(payload.conversation_id, dots, header.is_pending())?;
+        }
+        Ok(())
+    }
+
+    fn merge_read_marker(
+        &mut self,
+        conversation_id: ConversationId,
+        dots: &VersionVector,
+        is_pending: bool,
+    ) -> Result<(), StoreError> {
+        for (stream, counters) in dots.iter() {
+            let state = self.edit_stream(conversation_id, stream)?;
+            let newly_read = subtract(counters, &state.read);
+            state.read.extend(newly_read.iter().cloned());
+            if !is_pending {
+                state.sealed_read.extend(counters.iter().cloned());
+            }
+            let mut read_count = state.unread_count;
+            if read_count > 0 && !subtract(&state.known, &state.read).is_empty() {
+                let counts =
+                    newly_read.into_iter().map(|range| self.store.count_readable(conversation_id, stream, range));
+                read_count = counts.sum::<Result<_, _>>()?;
+            }
+            let stream_count = &mut self.edit_stream(conversation_id, stream)?.unread_count;
+            *stream_count = stream_count.strict_sub(read_count);
+            let conversation_count = &mut self.edit_conversation(conversation_id)?.unread_count;
+            *conversation_count = conversation_count.strict_sub(read_count);
+        }
+        Ok(())
+    }
+
+    /// Marks all records with `dot` but the one with the lowest hash as outranked.
+    pub(super) fn rank_dot(&mut self, conversation_id: ConversationId, dot: Dot) -> Result<(), StoreError> {
+        let mut records = self.load_dot(conversation_id, dot)?;
+        if records.len() > 1 {
+            self.changes.conflicts.push(Conflict::Dot(conversation_id, dot));
+            records.sort_by_cached_key(|record| record.header.compute_hash());
+        }
+        let mut subjects = BTreeSet::new();
+        for (index, record) in records.iter().enumerate() {
+            let is_outranked = index > 0;
+            if record.resolution.is_outranked != is_outranked {
+                self.load_membership(conversation_id)?;
+                self.store.put_resolution(record.handle, Resolution { is_outranked, ..record.resolution })?;
+                subjects.insert(Subject::from_payload(&record.header.payload));
+            }
+        }
+        subjects.iter().try_for_each(|subject| self.resolve_subject(subject))
+    }
+
+    /// Resolves a subject's stored records again.
+    pub(super) fn resolve_subject(&mut self, subject: &Subject) -> Result<(), StoreError> {
+        self.update_subject(subject, []).map(drop)
+    }
+
+    /// Stores `new_operations`, whose headers are registered, and resolves all records of their `subject`. Returns the
+    /// records, with the new ones last.
+    pub(super) fn update_subject<'a>(
+        &mut self,
+        subject: &Subject,
+        new_operations: impl IntoIterator<Item = &'a Operation, IntoIter: Clone>,
+    ) -> Result<Vec<Record>, StoreError> {
+        let conversation_id = subject.conversation_id();
+        let new_operations = new_operations.into_iter();
+        let old_membership = self.load_membership(conversation_id)?;
+        let old_records = self.load_subject(subject)?;
+        let mut records = old_records.clone();
+        records.extend(new_operations.clone().map(|operation| Record {
+            handle: OperationHandle::default(),
+            header: operation.header.clone(),
+            has_content: operation.content.is_some(),
+            resolution: Resolution::default(),
+        }));
+
+        let winners = Winners::select(&records);
+        let new_membership = match subject {
+            Subject::Members(_) => Some(self.replace_membership(conversation_id, &records, &winners)?),
+            _ => None,
+        };
+        let is_deleted = resolve(subject, &mut records, &winners, new_membership.as_ref().unwrap_or(&old_membership));
+
+        let (kept_records, new_records) = records.split_at_mut(old_records.len());
+        let mut is_display_changed = false;
+        for (old_record, record) in old_records.iter().zip(kept_records) {
+            is_display_changed |= self.save_changed_record(old_record, record, is_deleted)?;
+        }
+        for (operation, record) in new_operations.zip(new_records) {
+            let content = operation.content.as_ref().filter(|_| !is_deleted);
+            record.handle = self.store.insert_record(subject.key(), &record.header, record.resolution, content)?;
+            self.update_totals(record, 1)?;
+            is_display_changed |= is_visible(record);
+            if !record.header.is_pending() {
+                self.changes.new_operations.push(record.handle);
+                self.changes.applied_count += u64::from(!record.resolution.status.is_buffered());
+            }
+            if winners.contested.contains(&record.header.payload.identity) {
+                self.changes.conflicts.push(Conflict::Identity(conversation_id, record.header.payload.identity));
+            }
+        }
+
+        if let (Subject::Message(.., identity), true) = (subject, is_display_changed) {
+            self.changes.messages.push((conversation_id, *identity));
+        }
+        if let Some(new_membership) = new_membership {
+            self.rescan(conversation_id, &Rescan::compare(&old_membership, &new_membership))?;
+        }
+        Ok(records)
+    }
+
+    /// Stores the new resolution of a record, and returns whether that changes what its subject shows.
+    fn save_changed_record(&mut self, old: &Record, new: &Record, is_deleted: bool) -> Result<bool, StoreError> {
+        if is_deleted && old.has_content {
+            self.store.erase_content(old.handle)?;
+            self.changes.has_erased_content = true;
+        }
+        if new.resolution == old.resolution {
+            return Ok(false);
+        }
+        self.update_totals(old, -1)?;
+        self.update_totals(new, 1)?;
+        self.store.put_resolution(new.handle, new.resolution)?;
+        let (old_status, new_status) = (old.resolution.status, new.resolution.status);
+        self.changes.applied_count += u64::from(old_status.is_buffered() && !new_status.is_buffered());
+        Ok(old_status != new_status && (is_visible(old) || is_visible(new)))
+    }
+
+    /// Resolves the operations that a change of membership may have released, voided or restored.
+    fn rescan(&mut self, conversation_id: ConversationId, rescan: &Rescan) -> Result<(), StoreError> {
+        self.scan_waiting(conversation_id, |history, record| {
+            if record.resolution.lacks_membership { history.resolve_dependent(record) } else { Ok(()) }
+        })?;
+        self.flush()?;
+        for account_id in rescan.list_accounts() {
+            for (stream, _) in self.store.list_streams(conversation_id, account_id)? {
+                let (mut counter, mut after) = (rescan.find_first_counter(stream), OperationHandle::default());
+                while stream.lane != Lane::Private && counter <= Dot::MAX_COUNTER {
+                    let counters = counter..=Dot::MAX_COUNTER;
+                    let records = self.store.list_by_dot(conversation_id, stream, counters, after, SCAN_PAGE_SIZE)?;
+                    let Some(last) = records.last() else { break };
+                    (counter, after) = (last.header.placement.counter, last.handle);
+                    records.iter().try_for_each(|record| self.resolve_dependent(record))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Resolves the subject of `record`, unless it is the membership itself.
+    fn resolve_dependent(&mut self, record: &Record) -> Result<(), StoreError> {
+        match Subject::from_payload(&record.header.payload) {
+            Subject::Members(_) => Ok(()),
+            subject => self.resolve_subject(&subject),
+        }
+    }
+}
+
+/// Whether `record` is a displayed message or the edit that one shows.
+fn is_visible(record: &Record) -> bool {
+    record.resolution.status.is_displayed() || record.resolution.status == Status::Latest
+}

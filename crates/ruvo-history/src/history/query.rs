@@ -1,0 +1,194 @@
+//! Reads conversations and messages. No query scans a conversation's messages.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::Bytes;
+use ruvo_protocol::AccountId;
+
+use super::state::decode_state;
+use super::{History, StateScope};
+use crate::merge::Subject;
+use crate::{
+    Action, Content, ConversationId, Direction, HistoryError, Identity, Operation, OperationHandle, OperationId,
+    Position, Record, Role, Status, StoreError, VersionVector, compute_hash, wire,
+};
+
+/// A conversation's entry in a list.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConversationSummary {
+    /// The conversation.
+    pub id: ConversationId,
+    /// The other account of a direct conversation, or `None` for a group.
+    pub direct_peer: Option<AccountId>,
+    /// The undeleted messages of other accounts that no read marker covers.
+    pub unread_count: u64,
+    /// The operations that wait for a dependency.
+    pub buffered_count: u64,
+    /// Whether the stored operations show that one is missing.
+    pub has_gap: bool,
+    /// The greatest hybrid timestamp of a sealed message, or 0.
+    pub last_timestamp: u64,
+}
+
+/// A current member of a conversation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// The member's account.
+    pub account_id: AccountId,
+    /// Whether it may change the members and admins.
+    pub is_admin: bool,
+}
+
+/// A message as it is displayed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// The ID, which is unique among the author's messages.
+    pub id: OperationId,
+    /// The author's account.
+    pub author: AccountId,
+    /// The position in display order, from which a read can continue.
+    pub position: Position,
+    /// The latest revision, or `None` if the message is deleted.
+    pub content: Option<Content>,
+    /// Whether `content` comes from an edit.
+    pub is_edited: bool,
+    /// Whether the message counts as unread.
+    pub is_unread: bool,
+    /// Whether the message is not sealed yet.
+    pub is_pending: bool,
+    /// The message's operation.
+    pub handle: OperationHandle,
+}
+
+/// A hash of a conversation's visible history and read state. Its text form is hexadecimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Digest(pub [u8; 32]);
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+impl History<'_> {
+    /// Returns all conversations that have an operation, by ascending ID.
+    pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>, HistoryError> {
+        let conversations = self.store.list_conversations()?;
+        conversations.into_iter().map(|(id, state)| Ok(summarize(id, &decode_state(state)?)?)).collect()
+    }
+
+    /// Returns one conversation, or fails with [`HistoryError::UnknownConversation`].
+    pub fn get_conversation(&mut self, conversation_id: ConversationId) -> Result<ConversationSummary, HistoryError> {
+        let conversation = self.load_conversation(conversation_id)?;
+        if !conversation.exists {
+            return Err(HistoryError::UnknownConversation { conversation_id });
+        }
+        Ok(summarize(conversation_id, &conversation.state)?)
+    }
+
+    /// Returns the current members, by ascending account ID.
+    pub fn list_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>, HistoryError> {
+        let direct_peer = self.get_conversation(conversation_id)?.direct_peer;
+        let membership = self.load_membership(conversation_id)?;
+        let account_ids = match direct_peer {
+            Some(peer) => BTreeSet::from([peer, self.local_account_id()]).into_iter().collect(),
+            None => membership.members().clone(),
+        };
+        let build_member = |&account_id| Member { account_id, is_admin: membership.has_role(account_id, Role::Admin) };
+        Ok(account_ids.iter().map(build_member).collect())
+    }
+
+    /// Returns at most `limit` messages in `direction`, starting beyond `after` or at that end of the history.
+    pub fn read_messages(
+        &mut self,
+        conversation_id: ConversationId,
+        direction: Direction,
+        after: Option<Position>,
+        limit: usize,
+    ) -> Result<Vec<Message>, HistoryError> {
+        self.get_conversation(conversation_id)?;
+        let records = self.store.list_displayed(conversation_id, direction, after, limit)?;
+        records.iter().map(|record| Ok(self.build_message(record)?)).collect()
+    }
+
+    /// Returns one message, or `None` if it is not displayed.
+    pub fn find_message(
+        &mut self,
+        conversation_id: ConversationId,
+        identity: Identity,
+    ) -> Result<Option<Message>, HistoryError> {
+        let records = self.load_subject(&Subject::from_message(conversation_id, identity))?;
+        let record = records.iter().find(|record| record.resolution.status.is_displayed());
+        Ok(record.map(|record| self.build_message(record)).transpose()?)
+    }
+
+    /// Returns a register's value, or `None` if it was never written.
+    pub fn get_state(
+        &self,
+        conversation_id: ConversationId,
+        scope: StateScope,
+        key: &str,
+    ) -> Result<Option<Bytes>, HistoryError> {
+        let latest = self.find_latest(&Subject::Register(conversation_id, scope.lane(), key.to_owned()))?;
+        Ok(latest.and_then(|record| match &record.header.payload.action {
+            Action::SetState { value, .. } => Some(value.clone()),
+            _ => None,
+        }))
+    }
+
+    /// Returns the digest, which ignores pending operations.
+    pub fn compute_digest(&mut self, conversation_id: ConversationId) -> Result<Digest, HistoryError> {
+        let sum = self.load_conversation(conversation_id)?.state.digest_sum();
+        let mut read_dots = VersionVector::default();
+        for (stream, state) in self.list_streams(conversation_id, None)? {
+            read_dots.insert(stream, state.sealed_read);
+        }
+        Ok(Digest(compute_hash([&b"ruvo digest v1"[..], &conversation_id.0, &sum.to_be_bytes(), &read_dots.encode()])))
+    }
+
+    /// Returns a stored operation.
+    pub fn get_operation(&self, handle: OperationHandle) -> Result<Operation, HistoryError> {
+        Ok(self.build_operation(self.load_record(handle)?)?)
+    }
+
+    pub(super) fn build_operation(&self, record: Record) -> Result<Operation, StoreError> {
+        let content = if record.has_content { self.store.get_content(record.handle)? } else { None };
+        Ok(Operation { header: record.header, content })
+    }
+
+    fn build_message(&mut self, record: &Record) -> Result<Message, StoreError> {
+        let Record { handle, ref header, resolution, .. } = *record;
+        let revision = match resolution.status {
+            Status::Original => Some(handle),
+            Status::Edited => self.find_latest(&Subject::from_payload(&header.payload))?.map(|edit| edit.handle),
+            _ => None,
+        };
+        let content = revision.map(|handle| self.store.get_content(handle)).transpose()?.flatten();
+        Ok(Message {
+            id: header.payload.identity.id,
+            author: header.payload.identity.author,
+            position: header.position(),
+            content: content.map(Content::decode).transpose().map_err(StoreError::new)?,
+            is_edited: resolution.status == Status::Edited,
+            is_unread: self.is_unread(record)?,
+            is_pending: header.is_pending(),
+            handle,
+        })
+    }
+
+    fn find_latest(&self, subject: &Subject) -> Result<Option<Record>, StoreError> {
+        Ok(self.load_subject(subject)?.into_iter().find(|record| record.resolution.status == Status::Latest))
+    }
+}
+
+fn summarize(id: ConversationId, state: &wire::ConversationState) -> Result<ConversationSummary, StoreError> {
+    Ok(ConversationSummary {
+        id,
+        direct_peer: state.decode_direct_peer()?,
+        unread_count: state.unread_count,
+        buffered_count: state.buffered_count,
+        has_gap: state.waiting_count > 0 || state.incomplete_stream_count > 0,
+        last_timestamp: state.last_message_timestamp,
+    })
+}

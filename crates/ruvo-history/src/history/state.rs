@@ -1,0 +1,246 @@
+//! The per-conversation and per-stream state: loaded on first use, and written back at the end of each call.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use prost::Message;
+use ruvo_protocol::AccountId;
+
+use super::History;
+use crate::codec::decode_optional_account;
+use crate::membership::Membership;
+use crate::merge::{Subject, Winners};
+use crate::version_vector::{decode_ranges, encode_ranges};
+use crate::{ConversationId, Counters, Record, StoreError, Stream, compute_short_hash, wire};
+
+/// The state that the current transaction has used.
+#[derive(Default)]
+pub(super) struct WorkingSet {
+    conversations: HashMap<ConversationId, Conversation>,
+    streams: HashMap<(ConversationId, Stream), StreamState>,
+    dirty_conversations: Vec<ConversationId>,
+    dirty_streams: Vec<(ConversationId, Stream)>,
+}
+
+/// What the engine keeps per conversation.
+pub(super) struct Conversation {
+    pub state: wire::ConversationState,
+    /// Whether the conversation has an operation.
+    pub exists: bool,
+    membership: Option<Arc<Membership>>,
+    is_dirty: bool,
+}
+
+/// The parsed `StreamState` message.
+#[derive(Default)]
+pub(super) struct StreamState {
+    pub known: Counters,
+    pub read: Counters,
+    pub sealed_read: Counters,
+    pub unread_count: u64,
+    pub last_issued_counter: u64,
+    pub last_audience_hash: Bytes,
+    /// Whether the conversation's `incomplete_stream_count` includes this stream.
+    is_counted_as_incomplete: bool,
+    is_dirty: bool,
+}
+
+impl History<'_> {
+    pub(super) fn load_conversation(&mut self, id: ConversationId) -> Result<&mut Conversation, StoreError> {
+        Ok(match self.working_set.conversations.entry(id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let stored = self.store.get_conversation(id)?;
+                let exists = stored.is_some();
+                let state = decode_state(stored.unwrap_or_default())?;
+                entry.insert(Conversation { state, exists, membership: None, is_dirty: false })
+            }
+        })
+    }
+
+    /// Returns a conversation's state for modification, and creates it if necessary.
+    pub(super) fn edit_conversation(&mut self, id: ConversationId) -> Result<&mut wire::ConversationState, StoreError> {
+        let conversation = self.load_conversation(id)?;
+        conversation.exists = true;
+        if !std::mem::replace(&mut conversation.is_dirty, true) {
+            self.working_set.dirty_conversations.push(id);
+        }
+        Ok(&mut self.load_conversation(id)?.state)
+    }
+
+    pub(super) fn load_stream(&mut self, id: ConversationId, stream: Stream) -> Result<&mut StreamState, StoreError> {
+        Ok(match self.working_set.streams.entry((id, stream)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(StreamState::decode(self.store.get_stream(id, stream)?.unwrap_or_default())?)
+            }
+        })
+    }
+
+    /// Returns a stream's state for modification, and creates it if necessary.
+    pub(super) fn edit_stream(&mut self, id: ConversationId, stream: Stream) -> Result<&mut StreamState, StoreError> {
+        if !std::mem::replace(&mut self.load_stream(id, stream)?.is_dirty, true) {
+            self.working_set.dirty_streams.push((id, stream));
+        }
+        self.load_stream(id, stream)
+    }
+
+    /// Returns the streams as of the last [`Self::flush`].
+    pub(super) fn list_streams(
+        &self,
+        conversation_id: ConversationId,
+        account_id: Option<AccountId>,
+    ) -> Result<Vec<(Stream, StreamState)>, StoreError> {
+        let streams = self.store.list_streams(conversation_id, account_id)?;
+        streams.into_iter().map(|(stream, state)| Ok((stream, StreamState::decode(state)?))).collect()
+    }
+
+    /// Returns the membership as of the last [`Self::replace_membership`]. Call it before changing a membership
+    /// operation's record, so that the change can be compared with it.
+    pub(super) fn load_membership(&mut self, id: ConversationId) -> Result<Arc<Membership>, StoreError> {
+        let conversation = self.load_conversation(id)?;
+        if let Some(membership) = &conversation.membership {
+            return Ok(membership.clone());
+        }
+        let membership_hash = conversation.state.membership_hash.clone();
+        let membership = if membership_hash.is_empty() {
+            Arc::default()
+        } else if let Some(membership) = self.membership_cache.find(&membership_hash) {
+            membership
+        } else {
+            let records = self.load_subject(&Subject::Members(id))?;
+            let membership = build_membership(&records, &Winners::select(&records));
+            self.membership_cache.insert(id, membership_hash, membership.clone());
+            membership
+        };
+        self.load_conversation(id)?.membership = Some(membership.clone());
+        Ok(membership)
+    }
+
+    /// Evaluates all of a group's membership operations.
+    pub(super) fn replace_membership(
+        &mut self,
+        id: ConversationId,
+        records: &[Record],
+        winners: &Winners,
+    ) -> Result<Arc<Membership>, StoreError> {
+        let membership = build_membership(records, winners);
+        let hashes: Vec<_> = winners.filter(records).map(|record| record.header.compute_hash()).collect();
+        let membership_hash = Bytes::from_owner(compute_short_hash([&id.0[..], hashes.as_flattened()]));
+        self.edit_conversation(id)?.membership_hash = membership_hash.clone();
+        self.load_conversation(id)?.membership = Some(membership.clone());
+        self.membership_cache.insert(id, membership_hash, membership.clone());
+        self.changes.memberships.insert(id);
+        Ok(membership)
+    }
+
+    /// Adds `record`'s share to its conversation's and stream's totals if `sign` is 1, or removes it if `sign` is -1.
+    pub(super) fn update_totals(&mut self, record: &Record, sign: i8) -> Result<(), StoreError> {
+        let Record { header, resolution, .. } = record;
+        let (conversation_id, dot) = (header.payload.conversation_id, header.dot());
+        let add_if = |count: &mut u64, is_counted: bool| {
+            *count = count.strict_add_signed(i64::from(sign) * i64::from(is_counted));
+        };
+        let is_unread = self.is_unread(record)?;
+        if is_unread {
+            add_if(&mut self.edit_stream(conversation_id, dot.stream)?.unread_count, true);
+        }
+        let state = self.edit_conversation(conversation_id)?;
+        add_if(&mut state.unread_count, is_unread);
+        add_if(&mut state.buffered_count, resolution.status.is_buffered());
+        add_if(&mut state.waiting_count, resolution.is_waiting());
+        let sum = state.digest_sum().wrapping_add(resolution.digest_term.wrapping_mul(i128::from(sign) as u128));
+        (state.digest_high, state.digest_low) = ((sum >> 64) as u64, sum as u64);
+        Ok(())
+    }
+
+    /// Whether `record` is an undeleted message of another account that no read marker covers.
+    pub(super) fn is_unread(&mut self, record: &Record) -> Result<bool, StoreError> {
+        let dot = record.header.dot();
+        Ok(record.resolution.status.is_readable()
+            && dot.stream.device.account_id != self.local_account_id()
+            && !self.load_stream(record.header.payload.conversation_id, dot.stream)?.read.contains(&dot.counter))
+    }
+
+    /// Writes the modified state to the store.
+    pub(super) fn flush(&mut self) -> Result<(), StoreError> {
+        for (id, stream) in std::mem::take(&mut self.working_set.dirty_streams) {
+            let state = self.load_stream(id, stream)?;
+            state.is_dirty = false;
+            let has_hole = state.has_hole();
+            let difference =
+                i64::from(has_hole) - i64::from(std::mem::replace(&mut state.is_counted_as_incomplete, has_hole));
+            let encoded = state.encode();
+            self.store.put_stream(id, stream, &encoded)?;
+            let count = &mut self.edit_conversation(id)?.incomplete_stream_count;
+            *count = count.strict_add_signed(difference);
+        }
+        for id in std::mem::take(&mut self.working_set.dirty_conversations) {
+            let conversation = self.load_conversation(id)?;
+            conversation.is_dirty = false;
+            let encoded = conversation.state.encode_to_vec();
+            self.store.put_conversation(id, &encoded)?;
+            self.changes.conversations.insert(id);
+        }
+        Ok(())
+    }
+}
+
+impl StreamState {
+    /// The highest known counter, or 0.
+    pub fn last_known_counter(&self) -> u64 {
+        self.known.last().map_or(0, |range| *range.end())
+    }
+
+    /// Whether a counter below the highest known one is missing.
+    pub fn has_hole(&self) -> bool {
+        self.known.last().is_some_and(|range| *range.start() > 1)
+    }
+
+    fn decode(bytes: Bytes) -> Result<Self, StoreError> {
+        let message: wire::StreamState = decode_state(bytes)?;
+        let state = Self {
+            known: decode_ranges(&message.known_ranges).map_err(StoreError::new)?,
+            read: decode_ranges(&message.read_ranges).map_err(StoreError::new)?,
+            sealed_read: decode_ranges(&message.sealed_read_ranges).map_err(StoreError::new)?,
+            unread_count: message.unread_count,
+            last_issued_counter: message.last_issued_counter,
+            last_audience_hash: message.last_audience_hash,
+            ..Self::default()
+        };
+        Ok(Self { is_counted_as_incomplete: state.has_hole(), ..state })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let message = wire::StreamState {
+            known_ranges: encode_ranges(&self.known),
+            read_ranges: encode_ranges(&self.read),
+            sealed_read_ranges: encode_ranges(&self.sealed_read),
+            unread_count: self.unread_count,
+            last_issued_counter: self.last_issued_counter,
+            last_audience_hash: self.last_audience_hash.clone(),
+        };
+        message.encode_to_vec()
+    }
+}
+
+impl wire::ConversationState {
+    pub(super) fn digest_sum(&self) -> u128 {
+        (u128::from(self.digest_high) << 64) | u128::from(self.digest_low)
+    }
+
+    pub(super) fn decode_direct_peer(&self) -> Result<Option<AccountId>, StoreError> {
+        decode_optional_account(&self.direct_peer).map_err(StoreError::new)
+    }
+}
+
+/// Parses a message of `state.proto`.
+pub(super) fn decode_state<M: Message + Default>(bytes: Bytes) -> Result<M, StoreError> {
+    M::decode(bytes).map_err(StoreError::new)
+}
+
+fn build_membership(records: &[Record], winners: &Winners) -> Arc<Membership> {
+    Arc::new(Membership::build(winners.filter(records).map(|record| &record.header)))
+}

@@ -1,0 +1,242 @@
+//! What the sync exchange needs: whom to ask, version vectors, and the operations that a requester lacks.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use ruvo_protocol::AccountId;
+
+use super::History;
+use crate::membership::Membership;
+use crate::{
+    ConversationId, Dot, HistoryError, Lane, Operation, OperationError, OperationHandle, Payload, Status, Stream,
+    VersionVector,
+};
+
+/// The records that one page examines, which bounds its duration when most are not for the requester.
+const MAX_EXAMINED_COUNT: usize = 16_384;
+/// The records that are loaded at once. Those that do not fit the page are loaded again for the next.
+const LOAD_COUNT: usize = 64;
+/// The most that a Protobuf field adds to the size of an operation.
+const FIELD_OVERHEAD_BYTES: usize = 5;
+
+/// Asks for the operations of one conversation that another device lacks.
+#[derive(Clone, Copy, Debug)]
+pub struct SyncRequest<'a> {
+    /// The conversation.
+    pub conversation_id: ConversationId,
+    /// The requester's account, which determines what it may read.
+    pub account_id: AccountId,
+    /// The dots that the requester has.
+    pub known: &'a VersionVector,
+    /// Restricts the result further.
+    pub filter: SyncFilter,
+}
+
+/// Selects streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SyncFilter {
+    /// Every stream.
+    All,
+    /// Membership operations and conversation state, which a new member needs.
+    Control,
+    /// The operations of one account.
+    Author(AccountId),
+}
+
+/// A part of the answer to a [`SyncRequest`].
+#[derive(Clone, Debug)]
+pub struct SyncPage {
+    /// Control operations come first. It may be empty even if there is a next page.
+    pub operations: Vec<Operation>,
+    /// Where the next page starts, or `None` after the last.
+    pub next_cursor: Option<SyncCursor>,
+}
+
+/// The last record that a page examined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SyncCursor {
+    dot: Dot,
+    handle: OperationHandle,
+}
+
+impl History<'_> {
+    /// Returns the other accounts that are members of a conversation, ascending.
+    pub fn list_correspondents(&mut self) -> Result<Vec<AccountId>, HistoryError> {
+        let mut account_ids = BTreeSet::new();
+        for conversation in self.list_conversations()? {
+            account_ids.extend(self.list_members(conversation.id)?.iter().map(|member| member.account_id));
+        }
+        account_ids.remove(&self.local_account_id());
+        Ok(account_ids.into_iter().collect())
+    }
+
+    /// Returns the accounts that had what a conversation's gap lacks, ascending: the authors of streams with a hole,
+    /// and of operations with a missing dependency. It may include the local account.
+    pub fn list_gap_accounts(&mut self, conversation_id: ConversationId) -> Result<Vec<AccountId>, HistoryError> {
+        let mut account_ids = BTreeSet::new();
+        if self.load_conversation(conversation_id)?.state.incomplete_stream_count > 0 {
+            let streams = self.list_streams(conversation_id, None)?;
+            account_ids
+                .extend(streams.iter().filter(|entry| entry.1.has_hole()).map(|entry| entry.0.device.account_id));
+        }
+        self.scan_waiting(conversation_id, |_, record| {
+            account_ids.insert(record.header.payload.identity.author);
+            Ok(())
+        })?;
+        Ok(account_ids.into_iter().collect())
+    }
+
+    /// Returns the conversations that may be synced with `account_id`, ascending.
+    pub fn list_shared_conversations(&mut self, account_id: AccountId) -> Result<Vec<ConversationId>, HistoryError> {
+        let mut shared = Vec::new();
+        for conversation in self.list_conversations()? {
+            if self.is_shared(conversation.id, account_id)? {
+                shared.push(conversation.id);
+            }
+        }
+        Ok(shared)
+    }
+
+    /// Returns the dots that this device does not need, in the streams that `account_id` may know about.
+    pub fn get_version_vector(
+        &mut self,
+        conversation_id: ConversationId,
+        account_id: AccountId,
+    ) -> Result<VersionVector, HistoryError> {
+        let mut vector = self.list_known_dots(conversation_id, account_id, SyncFilter::All)?;
+        self.scan_waiting(conversation_id, |_, record| {
+            if record.resolution.status == Status::AwaitsContent {
+                vector.remove(record.header.dot());
+            }
+            Ok(())
+        })?;
+        Ok(vector)
+    }
+
+    /// Returns the sealed operations and tombstones after `cursor` that the requester lacks and may read.
+    ///
+    /// As a repeated Protobuf field, the page takes at most `max_bytes`, unless it is a single operation.
+    pub fn read_missing_operations(
+        &mut self,
+        request: &SyncRequest<'_>,
+        cursor: Option<SyncCursor>,
+        max_bytes: usize,
+    ) -> Result<SyncPage, HistoryError> {
+        let SyncRequest { conversation_id, account_id, known, filter } = *request;
+        let membership = self.load_membership(conversation_id)?;
+        let own_dots = self.list_known_dots(conversation_id, account_id, filter)?;
+        let mut streams: Vec<_> = own_dots.iter().collect();
+        streams
+            .retain(|entry| cursor.is_none_or(|cursor| build_sort_key(entry.0) >= build_sort_key(cursor.dot.stream)));
+        streams.sort_by_key(|entry| build_sort_key(entry.0));
+
+        let mut page = SyncPage { operations: Vec::new(), next_cursor: cursor };
+        let (mut page_bytes, mut examined_count) = (0, 0);
+        for (stream, counters) in streams {
+            for range in known.find_missing(stream, counters) {
+                loop {
+                    let resumed =
+                        page.next_cursor.filter(|last| last.dot.stream == stream && last.dot.counter >= *range.start());
+                    let (first, after) = resumed
+                        .map_or((*range.start(), OperationHandle::default()), |last| (last.dot.counter, last.handle));
+                    if first > *range.end() {
+                        break;
+                    }
+                    let records =
+                        self.store.list_by_dot(conversation_id, stream, first..=*range.end(), after, LOAD_COUNT)?;
+                    let is_range_exhausted = records.len() < LOAD_COUNT;
+                    for record in records {
+                        let position = SyncCursor { dot: record.header.dot(), handle: record.handle };
+                        if !record.header.is_pending() && self.may_read(&record.header.payload, account_id, &membership)
+                        {
+                            let operation = self.build_operation(record)?;
+                            page_bytes += operation.encoded_size() + FIELD_OVERHEAD_BYTES;
+                            if page_bytes > max_bytes && !page.operations.is_empty() {
+                                return Ok(page);
+                            }
+                            page.operations.push(operation);
+                        }
+                        page.next_cursor = Some(position);
+                        examined_count += 1;
+                        if examined_count == MAX_EXAMINED_COUNT {
+                            return Ok(page);
+                        }
+                    }
+                    if is_range_exhausted {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(SyncPage { next_cursor: None, ..page })
+    }
+
+    /// Returns the known dots of the streams that `filter` selects and that `account_id` may know about.
+    fn list_known_dots(
+        &mut self,
+        conversation_id: ConversationId,
+        account_id: AccountId,
+        filter: SyncFilter,
+    ) -> Result<VersionVector, HistoryError> {
+        let mut vector = VersionVector::default();
+        if self.is_shared(conversation_id, account_id)? {
+            let author = if let SyncFilter::Author(author) = filter { Some(author) } else { None };
+            for (stream, state) in self.list_streams(conversation_id, author)? {
+                let is_selected = filter != SyncFilter::Control || stream.lane == Lane::Control;
+                if is_selected && (stream.lane != Lane::Private || account_id == self.local_account_id()) {
+                    vector.insert(stream, state.known);
+                }
+            }
+        }
+        Ok(vector)
+    }
+
+    /// Whether `account_id` is or was in the conversation. Until a group's membership shows the local account, that
+    /// is assumed of the authors of its operations.
+    fn is_shared(&mut self, conversation_id: ConversationId, account_id: AccountId) -> Result<bool, HistoryError> {
+        if account_id == self.local_account_id() {
+            return Ok(true);
+        }
+        if !conversation_id.is_group() {
+            return Ok(conversation_id == ConversationId::derive_direct(self.local_account_id(), account_id));
+        }
+        let membership = self.load_membership(conversation_id)?;
+        Ok(membership.was_added(account_id)
+            || (!membership.was_added(self.local_account_id())
+                && !self.store.list_streams(conversation_id, Some(account_id))?.is_empty()))
+    }
+
+    /// Whether `account_id` may read an operation in one of the streams that it may know about.
+    fn may_read(&self, payload: &Payload, account_id: AccountId, membership: &Membership) -> bool {
+        if payload.direct_peer.is_some() || [self.local_account_id(), payload.identity.author].contains(&account_id) {
+            true
+        } else if payload.lane == Lane::Control {
+            membership.may_read_control(payload, account_id)
+        } else {
+            membership.is_in_audience(&payload.audience, account_id) == Some(true)
+        }
+    }
+}
+
+impl SyncCursor {
+    /// Returns a binary form for the local store.
+    pub fn encode(self) -> Bytes {
+        [&self.handle.0.to_be_bytes()[..], &self.dot.counter.to_be_bytes(), &self.dot.stream.to_bytes()].concat().into()
+    }
+
+    /// Parses the result of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, OperationError> {
+        let parse = || {
+            let (handle, rest) = bytes.split_first_chunk()?;
+            let (counter, stream) = rest.split_first_chunk()?;
+            let dot = Dot { stream: Stream::from_bytes(stream)?, counter: u64::from_be_bytes(*counter) };
+            Some(Self { dot, handle: OperationHandle(i64::from_be_bytes(*handle)) })
+        };
+        parse().ok_or(OperationError::InvalidField { field: "cursor", expected: "a handle, a counter and a stream" })
+    }
+}
+
+/// Orders the control lane first, so that the requester need not buffer the messages that it authorizes.
+fn build_sort_key(stream: Stream) -> (bool, Stream) {
+    (stream.lane != Lane::Control, stream)
+}

@@ -1,0 +1,228 @@
+//! The merge rules, as pure functions of the operations on one subject and of the group's membership.
+//!
+//! Nothing here is incremental. Whenever a subject gains an operation, or the membership changes under it, all of its
+//! records are resolved again, so the result cannot depend on the order of arrival.
+
+use std::collections::BTreeSet;
+
+use crate::membership::{Authority, Membership};
+use crate::{
+    Action, ConversationId, Header, Identity, Lane, OperationId, Payload, Record, Status, SubjectKey, compute_hash,
+    compute_short_hash,
+};
+
+/// What a set of operations jointly determines. Subjects sort in the order in which a batch resolves them.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Subject {
+    /// A group's members and admins. It comes first, because the others depend on it.
+    Members(ConversationId),
+    /// A last-writer-wins register.
+    Register(ConversationId, Lane, String),
+    /// A message with its edits and deletes. The key comes first so that a batch visits the index in order.
+    Message(SubjectKey, ConversationId, Identity),
+    /// The copies of a read marker or of a no-op that no other operation can reference.
+    Standalone(SubjectKey, ConversationId, Identity),
+}
+
+impl Subject {
+    /// Returns the subject to which an operation belongs.
+    pub fn from_payload(payload: &Payload) -> Self {
+        let Payload { conversation_id, identity, lane, .. } = *payload;
+        match (&payload.action, lane) {
+            (Action::Edit { target, .. } | Action::Delete { target }, _) => {
+                Self::from_message(conversation_id, *target)
+            }
+            (Action::SetState { key, .. }, _) => Self::Register(conversation_id, lane, key.clone()),
+            (_, Lane::Message) => Self::from_message(conversation_id, identity),
+            (_, Lane::Control) if conversation_id.is_group() => Self::Members(conversation_id),
+            _ => Self::Standalone(derive_id_key(identity.id), conversation_id, identity),
+        }
+    }
+
+    /// Returns the subject of a message.
+    pub fn from_message(conversation_id: ConversationId, identity: Identity) -> Self {
+        Self::Message(derive_id_key(identity.id), conversation_id, identity)
+    }
+
+    pub fn conversation_id(&self) -> ConversationId {
+        let (Self::Members(id) | Self::Register(id, ..) | Self::Message(_, id, _) | Self::Standalone(_, id, _)) = self;
+        *id
+    }
+
+    /// The key of the subject's records. Stores persist it, so it is part of their format.
+    pub fn key(&self) -> SubjectKey {
+        let hash = match self {
+            Self::Members(conversation_id) => conversation_id.0,
+            Self::Register(conversation_id, lane, key) => {
+                compute_short_hash([&conversation_id.0[..], &[*lane as u8], key.as_bytes()])
+            }
+            Self::Message(key, ..) | Self::Standalone(key, ..) => return *key,
+        };
+        SubjectKey(u128::from_be_bytes(hash) as i64 | i64::MIN)
+    }
+}
+
+/// Combines 42 bits of a UUIDv7's time with 21 of its random bits, so that new keys are adjacent in the index.
+pub(crate) fn derive_id_key(id: OperationId) -> SubjectKey {
+    let bits = u128::from_be_bytes(id.0);
+    SubjectKey((((bits >> 80) << 21) | (bits & ((1 << 21) - 1))) as i64 & i64::MAX)
+}
+
+/// The outcome of the equivocation rule for the records of one subject.
+pub(crate) struct Winners {
+    /// For each record, whether it lost to no other operation.
+    pub is_winner: Vec<bool>,
+    /// The identities that have more than one payload.
+    pub contested: BTreeSet<Identity>,
+}
+
+impl Winners {
+    /// Drops the records that are outranked at their dot, and then all but the lowest payload of each identity.
+    /// Deletes take no part, because an erasure cannot be undone.
+    pub fn select(records: &[Record]) -> Self {
+        let mut is_winner: Vec<_> = records.iter().map(|record| !record.resolution.is_outranked).collect();
+        let mut contested = BTreeSet::new();
+        if records.len() > 1 {
+            let get_header = |index: usize| &*records[index].header;
+            let mut indexes: Vec<_> = (0..records.len())
+                .filter(|&index| is_winner[index] && !matches!(get_header(index).payload.action, Action::Delete { .. }))
+                .collect();
+            indexes.sort_by_key(|&index| get_header(index).payload.identity);
+            for group in indexes.chunk_by(|&a, &b| get_header(a).payload.identity == get_header(b).payload.identity) {
+                let first = get_header(group[0]);
+                if group.iter().any(|&index| get_header(index).encoded_payload != first.encoded_payload) {
+                    contested.insert(first.payload.identity);
+                    let hashes: Vec<_> = group.iter().map(|&index| get_header(index).compute_payload_hash()).collect();
+                    let lowest_hash = hashes.iter().min();
+                    for (&index, hash) in group.iter().zip(&hashes) {
+                        is_winner[index] = Some(hash) == lowest_hash;
+                    }
+                }
+            }
+        }
+        Self { is_winner, contested }
+    }
+
+    /// The winners among `records`.
+    pub fn filter<'a>(&self, records: &'a [Record]) -> impl Iterator<Item = &'a Record> {
+        records.iter().zip(&self.is_winner).filter_map(|(record, &is_winner)| is_winner.then_some(record))
+    }
+}
+
+/// Sets the resolution of all of `subject`'s records, and returns whether their content must be erased.
+pub(crate) fn resolve(subject: &Subject, records: &mut [Record], winners: &Winners, membership: &Membership) -> bool {
+    let mut candidates = Vec::new();
+    for (index, record) in records.iter_mut().enumerate() {
+        let Record { header, resolution, .. } = record;
+        let is_winner = winners.is_winner[index];
+        let is_complete = header.payload.list_membership_references().all(|identity| membership.contains(identity));
+        resolution.status = Status::Inactive;
+        resolution.digest_term = 0;
+        resolution.lacks_membership = is_winner && !is_complete;
+        match header.payload.action {
+            _ if !is_winner => {}
+            _ if matches!(subject, Subject::Members(_)) && !is_complete => resolution.status = Status::Buffered,
+            Action::Message | Action::Edit { .. } | Action::SetState { .. } => match membership.check_authority(header)
+            {
+                Authority::Granted => candidates.push(index),
+                Authority::Unknown => resolution.status = Status::Buffered,
+                Authority::Denied => {}
+            },
+            _ => {}
+        }
+    }
+    if let Subject::Message(.., identity) = *subject {
+        return resolve_message(identity, records, winners, candidates);
+    }
+    if let Some(index) = candidates.into_iter().max_by_key(|&index| records[index].header.position()) {
+        records[index].resolution.status = Status::Latest;
+    }
+    false
+}
+
+/// Resolves the message `identity`, given the indexes of its authorized copies and edits. Returns whether it is deleted.
+fn resolve_message(identity: Identity, records: &mut [Record], winners: &Winners, mut candidates: Vec<usize>) -> bool {
+    let is_by_author = |header: &Header| header.payload.identity.author == identity.author;
+    let is_delete = |header: &Header| matches!(header.payload.action, Action::Delete { .. }) && is_by_author(header);
+    let is_edit = |header: &Header| matches!(header.payload.action, Action::Edit { .. });
+    let is_deleted = records.iter().any(|record| is_delete(&record.header));
+
+    for record in records.iter_mut() {
+        let needs_content = matches!(record.header.payload.action, Action::Message | Action::Edit { .. });
+        if needs_content && !record.has_content && !is_deleted {
+            record.resolution.status = Status::AwaitsContent;
+        } else if !is_by_author(&record.header) {
+            record.resolution.status = Status::Inactive;
+        }
+    }
+    candidates.retain(|&index| is_by_author(&records[index].header) && (records[index].has_content || is_deleted));
+    let (mut edits, originals): (Vec<usize>, Vec<usize>) =
+        candidates.iter().partition(|&&index| is_edit(&records[index].header));
+
+    let Some(original_index) = originals.into_iter().min_by_key(|&index| records[index].header.position()) else {
+        let is_original = |record: &&Record| matches!(record.header.payload.action, Action::Message | Action::NoOp);
+        let is_target_waiting = !records.iter().any(|record| is_original(&record))
+            || winners.filter(records).filter(is_original).any(|record| record.resolution.status.is_buffered());
+        if is_target_waiting {
+            edits.extend((0..records.len()).filter(|&index| is_delete(&records[index].header)));
+            edits.into_iter().for_each(|index| records[index].resolution.status = Status::Buffered);
+        }
+        return is_deleted;
+    };
+
+    let latest_index = select_latest_edit(records, &edits);
+    records[original_index].resolution.status = match latest_index {
+        _ if is_deleted => Status::Deleted,
+        Some(index) => {
+            records[index].resolution.status = Status::Latest;
+            Status::Edited
+        }
+        None => Status::Original,
+    };
+
+    let original = &records[original_index].header;
+    if !original.is_pending() {
+        edits.retain(|&index| !records[index].header.is_pending());
+        let is_sealed_deleted = records.iter().any(|record| is_delete(&record.header) && !record.header.is_pending());
+        let revision = select_latest_edit(records, &edits).map_or(original, |index| &records[index].header);
+        records[original_index].resolution.digest_term =
+            compute_digest_term(original, (!is_sealed_deleted).then_some(revision));
+    }
+    is_deleted
+}
+
+/// Returns the greatest of the `edits` that none of them supersedes, or the greatest of all if they form a cycle.
+fn select_latest_edit(records: &[Record], edits: &[usize]) -> Option<usize> {
+    let superseded = collect_superseded(edits.iter().map(|&index| &*records[index].header));
+    edits.iter().copied().max_by_key(|&index| {
+        let header = &records[index].header;
+        (!superseded.contains(&header.payload.identity.id), header.position())
+    })
+}
+
+/// Returns the IDs that the edits among `headers` supersede.
+pub(crate) fn collect_superseded<'a>(headers: impl Iterator<Item = &'a Header>) -> BTreeSet<OperationId> {
+    let mut superseded = BTreeSet::new();
+    for header in headers {
+        if let Action::Edit { supersedes, .. } = &header.payload.action {
+            superseded.extend(supersedes);
+        }
+    }
+    superseded
+}
+
+/// Hashes what a message shows: its position, and its `revision` unless it is deleted.
+fn compute_digest_term(original: &Header, revision: Option<&Header>) -> u128 {
+    let position = original.position();
+    let content_hash = revision.and_then(|revision| revision.payload.content_hash).unwrap_or_default();
+    let is_edited = revision.is_some_and(|revision| revision.payload.action != Action::Message);
+    let hash = compute_hash([
+        &original.payload.identity.id.0[..],
+        &position.timestamp.to_be_bytes(),
+        &position.dot.stream.to_bytes(),
+        &position.dot.counter.to_be_bytes(),
+        &[u8::from(is_edited)],
+        &content_hash,
+    ]);
+    u128::from_be_bytes(std::array::from_fn(|index| hash[index]))
+}

@@ -1,0 +1,359 @@
+//! The parsed form of `operation.proto`, and the checks that a received operation passes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, verify_signature};
+
+use crate::error::check_field;
+use crate::{
+    Content, ConversationId, Dot, Identity, Lane, MAX_OPERATION_BYTES, OperationError, OperationId, Position, Stream,
+    VersionVector, compute_hash, wire,
+};
+
+const SIGNATURE_CONTEXT: &[u8] = b"ruvo operation v1";
+
+/// A signed header, and the content if it has one that was not erased.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Operation {
+    /// Everything that survives erasure.
+    pub header: Arc<Header>,
+    /// The result of [`Content::encode`].
+    pub content: Option<Bytes>,
+}
+
+/// One copy of an operation, without its content. The fields always match the encoded bytes.
+#[derive(Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Header {
+    /// What all copies share.
+    pub payload: Payload,
+    /// What is particular to this copy.
+    pub placement: Placement,
+    /// The encoded `Payload` message.
+    pub encoded_payload: Bytes,
+    /// The encoded `Header` message.
+    pub encoded: Bytes,
+    /// Empty while the operation is pending.
+    pub signature: Bytes,
+}
+
+/// The part of an operation that survives a reissue.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payload {
+    /// The operation's conversation.
+    pub conversation_id: ConversationId,
+    /// The author's account and the operation's ID.
+    pub identity: Identity,
+    /// The lane of the operation's dot.
+    pub lane: Lane,
+    /// In a direct conversation, the account other than the author's.
+    pub direct_peer: Option<AccountId>,
+    /// In a group, the recipients are the accounts that are members in all of these views.
+    pub audience: Vec<View>,
+    /// In a group, the membership operations that gave the author the roles that the action needs.
+    pub authorization: Vec<Identity>,
+    /// [`Content::compute_hash`] of a message's or an edit's content.
+    pub content_hash: Option<[u8; 32]>,
+    /// What the operation does.
+    pub action: Action,
+}
+
+/// A state of a group's membership: the listed membership operations and all of their ancestors.
+pub type View = Vec<Identity>;
+
+/// What an operation does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Only occupies a dot. Actions of later versions are parsed as this.
+    NoOp,
+    /// Adds a message.
+    Message,
+    /// Replaces a message's content.
+    Edit {
+        /// The original message.
+        target: Identity,
+        /// The author's earlier edits of `target`.
+        supersedes: Vec<OperationId>,
+    },
+    /// Erases all revisions of a message.
+    Delete {
+        /// The original message.
+        target: Identity,
+    },
+    /// Marks the messages with these dots as read.
+    MarkRead(VersionVector),
+    /// Writes a last-writer-wins register of the conversation (control lane) or of the account (private lane).
+    SetState {
+        /// The register's name.
+        key: String,
+        /// The new value.
+        value: Bytes,
+    },
+    /// Creates a group, with the author as its admin.
+    CreateGroup {
+        /// The members besides the author.
+        members: Vec<AccountId>,
+    },
+    /// Grants roles and ends earlier grants.
+    ChangeMembers {
+        /// The accounts that become members.
+        add_members: Vec<AccountId>,
+        /// The accounts that become admins.
+        add_admins: Vec<AccountId>,
+        /// The grants that end.
+        removals: Vec<Removal>,
+    },
+}
+
+/// Ends the grants of one role to one account.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Removal {
+    /// The account that loses the role.
+    pub account_id: AccountId,
+    /// The role.
+    pub role: Role,
+    /// The operations whose grants end.
+    pub grants: Vec<Identity>,
+}
+
+/// What a membership operation grants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Receives and sends operations.
+    Member,
+    /// Changes members and admins, while also a member.
+    Admin,
+}
+
+/// The part of an operation that a reissue replaces.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placement {
+    /// The author device within the author's account.
+    pub device_index: DeviceIndex,
+    /// The author device's incarnation.
+    pub incarnation: u64,
+    /// The counter of the dot.
+    pub counter: u64,
+    /// The hybrid timestamp, or 0 while the operation is pending.
+    pub timestamp: u64,
+    /// The stream's previous counter that was addressed to a recipient, unless `previous_exceptions` lists it.
+    pub previous_counter: u64,
+    /// The recipients with another previous counter.
+    pub previous_exceptions: Vec<(AccountId, u64)>,
+    /// For a removal, the highest dot that its author had applied from each stream of the removed accounts.
+    pub cutoff: Vec<Dot>,
+}
+
+/// An operation that [`Operation::authenticate`] accepted.
+#[derive(Clone, Debug)]
+pub struct AuthenticOperation(pub(crate) Operation);
+
+impl AuthenticOperation {
+    /// The operation.
+    pub fn operation(&self) -> &Operation {
+        &self.0
+    }
+}
+
+impl Operation {
+    /// Returns the encoded `Operation` message.
+    pub fn encode(&self) -> Bytes {
+        self.to_message().encode_to_vec().into()
+    }
+
+    /// The size of [`Self::encode`].
+    pub fn encoded_size(&self) -> usize {
+        self.to_message().encoded_len()
+    }
+
+    /// Parses an operation from another device, and checks everything that depends on no key and no other operation.
+    pub fn decode(bytes: Bytes) -> Result<Self, OperationError> {
+        if bytes.len() > MAX_OPERATION_BYTES {
+            return Err(OperationError::TooLarge { size: bytes.len() });
+        }
+        let message = wire::Operation::decode(bytes)?;
+        check_field(message.signature.len() == 64, "signature", "64 bytes")?;
+        let header = Header::decode(message.header, message.signature)?;
+        header.validate()?;
+        let content = Some(message.content).filter(|content| !content.is_empty());
+        if let Some(content) = &content {
+            let is_intact = header.payload.content_hash == Some(Content::compute_hash(content));
+            check_field(is_intact, "content_hash", "the hash of content")?;
+            Content::decode(content.clone())?;
+        }
+        Ok(Self { header: Arc::new(header), content })
+    }
+
+    /// Whether [`Self::authenticate`] needs the signing key of [`Header::device`].
+    pub fn requires_signature(&self, local_account_id: AccountId, supplier: AccountId) -> bool {
+        supplier != local_account_id && supplier != self.header.payload.identity.author
+    }
+
+    /// Accepts an operation that a device of account `supplier` sent over an authenticated channel.
+    ///
+    /// The local account's devices are trusted with any operation, and other accounts with their own. Any other
+    /// operation needs the signature of its author device, whose public key `find_signing_key` returns.
+    pub fn authenticate(
+        self,
+        local_account_id: AccountId,
+        supplier: AccountId,
+        find_signing_key: impl FnOnce(DeviceAddress) -> Option<[u8; 32]>,
+    ) -> Result<AuthenticOperation, OperationError> {
+        let payload = &self.header.payload;
+        let author = payload.identity.author;
+        let is_shared =
+            payload.lane != Lane::Private && payload.direct_peer.is_none_or(|peer| peer == local_account_id);
+        if author != local_account_id && !is_shared {
+            return Err(OperationError::NotAddressed { author, local_account_id });
+        }
+        if self.requires_signature(local_account_id, supplier) {
+            let device = self.header.device();
+            let signing_key = find_signing_key(device).ok_or(OperationError::UnknownSigningKey { device })?;
+            if !verify_signature(&signing_key, &self.header.build_signed_text(), &self.header.signature) {
+                return Err(OperationError::InvalidSignature { device });
+            }
+        }
+        Ok(AuthenticOperation(self))
+    }
+
+    fn to_message(&self) -> wire::Operation {
+        wire::Operation {
+            header: self.header.encoded.clone(),
+            signature: self.header.signature.clone(),
+            content: self.content.clone().unwrap_or_default(),
+        }
+    }
+}
+
+impl Header {
+    /// Creates a header without a signature.
+    pub fn new(payload: Payload, placement: Placement) -> Self {
+        let encoded_payload: Bytes = wire::Payload::from(&payload).encode_to_vec().into();
+        let encoded = placement.to_message(encoded_payload.clone()).encode_to_vec().into();
+        Self { payload, placement, encoded_payload, encoded, signature: Bytes::new() }
+    }
+
+    /// Adds the author device's signature.
+    #[must_use]
+    pub fn sign(self, sign_text: impl FnOnce(&[u8]) -> [u8; 64]) -> Self {
+        Self { signature: sign_text(&self.build_signed_text()).to_vec().into(), ..self }
+    }
+
+    /// Parses the fields `encoded` and `signature` of a stored header.
+    pub fn decode(encoded: Bytes, signature: Bytes) -> Result<Self, OperationError> {
+        let message = wire::Header::decode(encoded.clone())?;
+        let encoded_payload = message.payload.clone();
+        let payload = wire::Payload::decode(encoded_payload.clone())?.try_into()?;
+        Ok(Self { payload, placement: message.try_into()?, encoded_payload, encoded, signature })
+    }
+
+    /// The author device.
+    pub fn device(&self) -> DeviceAddress {
+        DeviceAddress { account_id: self.payload.identity.author, device_index: self.placement.device_index }
+    }
+
+    /// The causal position.
+    pub fn dot(&self) -> Dot {
+        let stream = Stream { device: self.device(), incarnation: self.placement.incarnation, lane: self.payload.lane };
+        Dot { stream, counter: self.placement.counter }
+    }
+
+    /// Whether this is an operation of the local device that has no timestamp and no signature yet.
+    pub fn is_pending(&self) -> bool {
+        self.placement.timestamp == 0
+    }
+
+    /// The position in display order.
+    pub fn position(&self) -> Position {
+        let Placement { timestamp, counter, .. } = self.placement;
+        let timestamp = if self.is_pending() { Position::FIRST_PENDING_TIMESTAMP + counter } else { timestamp };
+        Position { timestamp, dot: self.dot() }
+    }
+
+    /// The stream's previous counter that was addressed to `account_id`, or 0.
+    pub fn find_previous_counter(&self, account_id: AccountId) -> u64 {
+        let exception = self.placement.previous_exceptions.iter().find(|exception| exception.0 == account_id);
+        exception.map_or(self.placement.previous_counter, |exception| exception.1)
+    }
+
+    /// The hash that decides between different operations with one dot.
+    pub fn compute_hash(&self) -> [u8; 32] {
+        compute_hash([&self.encoded[..]])
+    }
+
+    /// The hash that decides between different operations with one identity.
+    pub fn compute_payload_hash(&self) -> [u8; 32] {
+        compute_hash([&self.encoded_payload[..]])
+    }
+
+    fn build_signed_text(&self) -> Vec<u8> {
+        [SIGNATURE_CONTEXT, &self.encoded].concat()
+    }
+
+    fn validate(&self) -> Result<(), OperationError> {
+        let Placement { counter, timestamp, previous_counter, ref previous_exceptions, .. } = self.placement;
+        check_field((1..=Dot::MAX_COUNTER).contains(&counter), "counter", "1 <= counter < 2^48")?;
+        check_field((1..Position::FIRST_PENDING_TIMESTAMP).contains(&timestamp), "timestamp", "1 <= timestamp < 2^62")?;
+        if self.payload.lane == Lane::Message {
+            let are_earlier = previous_counter < counter && previous_exceptions.iter().all(|entry| entry.1 < counter);
+            check_field(are_earlier, "previous_counter", "a value below counter")?;
+        } else {
+            let is_consecutive = previous_counter == counter - 1 && previous_exceptions.is_empty();
+            check_field(is_consecutive, "previous_counter", "counter - 1 outside the message lane")?;
+        }
+        self.payload.validate()
+    }
+}
+
+impl Action {
+    /// The accounts that lose a role.
+    pub(crate) fn list_removed_accounts(&self) -> BTreeSet<AccountId> {
+        match self {
+            Self::ChangeMembers { removals, .. } => removals.iter().map(|removal| removal.account_id).collect(),
+            _ => BTreeSet::new(),
+        }
+    }
+}
+
+impl Payload {
+    /// The membership operations that the operation names, possibly with repetitions.
+    pub(crate) fn list_membership_references(&self) -> impl Iterator<Item = &Identity> {
+        self.audience.iter().flatten().chain(&self.authorization)
+    }
+
+    fn validate(&self) -> Result<(), OperationError> {
+        let is_in_lane = match self.action {
+            Action::NoOp => true,
+            Action::Message | Action::Edit { .. } | Action::Delete { .. } => self.lane == Lane::Message,
+            Action::MarkRead(_) => self.lane == Lane::Private,
+            Action::SetState { .. } => self.lane != Lane::Message,
+            Action::CreateGroup { .. } | Action::ChangeMembers { .. } => {
+                self.lane == Lane::Control && self.conversation_id.is_group()
+            }
+        };
+        check_field(is_in_lane, "action", "an action of this lane and kind of conversation")?;
+        if matches!(self.action, Action::Message | Action::Edit { .. }) {
+            check_field(self.content_hash.is_some(), "content_hash", "32 bytes")?;
+        } else if self.action != Action::NoOp {
+            check_field(self.content_hash.is_none(), "content_hash", "no value for this action")?;
+        }
+        let has_references = !self.audience.is_empty() || !self.authorization.is_empty();
+        let derived_id = match (self.direct_peer, &self.action) {
+            (Some(peer), _) => Some(ConversationId::derive_direct(self.identity.author, peer)),
+            (None, Action::CreateGroup { .. }) => Some(ConversationId::derive_group(self.identity)),
+            (None, _) => None,
+        };
+        let is_valid_id = derived_id.map_or(self.conversation_id.is_group(), |id| id == self.conversation_id);
+        check_field(is_valid_id, "conversation_id", "the hash of the two accounts, or of the group's creation")?;
+        if derived_id.is_some() || self.lane == Lane::Private {
+            check_field(!has_references, "audience", "no membership operations")
+        } else if self.lane == Lane::Message {
+            check_field((1..=2).contains(&self.audience.len()), "audience", "1 or 2 views")
+        } else {
+            check_field(self.audience.len() <= 1, "audience", "at most 1 view in the control lane")
+        }
+    }
+}
