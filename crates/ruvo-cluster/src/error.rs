@@ -1,0 +1,52 @@
+//! The error of every cluster operation.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ruvo_controller::ClusterMapError;
+use ruvo_relay::admin::AdminError;
+use ruvo_relay::{CertificateError, ConfigError};
+
+/// Why a cluster cannot be created, started or controlled.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ClusterError {
+    #[error("cannot {operation} {}", path.display())]
+    Io { operation: &'static str, path: PathBuf, source: io::Error },
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Admin(#[from] AdminError),
+    #[error(transparent)]
+    ClusterMap(#[from] ClusterMapError),
+    #[error("{name} must be {expectation}, but is {value}")]
+    InvalidSetting { name: &'static str, expectation: String, value: String },
+    #[error("admin.toml does not set {key}")]
+    MissingSetting { key: &'static str },
+    #[error("{} contains no local cluster; create one with `ruvo cluster start`", directory.display())]
+    NotACluster { directory: PathBuf },
+    #[error("the cluster has no node {index}: its indexes are 0 to {}", node_count - 1)]
+    UnknownNode { index: usize, node_count: usize },
+    #[error("found only {found_count} of {port_count} free loopback ports")]
+    NoFreePorts { found_count: usize, port_count: usize },
+    #[error("node {index} is not running; {} ends with:\n{log_tail}", log_path.display())]
+    NodeExited { index: usize, log_path: PathBuf, log_tail: String },
+    #[error("{expectation} within {}: {state}", humantime::format_duration(*timeout))]
+    Timeout { expectation: &'static str, timeout: Duration, state: String },
+}
+
+pub(crate) type Result<T> = std::result::Result<T, ClusterError>;
+
+/// Adds the operation and the path to an error of the operating system.
+pub(crate) trait IoContext<T> {
+    fn context(self, operation: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for std::result::Result<T, E> {
+    fn context(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|source| ClusterError::Io { operation, path: path.to_owned(), source: source.into() })
+    }
+}

@@ -1,0 +1,37 @@
+//! File operations whose errors name the path.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use serde::Serialize;
+
+use crate::error::{IoContext, Result};
+
+/// Creates a TOML file that only its owner can read. Fails if it exists.
+pub(crate) fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    Ok(ruvo_relay::write_private_file(path, &format_toml(value))?)
+}
+
+pub(crate) fn format_toml(value: &impl Serialize) -> String {
+    toml::to_string(value).expect("every configuration type has a TOML representation")
+}
+
+/// Creates `path` and its ancestors, accessible only to their owner.
+pub(crate) fn create_directory(path: &Path) -> Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path).context("create", path)
+}
+
+/// Removes `path` and its contents, if it exists.
+pub(crate) fn remove_directory(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.context("remove", path),
+    }
+}
+
+/// Waits for an exclusive lock on the directory `path`, which lasts until the result is dropped.
+pub(crate) fn lock_directory(path: &Path) -> Result<fs::File> {
+    fs::File::open(path).and_then(|file| file.lock().map(|()| file)).context("lock", path)
+}

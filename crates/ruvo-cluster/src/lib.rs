@@ -1,0 +1,32 @@
+//! Creates the files of a cluster ([`provision_cluster`]), and runs one as processes on this machine
+//! ([`LocalCluster`]), with the faults that tests and benchmarks inject.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//! use ruvo_cluster::{ClusterOptions, LocalCluster};
+//!
+//! let cluster = LocalCluster::create_temporary(ClusterOptions::new("target/release/ruvo"))?;
+//! cluster.start()?;
+//! cluster.wait_until_ready(Duration::from_secs(60))?;
+//! cluster.nodes()[0].kill()?;
+//! # Ok::<(), ruvo_cluster::ClusterError>(())
+//! ```
+
+mod disk_faults;
+mod error;
+mod files;
+mod local_cluster;
+mod local_node;
+mod partition;
+mod ports;
+mod process;
+mod provisioning;
+mod status;
+mod tokens;
+
+pub use error::ClusterError;
+pub use local_cluster::{ClusterOptions, LocalCluster};
+pub use local_node::LocalNode;
+pub use provisioning::{ClusterSpec, DEFAULT_RETENTION, NodeSpec, provision_cluster};
+pub use status::{ClusterStatus, LocalNodeStatus, query_nodes};
+pub use tokens::TokenIssuer;

@@ -1,0 +1,273 @@
+//! A cluster of `ruvo relay` processes on loopback ports.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use ruvo_controller::{ClusterMap, REPLICA_COUNT};
+use ruvo_protocol::{ClientConfig, NodeId};
+use ruvo_relay::admin::{AdminClient, AdminConfig};
+use ruvo_relay::{RelayConfig, read_toml_file};
+use tempfile::TempDir;
+
+use crate::error::{ClusterError, IoContext, Result};
+use crate::files::{create_directory, lock_directory, remove_directory};
+use crate::local_node::LocalNode;
+use crate::partition::PeerProxies;
+use crate::ports::reserve_ports;
+use crate::provisioning::{
+    ADMIN_CONFIG_NAME, CLIENT_CONFIG_NAME, CLUSTER_MAP_NAME, ClusterSpec, NodeSpec, RELAY_CONFIG_NAME,
+    format_node_directory_name, provision_cluster,
+};
+use crate::status::{ClusterStatus, LocalNodeStatus, query_nodes};
+
+/// The file that exists once every node is bootstrapped. A node is never bootstrapped again.
+const CREATION_MARKER_NAME: &str = "local-cluster";
+const MAX_NODE_COUNT: usize = 1000;
+const ZONE_COUNT: usize = 3;
+const TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// How to create and run a [`LocalCluster`].
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The `ruvo` executable.
+    pub program: PathBuf,
+    /// The nodes of a new cluster. Node N is in zone N modulo 3.
+    pub node_count: usize,
+    /// The settings of a new cluster, which persist. Its `nodes` and `runtime_directory` are replaced.
+    pub spec: ClusterSpec,
+    /// The CPUs of each node, by node index. A node without an entry may use all.
+    pub node_cpus: Vec<Vec<usize>>,
+    /// Whether nodes outlive this process. Otherwise they are killed when the cluster is dropped or the process ends.
+    pub is_detached: bool,
+    /// Whether peer traffic passes through proxies in this process, which [`LocalCluster::partition`] needs.
+    pub has_partition_proxies: bool,
+}
+
+impl ClusterOptions {
+    /// Returns the options of 3 nodes with default settings, which end with this process.
+    pub fn new(program: impl Into<PathBuf>) -> Self {
+        Self {
+            program: program.into(),
+            node_count: REPLICA_COUNT,
+            spec: ClusterSpec { reusable_token_lifetime: Some(TOKEN_LIFETIME), ..ClusterSpec::default() },
+            node_cpus: Vec::new(),
+            is_detached: false,
+            has_partition_proxies: false,
+        }
+    }
+}
+
+/// A cluster in one directory. Its state is in files, so any process can open it. It is `Send` and `Sync`.
+pub struct LocalCluster {
+    directory: PathBuf,
+    nodes: Vec<LocalNode>,
+    cluster_map: ClusterMap,
+    client_config: ClientConfig,
+    admin_config: AdminConfig,
+    admin_client: AdminClient,
+    proxies: Option<PeerProxies>,
+    temporary_directory: Option<TempDir>,
+}
+
+impl LocalCluster {
+    /// Opens the cluster in `directory`, after creating and bootstrapping it if there is none. Starts no node.
+    pub fn create_or_open(directory: &Path, options: ClusterOptions) -> Result<Self> {
+        create_directory(directory)?;
+        let directory = directory.canonicalize().context("resolve", directory)?;
+        let _lock = lock_directory(&directory)?;
+        let marker_path = directory.join(CREATION_MARKER_NAME);
+        if marker_path.exists() {
+            return Self::load(directory, options);
+        }
+        provision_cluster(&directory, &build_local_spec(&directory, &options)?)?;
+        let cluster = Self::load(directory, options)?;
+        cluster.apply_to_nodes(LocalNode::bootstrap)?;
+        ruvo_relay::write_private_file(&marker_path, "")?;
+        Ok(cluster)
+    }
+
+    /// Opens the existing cluster in `directory`.
+    pub fn open(directory: &Path, options: ClusterOptions) -> Result<Self> {
+        if !directory.join(CREATION_MARKER_NAME).exists() {
+            return Err(ClusterError::NotACluster { directory: directory.to_owned() });
+        }
+        Self::create_or_open(directory, options)
+    }
+
+    /// Creates a cluster whose processes, files and sync counters are removed when it is dropped. Starts no node.
+    pub fn create_temporary(options: ClusterOptions) -> Result<Self> {
+        let directory = TempDir::with_prefix("ruvo-cluster-").context("create a directory in", &std::env::temp_dir())?;
+        let mut cluster = Self::create_or_open(directory.path(), ClusterOptions { is_detached: false, ..options })?;
+        cluster.temporary_directory = Some(directory);
+        Ok(cluster)
+    }
+
+    /// The directory of all of the cluster's files.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// The nodes, in index order.
+    pub fn nodes(&self) -> &[LocalNode] {
+        &self.nodes
+    }
+
+    /// Returns the node with `index`.
+    pub fn find_node(&self, index: usize) -> Result<&LocalNode> {
+        self.nodes.get(index).ok_or(ClusterError::UnknownNode { index, node_count: self.nodes.len() })
+    }
+
+    /// The nodes' zones and addresses, in index order, and the shards.
+    pub fn cluster_map(&self) -> &ClusterMap {
+        &self.cluster_map
+    }
+
+    /// The contents of `client.toml`, which include a reusable sign-up token.
+    pub fn client_config(&self) -> &ClientConfig {
+        &self.client_config
+    }
+
+    /// The path of `client.toml`.
+    pub fn client_config_path(&self) -> PathBuf {
+        self.directory.join(CLIENT_CONFIG_NAME)
+    }
+
+    /// The path of `admin.toml`.
+    pub fn admin_config_path(&self) -> PathBuf {
+        self.directory.join(ADMIN_CONFIG_NAME)
+    }
+
+    /// Starts every node that is not running, and returns at once.
+    pub fn start(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(LocalNode::start)
+    }
+
+    /// Calls `action`, such as [`LocalNode::stop`], for all nodes concurrently, and returns the first error.
+    pub fn apply_to_nodes(&self, action: impl Fn(&LocalNode) -> Result<()> + Sync) -> Result<()> {
+        query_nodes(&self.admin_config.nodes, |node| action(self.find_node(node.node_id.0 as usize)?)).into_iter().collect()
+    }
+
+    /// Asks every running node for its state. A paused node delays the result by 2 s.
+    pub fn get_status(&self) -> Result<ClusterStatus> {
+        let nodes = query_nodes(&self.admin_config.nodes, |node| self.get_node_status(node.node_id.0 as usize));
+        Ok(ClusterStatus { nodes: nodes.into_iter().collect::<Result<_>>()? })
+    }
+
+    /// Asks the node with `index` for its state, if it is running.
+    pub fn get_node_status(&self, index: usize) -> Result<LocalNodeStatus> {
+        let pid = self.find_node(index)?.find_pid()?;
+        let relay = pid.and(self.admin_config.nodes.get(index)).and_then(|node| self.admin_client.get_status(node).ok());
+        Ok(LocalNodeStatus::new(index, pid, relay))
+    }
+
+    /// Waits until every node is ready and every shard has a leader. Fails at once if a node is not running.
+    pub fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let nodes = self.get_status()?.nodes;
+            self.nodes.iter().try_for_each(LocalNode::check_running)?;
+            let unready_indexes: Vec<_> = nodes.iter().filter(|node| !node.ready).map(|node| node.index).collect();
+            let leader_count: usize = nodes.iter().map(|node| node.leader_count).sum();
+            let shard_count = self.cluster_map.shards.len();
+            if unready_indexes.is_empty() && leader_count == shard_count {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                let state =
+                    format!("nodes {unready_indexes:?} are not ready; {leader_count} leaders for {shard_count} shards");
+                return Err(ClusterError::Timeout { expectation: "the cluster did not become ready", timeout, state });
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Blocks the traffic between the nodes with `indexes` and all other nodes, replacing any earlier partition.
+    ///
+    /// Devices still reach every node. Panics without [`ClusterOptions::has_partition_proxies`].
+    pub fn partition(&self, indexes: &[usize]) {
+        self.block_links(|source_index, target_index| indexes.contains(&source_index) != indexes.contains(&target_index));
+    }
+
+    /// Ends the partition. Panics without [`ClusterOptions::has_partition_proxies`].
+    pub fn heal_partition(&self) {
+        self.partition(&[]);
+    }
+
+    /// Blocks exactly the directions for which `is_blocked(source_index, target_index)` returns true.
+    ///
+    /// Panics without [`ClusterOptions::has_partition_proxies`].
+    pub fn block_links(&self, is_blocked: impl Fn(usize, usize) -> bool) {
+        let proxies = self.proxies.as_ref().expect("a partition requires has_partition_proxies");
+        proxies.block_links(|(source_index, target_index)| is_blocked(source_index, target_index));
+    }
+
+    fn load(directory: PathBuf, options: ClusterOptions) -> Result<Self> {
+        let cluster_map: ClusterMap = read_toml_file(&directory.join(CLUSTER_MAP_NAME))?;
+        let load_node = |index: usize| -> Result<LocalNode> {
+            let directory = directory.join(format_node_directory_name(NodeId(index as u32)));
+            Ok(LocalNode {
+                index,
+                config: RelayConfig::read(&directory.join(RELAY_CONFIG_NAME))?,
+                directory,
+                program: options.program.clone(),
+                cpus: options.node_cpus.get(index).cloned().unwrap_or_default(),
+                is_detached: options.is_detached,
+            })
+        };
+        let mut nodes = (0..cluster_map.nodes.len()).map(load_node).collect::<Result<Vec<_>>>()?;
+        let proxies = options.has_partition_proxies.then(|| start_proxies(&mut nodes)).transpose();
+        let admin_config = AdminConfig::read(&directory.join(ADMIN_CONFIG_NAME))?;
+        Ok(Self {
+            nodes,
+            cluster_map,
+            client_config: read_toml_file(&directory.join(CLIENT_CONFIG_NAME))?,
+            admin_client: AdminClient::new(&admin_config, STATUS_TIMEOUT)?,
+            admin_config,
+            proxies: proxies.context("start proxies for", &directory)?,
+            directory,
+            temporary_directory: None,
+        })
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        for node in self.nodes.iter().filter(|node| !node.is_detached) {
+            let _ = node.kill();
+        }
+        let runtime_directory = self.nodes.first().and_then(|node| node.config.runtime_directory.parent());
+        if let (Some(_), Some(runtime_directory)) = (&self.temporary_directory, runtime_directory) {
+            let _ = remove_directory(runtime_directory);
+        }
+    }
+}
+
+/// Completes `options.spec` with loopback ports and a runtime directory of its own.
+fn build_local_spec(directory: &Path, options: &ClusterOptions) -> Result<ClusterSpec> {
+    if !(REPLICA_COUNT..=MAX_NODE_COUNT).contains(&options.node_count) {
+        let (expectation, value) = (format!("{REPLICA_COUNT} to {MAX_NODE_COUNT}"), options.node_count.to_string());
+        return Err(ClusterError::InvalidSetting { name: "the node count", expectation, value });
+    }
+    let user_directory = PathBuf::from(format!("/dev/shm/ruvo-{}", rustix::process::geteuid().as_raw()));
+    let ports = reserve_ports(&user_directory.join("ports"), directory, 3 * options.node_count)?;
+    let describe_node = |(index, &ports): (usize, &[u16; 3])| NodeSpec {
+        host: "127.0.0.1".to_owned(),
+        zone: format!("zone-{}", index % ZONE_COUNT),
+        ports,
+    };
+    Ok(ClusterSpec {
+        runtime_directory: user_directory.join(format!("cluster-{:016x}", rand::random::<u64>())),
+        nodes: ports.as_chunks().0.iter().enumerate().map(describe_node).collect(),
+        ..options.spec.clone()
+    })
+}
+
+fn start_proxies(nodes: &mut [LocalNode]) -> std::io::Result<PeerProxies> {
+    let proxies = PeerProxies::start(&nodes.iter().map(|node| node.config.listen.peer).collect::<Vec<_>>())?;
+    for (&(source_index, target_index), address) in &proxies.addresses {
+        nodes[source_index].config.peer_address_overrides.insert(NodeId(target_index as u32), address.to_string());
+    }
+    Ok(proxies)
+}

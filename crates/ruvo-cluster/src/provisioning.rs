@@ -1,0 +1,231 @@
+//! Generates the keys, certificates and configuration files of a new cluster.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ruvo_controller::{ClusterMap, NodeInfo, REPLICA_COUNT, plan_shards};
+use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
+use ruvo_relay::admin::{AdminConfig, AdminNode};
+use ruvo_relay::{CertificateAuthority, Credential, ListenAddresses, RelayConfig, TlsFiles, TransportOptions};
+use serde::Deserialize;
+
+use crate::error::{ClusterError, IoContext, Result};
+use crate::files::{create_directory, create_toml_file};
+use crate::tokens::TokenIssuer;
+
+/// How long an unacknowledged envelope is kept unless the operator chooses otherwise.
+pub const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
+
+pub(crate) const ADMIN_CONFIG_NAME: &str = "admin.toml";
+pub(crate) const CLIENT_CONFIG_NAME: &str = "client.toml";
+pub(crate) const CLUSTER_MAP_NAME: &str = "cluster.toml";
+pub(crate) const RELAY_CONFIG_NAME: &str = "relay.toml";
+const CA_CERTIFICATE_NAME: &str = "ca.pem";
+const CA_KEY_NAME: &str = "ca.key";
+const TOKEN_KEY_NAME: &str = "token.key";
+const MAX_SHARDS_PER_NODE: usize = 256;
+/// Any node redirects a device, so a few addresses suffice.
+const MAX_CLIENT_ADDRESS_COUNT: usize = 16;
+
+/// The operator's description of a new cluster.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterSpec {
+    /// The name in every node's certificate. It need not resolve.
+    pub server_name: String,
+    /// How long an unacknowledged envelope is kept.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    /// The shards that each node prefers to lead.
+    pub shards_per_node: usize,
+    /// A directory on tmpfs. Node N keeps its sync counter in the subdirectory `node-N`.
+    pub runtime_directory: PathBuf,
+    /// If set, `client.toml` includes a reusable sign-up token with this lifetime.
+    #[serde(with = "humantime_serde")]
+    pub reusable_token_lifetime: Option<Duration>,
+    /// Copied to each node's configuration.
+    pub transport: TransportOptions,
+    /// The node with index N gets the node ID N.
+    pub nodes: Vec<NodeSpec>,
+}
+
+/// The location of one node.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSpec {
+    /// The name or IP address at which devices, peers and operators reach the node.
+    pub host: String,
+    /// The failure domain.
+    pub zone: String,
+    /// The ports for devices, peers and operators.
+    #[serde(default = "get_default_ports")]
+    pub ports: [u16; 3],
+}
+
+fn get_default_ports() -> [u16; 3] {
+    [7400, 7401, 7402]
+}
+
+impl Default for ClusterSpec {
+    fn default() -> Self {
+        Self {
+            server_name: "relay.ruvo.internal".to_owned(),
+            retention: DEFAULT_RETENTION,
+            shards_per_node: 2,
+            runtime_directory: "/dev/shm/ruvo".into(),
+            reusable_token_lifetime: None,
+            transport: TransportOptions::default(),
+            nodes: Vec::new(),
+        }
+    }
+}
+
+impl ClusterSpec {
+    fn validate(&self) -> Result<()> {
+        let reject = |name, expectation, value| Err(ClusterError::InvalidSetting { name, expectation, value });
+        if self.nodes.len() < REPLICA_COUNT {
+            return reject("the node count", format!("at least {REPLICA_COUNT}"), self.nodes.len().to_string());
+        }
+        if !(1..=MAX_SHARDS_PER_NODE).contains(&self.shards_per_node) {
+            return reject("shards_per_node", format!("1 to {MAX_SHARDS_PER_NODE}"), self.shards_per_node.to_string());
+        }
+        let mut addresses = BTreeSet::new();
+        for node in &self.nodes {
+            if node.host.is_empty() || (node.host.contains(':') && node.host.parse::<Ipv6Addr>().is_err()) {
+                return reject("host", "a name or an IP address without a port".to_owned(), format!("{:?}", node.host));
+            }
+            if let Some(address) = node.format_addresses().into_iter().find(|address| !addresses.insert(address.clone())) {
+                return reject("each address", "distinct".to_owned(), format!("{address} twice"));
+            }
+        }
+        Ok(())
+    }
+
+    fn build_cluster_map(&self, cluster_id: ClusterId) -> Result<ClusterMap> {
+        let describe_node = |(node_id, node): (NodeId, &NodeSpec)| {
+            let [device_address, peer_address, _] = node.format_addresses();
+            NodeInfo { node_id, zone: node.zone.clone(), device_address, peer_address }
+        };
+        let nodes: Vec<_> = self.enumerate_nodes().map(describe_node).collect();
+        let shards = plan_shards(&nodes, self.shards_per_node);
+        let cluster_map = ClusterMap { cluster_id, retention: self.retention, token_public_key: [0; 32], nodes, shards };
+        cluster_map.validate()?;
+        Ok(cluster_map)
+    }
+
+    fn enumerate_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeSpec)> {
+        (0..).map(NodeId).zip(&self.nodes)
+    }
+}
+
+impl NodeSpec {
+    fn format_addresses(&self) -> [String; 3] {
+        self.ports.map(|port| match self.host.parse::<IpAddr>() {
+            Ok(address) => SocketAddr::new(address, port).to_string(),
+            Err(_) => format!("{}:{port}", self.host),
+        })
+    }
+
+    /// A loopback host is bound itself. Any other may be behind NAT, so the node binds all interfaces.
+    fn build_listen_addresses(&self) -> ListenAddresses {
+        let address = match self.host.parse::<IpAddr>() {
+            Ok(address) if address.is_loopback() => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let [device, peer, admin] = self.ports.map(|port| SocketAddr::new(address, port));
+        ListenAddresses { device, peer, admin }
+    }
+}
+
+/// Writes a new cluster's files to `directory`, and never replaces a file.
+///
+/// `admin.toml` and the keys beside it are for the operator, `client.toml` is for devices, and each `node-N` is the
+/// complete working directory of one node. No node is bootstrapped or started.
+pub fn provision_cluster(directory: &Path, spec: &ClusterSpec) -> Result<ClusterMap> {
+    spec.validate()?;
+    let cluster_id = ClusterId(rand::random());
+    let mut cluster_map = spec.build_cluster_map(cluster_id)?;
+    let authority = CertificateAuthority::generate()?;
+    let admin_credential = authority.issue_admin_credential(&spec.server_name)?;
+
+    create_directory(directory)?;
+    authority.credential().write(&directory.join(CA_CERTIFICATE_NAME), &directory.join(CA_KEY_NAME))?;
+    let token_issuer = TokenIssuer::create(cluster_id, &directory.join(TOKEN_KEY_NAME))?;
+    cluster_map.token_public_key = token_issuer.public_key();
+    create_toml_file(&directory.join(CLUSTER_MAP_NAME), &cluster_map)?;
+    for (node_id, node) in spec.enumerate_nodes() {
+        write_node_directory(directory, spec, &authority, node_id, node)?;
+    }
+
+    let describe_admin_node = |(node_id, node): (NodeId, &NodeSpec)| {
+        let [_, _, address] = node.format_addresses();
+        AdminNode { node_id, address }
+    };
+    let admin_config = AdminConfig {
+        server_name: spec.server_name.clone(),
+        cluster_map: Some(CLUSTER_MAP_NAME.into()),
+        ca_private_key: Some(CA_KEY_NAME.into()),
+        token_private_key: Some(TOKEN_KEY_NAME.into()),
+        tls: write_credential(directory, "admin", &admin_credential)?,
+        nodes: spec.enumerate_nodes().map(describe_admin_node).collect(),
+    };
+    create_toml_file(&directory.join(ADMIN_CONFIG_NAME), &admin_config)?;
+
+    let addresses = cluster_map.nodes.iter().take(MAX_CLIENT_ADDRESS_COUNT).map(|node| node.device_address.clone());
+    let client_config = ClientConfig {
+        cluster_id,
+        addresses: addresses.collect(),
+        server_name: spec.server_name.clone(),
+        ca_certificate: authority.credential().certificate.clone(),
+        sign_up_token: spec.reusable_token_lifetime.map(|lifetime| token_issuer.issue_token(lifetime, true)),
+    };
+    create_toml_file(&directory.join(CLIENT_CONFIG_NAME), &client_config)?;
+    Ok(cluster_map)
+}
+
+pub(crate) fn format_node_directory_name(node_id: NodeId) -> String {
+    format!("node-{node_id}")
+}
+
+fn write_node_directory(
+    cluster_directory: &Path,
+    spec: &ClusterSpec,
+    authority: &CertificateAuthority,
+    node_id: NodeId,
+    node: &NodeSpec,
+) -> Result<()> {
+    let directory_name = format_node_directory_name(node_id);
+    let directory = cluster_directory.join(&directory_name);
+    create_directory(&directory)?;
+    // The cluster map grows with the node count, so copies would take quadratic space.
+    for name in [CA_CERTIFICATE_NAME, CLUSTER_MAP_NAME] {
+        let path = directory.join(name);
+        std::fs::hard_link(cluster_directory.join(name), &path).context("create", &path)?;
+    }
+    let config = RelayConfig {
+        node_id,
+        cluster_map: CLUSTER_MAP_NAME.into(),
+        server_name: spec.server_name.clone(),
+        data_directory: "data".into(),
+        runtime_directory: spec.runtime_directory.join(directory_name),
+        listen: node.build_listen_addresses(),
+        tls: write_credential(&directory, "node", &authority.issue_node_credential(node_id, &spec.server_name)?)?,
+        peer_address_overrides: Default::default(),
+        transport: spec.transport.clone(),
+    };
+    create_toml_file(&directory.join(RELAY_CONFIG_NAME), &config)
+}
+
+/// Writes `<stem>.pem` and `<stem>.key`, and returns their paths relative to `directory`.
+fn write_credential(directory: &Path, stem: &str, credential: &Credential) -> Result<TlsFiles> {
+    let files = TlsFiles {
+        ca_certificate: CA_CERTIFICATE_NAME.into(),
+        certificate: format!("{stem}.pem").into(),
+        private_key: format!("{stem}.key").into(),
+    };
+    credential.write(&directory.join(&files.certificate), &directory.join(&files.private_key))?;
+    Ok(files)
+}
