@@ -73,7 +73,9 @@ fn flip_bits(path: &Path) -> io::Result<()> {
     let mut prefix = Vec::new();
     (&file).take(DAMAGED_PREFIX_BYTES).read_to_end(&mut prefix)?;
     match prefix.iter().rposition(|&byte| byte != 0).map(|last_offset| last_offset / 2) {
-        Some(offset) if prefix.len() >= MIN_DAMAGED_FILE_BYTES => file.write_all_at(&[prefix[offset] ^ 1], offset as u64),
+        Some(offset) if prefix.len() >= MIN_DAMAGED_FILE_BYTES => {
+            file.write_all_at(&[prefix[offset] ^ 1], offset as u64)
+        }
         _ => Ok(()),
     }
 }

@@ -12,6 +12,7 @@
 //! # Ok::<(), ruvo_cluster::ClusterError>(())
 //! ```
 
+mod administrator;
 mod disk_faults;
 mod error;
 mod files;
@@ -24,9 +25,9 @@ mod provisioning;
 mod status;
 mod tokens;
 
+pub use administrator::Administrator;
 pub use error::ClusterError;
 pub use local_cluster::{ClusterOptions, LocalCluster};
 pub use local_node::LocalNode;
 pub use provisioning::{ClusterSpec, DEFAULT_RETENTION, NodeSpec, provision_cluster};
-pub use status::{ClusterStatus, LocalNodeStatus, query_nodes};
-pub use tokens::TokenIssuer;
+pub use status::{ClusterStatus, LocalNodeStatus};

@@ -98,7 +98,8 @@ impl LocalCluster {
 
     /// Creates a cluster whose processes, files and sync counters are removed when it is dropped. Starts no node.
     pub fn create_temporary(options: ClusterOptions) -> Result<Self> {
-        let directory = TempDir::with_prefix("ruvo-cluster-").context("create a directory in", &std::env::temp_dir())?;
+        let directory =
+            TempDir::with_prefix("ruvo-cluster-").context("create a directory in", &std::env::temp_dir())?;
         let mut cluster = Self::create_or_open(directory.path(), ClusterOptions { is_detached: false, ..options })?;
         cluster.temporary_directory = Some(directory);
         Ok(cluster)
@@ -146,7 +147,9 @@ impl LocalCluster {
 
     /// Calls `action`, such as [`LocalNode::stop`], for all nodes concurrently, and returns the first error.
     pub fn apply_to_nodes(&self, action: impl Fn(&LocalNode) -> Result<()> + Sync) -> Result<()> {
-        query_nodes(&self.admin_config.nodes, |node| action(self.find_node(node.node_id.0 as usize)?)).into_iter().collect()
+        query_nodes(&self.admin_config.nodes, |node| action(self.find_node(node.node_id.0 as usize)?))
+            .into_iter()
+            .collect()
     }
 
     /// Asks every running node for its state. A paused node delays the result by 2 s.
@@ -158,7 +161,8 @@ impl LocalCluster {
     /// Asks the node with `index` for its state, if it is running.
     pub fn get_node_status(&self, index: usize) -> Result<LocalNodeStatus> {
         let pid = self.find_node(index)?.find_pid()?;
-        let relay = pid.and(self.admin_config.nodes.get(index)).and_then(|node| self.admin_client.get_status(node).ok());
+        let relay =
+            pid.and(self.admin_config.nodes.get(index)).and_then(|node| self.admin_client.get_status(node).ok());
         Ok(LocalNodeStatus::new(index, pid, relay))
     }
 
@@ -187,7 +191,9 @@ impl LocalCluster {
     ///
     /// Devices still reach every node. Panics without [`ClusterOptions::has_partition_proxies`].
     pub fn partition(&self, indexes: &[usize]) {
-        self.block_links(|source_index, target_index| indexes.contains(&source_index) != indexes.contains(&target_index));
+        self.block_links(|source_index, target_index| {
+            indexes.contains(&source_index) != indexes.contains(&target_index)
+        });
     }
 
     /// Ends the partition. Panics without [`ClusterOptions::has_partition_proxies`].

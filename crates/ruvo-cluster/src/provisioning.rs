@@ -96,7 +96,9 @@ impl ClusterSpec {
             if node.host.is_empty() || (node.host.contains(':') && node.host.parse::<Ipv6Addr>().is_err()) {
                 return reject("host", "a name or an IP address without a port".to_owned(), format!("{:?}", node.host));
             }
-            if let Some(address) = node.format_addresses().into_iter().find(|address| !addresses.insert(address.clone())) {
+            if let Some(address) =
+                node.format_addresses().into_iter().find(|address| !addresses.insert(address.clone()))
+            {
                 return reject("each address", "distinct".to_owned(), format!("{address} twice"));
             }
         }
@@ -110,7 +112,8 @@ impl ClusterSpec {
         };
         let nodes: Vec<_> = self.enumerate_nodes().map(describe_node).collect();
         let shards = plan_shards(&nodes, self.shards_per_node);
-        let cluster_map = ClusterMap { cluster_id, retention: self.retention, token_public_key: [0; 32], nodes, shards };
+        let cluster_map =
+            ClusterMap { cluster_id, retention: self.retention, token_public_key: [0; 32], nodes, shards };
         cluster_map.validate()?;
         Ok(cluster_map)
     }

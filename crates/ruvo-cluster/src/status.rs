@@ -34,13 +34,14 @@ pub struct LocalNodeStatus {
 
 impl LocalNodeStatus {
     pub(crate) fn new(index: usize, pid: Option<u32>, relay: Option<RelayStatus>) -> Self {
-        let (ready, leader_count) = relay.as_ref().map_or((false, 0), |relay| (relay.node.ready, relay.node.leader_count));
+        let (ready, leader_count) =
+            relay.as_ref().map_or((false, 0), |relay| (relay.node.ready, relay.node.leader_count));
         Self { index, pid, running: pid.is_some(), ready, leader_count, relay }
     }
 }
 
 /// Calls `query` for each node concurrently, so that the timeouts of unresponsive nodes overlap.
-pub fn query_nodes<T: Send>(nodes: &[AdminNode], query: impl Fn(&AdminNode) -> T + Sync) -> Vec<T> {
+pub(crate) fn query_nodes<T: Send>(nodes: &[AdminNode], query: impl Fn(&AdminNode) -> T + Sync) -> Vec<T> {
     let thread_count = nodes.len().clamp(1, MAX_CONCURRENT_REQUEST_COUNT);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().expect("threads can be created");
     pool.install(|| nodes.par_iter().with_max_len(1).map(&query).collect())

@@ -11,7 +11,7 @@ use ruvo_protocol::{ClusterId, Now};
 use crate::error::{IoContext, Result};
 
 /// Signs the tokens with which devices create accounts in one cluster.
-pub struct TokenIssuer {
+pub(crate) struct TokenIssuer {
     cluster_id: ClusterId,
     key: SigningKey,
 }
@@ -37,13 +37,13 @@ impl TokenIssuer {
     }
 
     /// Generates a key and writes it to the new file `key_path`.
-    pub(crate) fn create(cluster_id: ClusterId, key_path: &Path) -> Result<Self> {
+    pub fn create(cluster_id: ClusterId, key_path: &Path) -> Result<Self> {
         let seed: [u8; 32] = rand::random();
         ruvo_relay::write_private_file(key_path, &format!("{}\n", hex::encode(seed)))?;
         Ok(Self { cluster_id, key: SigningKey::from_bytes(&seed) })
     }
 
-    pub(crate) fn public_key(&self) -> [u8; 32] {
+    pub fn public_key(&self) -> [u8; 32] {
         self.key.verifying_key().to_bytes()
     }
 }

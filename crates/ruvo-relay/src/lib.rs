@@ -7,5 +7,5 @@ mod config;
 mod tls_config;
 
 pub use certificates::{CertificateAuthority, CertificateError, Credential, write_private_file};
-pub use config::{ConfigError, ListenAddresses, RelayConfig, TlsFiles, TransportOptions};
+pub use config::{ConfigError, ListenAddresses, RelayConfig, TlsFiles, TransportOptions, read_toml_file};
 pub use tls_config::TlsConfigError;

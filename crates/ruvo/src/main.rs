@@ -1,5 +1,7 @@
 //! The `ruvo` command: arguments and output only.
 
+mod admin;
+mod cluster;
 mod output;
 
 use std::process::ExitCode;
@@ -24,8 +26,11 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Print the protocol version.
-    Version,
+    /// Run a cluster of background processes on this machine.
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Create, inspect and repair a cluster, and issue its tokens and certificates.
+    Admin(admin::AdminArguments),
 }
 
 fn main() -> ExitCode {
@@ -42,6 +47,7 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command, output: Output) -> Result<ExitCode, Failure> {
     match command {
-        Command::Version => output.print_result(&1, || "1".to_owned()).map(|()| ExitCode::SUCCESS),
+        Command::Cluster(command) => cluster::run_command(command, output).map(|()| ExitCode::SUCCESS),
+        Command::Admin(arguments) => admin::run_command(arguments, output).map(|()| ExitCode::SUCCESS),
     }
 }

@@ -25,6 +25,9 @@ const MAX_RESPONSE_BYTES: u64 = 64 << 20;
 pub struct AdminConfig {
     /// The `server_name` of the nodes.
     pub server_name: String,
+    /// The TOML file with the cluster map, for the commands that need the cluster ID or the shards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_map: Option<PathBuf>,
     /// The private key of `tls.ca_certificate`, for issuing certificates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_private_key: Option<PathBuf>,
@@ -51,7 +54,8 @@ impl AdminConfig {
     /// Reads the file at `path` and resolves its relative paths.
     pub fn read(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = read_toml_file(path)?;
-        for named_path in config.ca_private_key.iter_mut().chain(&mut config.token_private_key) {
+        let named_paths = [&mut config.cluster_map, &mut config.ca_private_key, &mut config.token_private_key];
+        for named_path in named_paths.into_iter().flatten() {
             resolve_path(named_path, path);
         }
         config.tls.resolve_paths(path);
