@@ -125,7 +125,10 @@ fn check_each_file(max_offset_count: usize) {
             contents.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 64).min(contents.len());
         let mut damages = vec![Damage::Delete];
         for offset in (0..used_length).rev().step_by(used_length.div_ceil(max_offset_count).max(1)) {
-            damages.extend([Damage::Truncate { length: offset }, Damage::FlipBit { offset, bit_index: offset % 8 }]);
+            damages.push(Damage::Truncate { length: offset });
+            // A zero byte is probably a part of a length or a number, in which the lowest and highest bits differ most.
+            let bit_indexes = if contents[offset] == 0 { &[0, 7][..] } else { &[offset % 8] };
+            damages.extend(bit_indexes.iter().map(|&bit_index| Damage::FlipBit { offset, bit_index }));
         }
         let results: Vec<_> = damages
             .par_iter()

@@ -1,14 +1,15 @@
 //! The store engine of a real disk: one keyspace of the LSM tree `fjall`.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode, Readable, Snapshot};
 
+use super::reclamation::Reclaimer;
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
 use crate::local_disk::read_disk_space;
@@ -22,12 +23,15 @@ const WORKER_THREAD_COUNT: usize = 4;
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_OPEN_TABLE_COUNT: usize = 256;
 const MAX_SEALED_MEMTABLE_COUNT: usize = 2;
+/// The journal's checksums do not cover its sequence numbers, and fjall panics when it reaches 2^63.
+const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
 /// Disk space that a commit leaves for metadata files.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct FjallStore {
+    reclaimer: Reclaimer,
     keyspace: Keyspace,
     database: Database,
     path: Arc<Path>,
@@ -42,6 +46,7 @@ struct FjallSnapshot {
 impl FjallStore {
     /// Opens the store in the directory `path`, or creates it.
     pub fn open(path: PathBuf, options: &StorageOptions) -> Result<Self> {
+        verify_version_files(&path).map_err(|error| convert_error("verify", &path, error.into()))?;
         let database = Database::builder(&path)
             .worker_threads(WORKER_THREAD_COUNT)
             .cache_size(options.block_cache_bytes)
@@ -49,6 +54,9 @@ impl FjallStore {
             .max_cached_files(Some(MAX_OPEN_TABLE_COUNT))
             .open()
             .map_err(|error| convert_error("open", &path, error))?;
+        if database.seqno() > MAX_SEQUENCE_NUMBER {
+            return Err(StorageError::corrupt(format!("the store's sequence number is {}", database.seqno())));
+        }
         let create_options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(options.memtable_bytes)
@@ -59,7 +67,10 @@ impl FjallStore {
         };
         let keyspace =
             database.keyspace(KEYSPACE_NAME, create_options).map_err(|error| convert_error("open", &path, error))?;
-        Ok(Self { keyspace, database, path: path.into() })
+        let path = Arc::<Path>::from(path);
+        let reclaimer = Reclaimer::spawn(database.clone(), keyspace.clone(), path.clone());
+        let reclaimer = reclaimer.map_err(|error| StorageError::io("open", &*path, error))?;
+        Ok(Self { reclaimer, keyspace, database, path })
     }
 
     fn create_snapshot(&self) -> FjallSnapshot {
@@ -89,13 +100,14 @@ impl FjallStore {
             std::thread::sleep(FLUSH_POLL_INTERVAL);
         }
         let mut engine_batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        let deletion_count = batch.writes.values().filter(|value| value.is_none()).count();
         for (key, value) in batch.writes {
             match value {
                 Some(value) => engine_batch.insert(&self.keyspace, key, &value[..]),
                 None => engine_batch.remove(&self.keyspace, key),
             }
         }
-        engine_batch.commit()
+        engine_batch.commit().inspect(|()| self.reclaimer.count_deletions(deletion_count))
     }
 
     /// Reads every block. fjall does not report why a worker failed, and a compaction that meets a damaged block
@@ -150,6 +162,27 @@ impl StoreView for FjallSnapshot {
         }
         Ok(())
     }
+}
+
+/// Verifies each keyspace's list of tables against the checksum in its `current` file.
+///
+/// fjall writes this checksum but does not check it. A flipped bit in the list silently drops a table or panics.
+fn verify_version_files(store_path: &Path) -> io::Result<()> {
+    if !store_path.try_exists()? {
+        return Ok(());
+    }
+    for entry in fs::read_dir(store_path.join("keyspaces"))? {
+        let keyspace_path = entry?.path();
+        if !keyspace_path.is_dir() {
+            continue;
+        }
+        let mut current = Bytes::from(fs::read(keyspace_path.join("current"))?);
+        let version_path = keyspace_path.join(format!("v{}", current.try_get_u64_le()?));
+        if xxhash_rust::xxh3::xxh3_128(&fs::read(&version_path)?) != current.try_get_u128_le()? {
+            return Err(io::Error::other(format!("{} fails its checksum", version_path.display())));
+        }
+    }
+    Ok(())
 }
 
 /// Separates failures of the environment, which a restart may cure, from damaged contents.

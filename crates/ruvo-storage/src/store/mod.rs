@@ -3,6 +3,7 @@
 mod counted;
 mod fjall;
 mod memory;
+mod reclamation;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
