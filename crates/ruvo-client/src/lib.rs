@@ -1,1 +1,3 @@
 //! The device SDK.
+
+pub mod history_store;
