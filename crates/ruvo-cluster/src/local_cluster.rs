@@ -98,8 +98,14 @@ impl LocalCluster {
 
     /// Creates a cluster whose processes, files and sync counters are removed when it is dropped. Starts no node.
     pub fn create_temporary(options: ClusterOptions) -> Result<Self> {
-        let directory =
-            TempDir::with_prefix("ruvo-cluster-").context("create a directory in", &std::env::temp_dir())?;
+        Self::create_temporary_in(&std::env::temp_dir(), options)
+    }
+
+    /// Like [`LocalCluster::create_temporary`], in a new subdirectory of `parent_directory`.
+    pub fn create_temporary_in(parent_directory: &Path, options: ClusterOptions) -> Result<Self> {
+        create_directory(parent_directory)?;
+        let directory = TempDir::with_prefix_in("ruvo-cluster-", parent_directory)
+            .context("create a directory in", parent_directory)?;
         let mut cluster = Self::create_or_open(directory.path(), ClusterOptions { is_detached: false, ..options })?;
         cluster.temporary_directory = Some(directory);
         Ok(cluster)

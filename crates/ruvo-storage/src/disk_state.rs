@@ -78,7 +78,7 @@ impl DiskState {
     pub fn record_failure(&self, error: &StorageError) {
         let StorageError::Corrupt { detail } = error else { return };
         let marker_result = metadata::replace_file(&*self.data_directory, CORRUPTION_MARKER_NAME, detail.as_bytes());
-        // A damaged disk may refuse the marker. A counter with another disk ID has the same effect until a reboot.
+        // A damaged disk may refuse the marker. A counter with another disk ID at least makes it count as behind.
         let counter_result = marker_result.map(drop).or_else(|_| {
             let mut counter = self.counter.lock();
             counter.value.disk_id = 0;

@@ -1,4 +1,4 @@
-//! Opening a disk: verification, its condition, and the reset of a disk that lost data.
+//! Opening a disk: verification, its condition, and the reset of a corrupt disk.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use crate::wal::{self, RecoveredLog, Wal};
 /// The name of the store in the data directory.
 pub(crate) const STORE_NAME: &str = "store";
 
-/// What opening a disk found. With the last three, the WAL and the store are empty.
+/// What opening a disk found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskCondition {
     /// The sync counter proves that the disk has every write that it confirmed.
@@ -21,14 +21,14 @@ pub enum DiskCondition {
     Rebooted,
     /// The disk has no data, or was never activated.
     Empty,
-    /// The disk lacked confirmed writes, or was another disk. Its files were moved to a quarantine directory.
+    /// The disk is consistent, but lacks confirmed writes or is not the disk that the node last used.
     Behind,
-    /// The disk was damaged. Its files were moved to a quarantine directory.
+    /// The disk was damaged. Its files were moved to a quarantine directory, so it is now empty.
     Corrupt,
 }
 
 impl DiskCondition {
-    /// Whether the node has no data, so that its replicas must rejoin under new replica IDs.
+    /// Whether the node may have lost writes that it confirmed, as far as it can tell.
     pub fn is_data_lost(self) -> bool {
         matches!(self, Self::Empty | Self::Behind | Self::Corrupt)
     }
@@ -106,7 +106,7 @@ impl Storage {
     ///
     /// Call it once the consequences of [`Storage::condition`] are durable (the bootstrap, or the marks of
     /// recovering replicas), and before any reply that depends on the disk. If the process ends before this call, the
-    /// next start finds a rebooted disk rebooted again, and discards what was written to one that had no data.
+    /// next start finds a disk rebooted or behind again, and discards what was written to one that had no data.
     pub fn activate(&self) -> Result<()> {
         if self.state.has_sync_counter() {
             return Ok(());
@@ -131,7 +131,9 @@ impl Storage {
                 Some(counter) => {
                     let (disk_id, counts) = (contents.manifest.disk_id, contents.counts);
                     tracing::error!(?counter, disk_id, ?counts, "the disk is behind its sync counter");
-                    (DiskCondition::Behind, None)
+                    // Writes before the activation must not let the disk catch up with the counter.
+                    SyncCounter { disk_id: 0, ..counter }.create(&*disk.runtime_directory())?;
+                    (DiskCondition::Behind, Some(contents))
                 }
             },
             Ok(None) => (DiskCondition::Empty, None),

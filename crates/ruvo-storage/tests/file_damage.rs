@@ -97,22 +97,26 @@ fn write_damaged_tree(tree: &Tree, damaged_path: &Path, damage: Damage) -> TempD
 /// Returns whether the damage was detected. Panics or fails if it was neither detected nor harmless.
 fn check_damaged_disk(root: &Path) -> Result<bool, StorageError> {
     let storage = open_storage(root)?;
-    let is_data_lost = storage.condition().is_data_lost();
-    let expected_count = if is_data_lost { 0 } else { RECORD_COUNT };
-    let end_count = expected_count + 3;
+    let condition = storage.condition();
+    let expected_counts = match condition {
+        DiskCondition::Current | DiskCondition::Rebooted => RECORD_COUNT..=RECORD_COUNT,
+        DiskCondition::Behind => 0..=RECORD_COUNT,
+        DiskCondition::Empty | DiskCondition::Corrupt => 0..=0,
+    };
     let result = verify_records(&storage).and_then(|record_count| {
-        assert_eq!(record_count, expected_count);
+        assert!(expected_counts.contains(&record_count), "{condition:?} with {record_count} records");
+        let end_count = record_count + 3;
         storage.activate()?;
         (record_count..end_count).try_for_each(|index| write_record(&storage, index, || ()))?;
         verify_records(&storage).map(|record_count| assert_eq!(record_count, end_count))
     });
     drop(storage);
     match result {
-        Err(StorageError::Corrupt { .. }) if !is_data_lost => {
+        Err(StorageError::Corrupt { .. }) if condition != DiskCondition::Corrupt => {
             assert_eq!(open_storage(root)?.condition(), DiskCondition::Corrupt);
             Ok(true)
         }
-        result => result.map(|()| is_data_lost),
+        result => result.map(|()| condition.is_data_lost()),
     }
 }
 
@@ -160,7 +164,7 @@ fn damage_at_every_offset_is_harmless_or_detected() {
 }
 
 #[test]
-fn lost_data_is_moved_aside_and_other_files_stay() {
+fn corrupt_disk_is_moved_aside_and_other_files_stay() {
     let directory = write_damaged_tree(&create_tree(), Path::new("data/manifest"), Damage::Delete);
     let data_directory = directory.path().join("data");
     fs::write(data_directory.join("notes.txt"), "the operator's file").unwrap();

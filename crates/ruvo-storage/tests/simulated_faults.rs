@@ -64,6 +64,7 @@ fn damage_is_harmless_or_detected() {
         }
         let storage = disk.open().unwrap();
         match verify_records(&storage) {
+            Ok(found_count) if storage.condition() == DiskCondition::Behind => assert!(found_count < record_count),
             Ok(found_count) if storage.condition().is_data_lost() => assert_eq!(found_count, 0),
             Ok(found_count) => assert_eq!((storage.condition(), found_count), (DiskCondition::Current, record_count)),
             Err(_) => return open_expecting(&disk, DiskCondition::Corrupt).condition().is_data_lost(),
@@ -99,7 +100,7 @@ fn reboot_is_reported_until_activation() {
 }
 
 #[test]
-fn disk_that_lacks_one_wal_record_or_store_commit_is_behind() {
+fn disk_that_lacks_one_wal_record_or_store_commit_is_behind_until_activation() {
     let writes: [fn(&Storage); 2] = [
         |storage| storage.wal.append(&["record"]).map(drop).unwrap(),
         |storage| storage.store.commit(WriteBatch::new()).unwrap(),
@@ -109,7 +110,11 @@ fn disk_that_lacks_one_wal_record_or_store_commit_is_behind() {
         let image = disk.save_image();
         write(&storage);
         disk.restore_image(&image);
-        assert_eq!(verify_records(&open_expecting(&disk, DiskCondition::Behind)).unwrap(), 0);
+        let storage = open_expecting(&disk, DiskCondition::Behind);
+        assert_eq!(verify_records(&storage).unwrap(), 12);
+        write_records(&storage, 12..30);
+        open_expecting(&disk, DiskCondition::Behind).activate().unwrap();
+        open_expecting(&disk, DiskCondition::Current);
     }
 }
 

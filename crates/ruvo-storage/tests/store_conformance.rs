@@ -102,14 +102,17 @@ fn largest_key_and_large_value_round_trip() {
 #[test]
 fn concurrent_reader_never_sees_a_part_of_a_batch() {
     check_each_store(|store| {
-        put_keys(store, &[b"a", b"b"], &[0; 1000]);
+        // Large batches make it likely that a flush ends during one.
+        let indexes: Vec<[u8; 2]> = (0..200).map(|index| [b'a', index]).collect();
+        let keys: Vec<&[u8]> = indexes.iter().map(|index| &index[..]).collect();
+        put_keys(store, &keys, &[0; 100]);
         std::thread::scope(|scope| {
-            let writer = scope.spawn(|| (1..200).for_each(|round| put_keys(store, &[b"a", b"b"], &[round; 1000])));
+            let writer = scope.spawn(|| (1..200).for_each(|round| put_keys(store, &keys, &[round; 100])));
             while !writer.is_finished() {
                 let entries = collect_range(store, b"a", b"z");
-                assert_eq!(entries[0].1, entries[1].1);
-                let first_value = store.get(b"a").unwrap();
-                assert!(first_value <= store.get(b"b").unwrap());
+                assert!(entries.iter().all(|(_, value)| *value == entries[0].1));
+                let first_value = store.get(keys[0]).unwrap();
+                assert!(first_value <= store.get(keys[199]).unwrap());
             }
         });
     });

@@ -8,6 +8,7 @@ use std::{fs, io};
 use bytes::{Buf, Bytes};
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode, Readable, Snapshot};
+use parking_lot::Mutex;
 
 use super::reclamation::Reclaimer;
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
@@ -30,8 +31,12 @@ const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The caller serializes commits.
 pub(crate) struct FjallStore {
     reclaimer: Reclaimer,
+    /// What readers see during a commit. A flush or compaction that ends meanwhile publishes a later sequence number,
+    /// so a new snapshot would show the part of the batch that has been inserted so far.
+    pre_commit_snapshot: Mutex<Option<Snapshot>>,
     keyspace: Keyspace,
     database: Database,
     path: Arc<Path>,
@@ -70,11 +75,13 @@ impl FjallStore {
         let path = Arc::<Path>::from(path);
         let reclaimer = Reclaimer::spawn(database.clone(), keyspace.clone(), path.clone());
         let reclaimer = reclaimer.map_err(|error| StorageError::io("open", &*path, error))?;
-        Ok(Self { reclaimer, keyspace, database, path })
+        Ok(Self { reclaimer, pre_commit_snapshot: Mutex::new(None), keyspace, database, path })
     }
 
     fn create_snapshot(&self) -> FjallSnapshot {
-        FjallSnapshot { snapshot: self.database.snapshot(), keyspace: self.keyspace.clone(), path: self.path.clone() }
+        let pre_commit_snapshot = self.pre_commit_snapshot.lock();
+        let snapshot = pre_commit_snapshot.clone().unwrap_or_else(|| self.database.snapshot());
+        FjallSnapshot { snapshot, keyspace: self.keyspace.clone(), path: self.path.clone() }
     }
 
     /// Waits until the journal and the next flush fit on the disk, since a failed write poisons the database.
@@ -107,7 +114,11 @@ impl FjallStore {
                 None => engine_batch.remove(&self.keyspace, key),
             }
         }
-        engine_batch.commit().inspect(|()| self.reclaimer.count_deletions(deletion_count))
+        *self.pre_commit_snapshot.lock() = Some(self.database.snapshot());
+        engine_batch.commit()?;
+        *self.pre_commit_snapshot.lock() = None;
+        self.reclaimer.count_deletions(deletion_count);
+        Ok(())
     }
 
     /// Reads every block. fjall does not report why a worker failed, and a compaction that meets a damaged block
@@ -120,7 +131,6 @@ impl FjallStore {
 
 impl StoreView for FjallStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        // A read without a snapshot could see a part of a batch.
         self.create_snapshot().get(key)
     }
 
