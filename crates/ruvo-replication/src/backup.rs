@@ -1,0 +1,167 @@
+//! Backups: the checkpoints of one node's replicas, as one stream.
+//!
+//! The stream is [`MAGIC`], then frames of a little-endian `u32` length, a CRC-32 and a Protobuf [`Frame`]. Each shard
+//! is a sequence of pages, and an empty frame ends the stream.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::ShardId;
+use ruvo_storage::{DiskCondition, Storage, StorageError, StoreView};
+use serde::{Deserialize, Serialize};
+
+use crate::state::{Checkpoint, StatePage, StatePrefix};
+use crate::{LogPosition, MAX_PEER_MESSAGE_BYTES};
+
+/// Includes the format version.
+const MAGIC: &[u8; 8] = b"RUVOBK01";
+const PAGE_BYTES: u64 = 1 << 20;
+const MAX_FRAME_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
+
+/// One shard in a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardBackup {
+    /// The shard.
+    pub shard: ShardId,
+    /// The last entry that its state includes.
+    pub position: LogPosition,
+    /// The number of keys in its state.
+    pub key_count: u64,
+}
+
+/// Why a backup cannot be written or restored.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum BackupError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("cannot read or write the backup: {0}")]
+    Io(#[from] io::Error),
+    #[error("the backup is invalid: {reason}")]
+    Invalid { reason: &'static str },
+    #[error("the replica of shard {shard} has no state yet: wait until it has caught up")]
+    EmptyReplica { shard: ShardId },
+    #[error("a backup can only be restored into an empty data directory, but its condition is {condition:?}")]
+    DiskNotEmpty { condition: DiskCondition },
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Frame {
+    #[prost(uint32, tag = "1")]
+    shard: u32,
+    #[prost(message, required, tag = "2")]
+    checkpoint: Checkpoint,
+    #[prost(message, required, tag = "3")]
+    page: StatePage,
+}
+
+/// Writes the checkpoints of `shards` in `view` to `output`. It blocks, in bounded memory.
+///
+/// With a snapshot of the store as `view`, the node may continue to run. Entries after each shard's last checkpoint
+/// are not included, so write checkpoints first.
+pub fn write_backup(
+    view: &dyn StoreView,
+    shards: impl IntoIterator<Item = ShardId>,
+    output: &mut dyn Write,
+) -> Result<Vec<ShardBackup>, BackupError> {
+    output.write_all(MAGIC)?;
+    let mut summaries = Vec::new();
+    for shard in shards {
+        let checkpoint = Checkpoint::read(view, shard)?.ok_or(BackupError::EmptyReplica { shard })?;
+        let prefix = StatePrefix { shard, state_id: checkpoint.state_id };
+        let mut summary = ShardBackup { shard, position: checkpoint.position, key_count: 0 };
+        let mut next_key = Some(Bytes::new());
+        while let Some(start_key) = next_key {
+            let page = prefix.read_page(view, &start_key, PAGE_BYTES)?;
+            summary.key_count += page.pairs.len() as u64;
+            next_key = page.next_key.clone();
+            write_frame(&Frame { shard: shard.0, checkpoint, page }.encode_to_vec(), output)?;
+        }
+        summaries.push(summary);
+    }
+    write_frame(&[], output)?;
+    output.flush()?;
+    Ok(summaries)
+}
+
+/// Loads the shards of a backup that `is_selected` accepts into an empty disk. Any replica's backup of a shard will do.
+///
+/// The restored replicas start as lost, so a shard resumes from its most recent copy, and starts a new epoch unless a
+/// majority of its replicas is intact. After an error or a crash, the next start finds the disk empty again.
+pub fn restore_backup(
+    storage: &Storage,
+    input: &mut dyn Read,
+    is_selected: impl Fn(ShardId) -> bool,
+) -> Result<Vec<ShardBackup>, BackupError> {
+    if storage.condition() != DiskCondition::Empty {
+        return Err(BackupError::DiskNotEmpty { condition: storage.condition() });
+    }
+    if read_exactly(input, MAGIC.len())? != MAGIC {
+        return Err(BackupError::Invalid { reason: "it does not start with RUVOBK01" });
+    }
+    let mut summaries = Vec::new();
+    let mut key_count = 0;
+    while let Some(Frame { shard, checkpoint, page }) = read_frame(input)? {
+        let (shard, checkpoint) = (ShardId(shard), Checkpoint { state_id: 1, ..checkpoint });
+        if !is_selected(shard) {
+            continue;
+        }
+        key_count += page.pairs.len() as u64;
+        let mut batch = StatePrefix { shard, state_id: checkpoint.state_id }.build_batch(page.pairs);
+        if page.next_key.is_none() {
+            checkpoint.write(shard, &mut batch);
+            summaries.push(ShardBackup {
+                shard,
+                position: checkpoint.position,
+                key_count: std::mem::take(&mut key_count),
+            });
+        }
+        storage.store.commit(batch)?;
+    }
+    storage.activate()?;
+    Ok(summaries)
+}
+
+fn write_frame(payload: &[u8], output: &mut dyn Write) -> io::Result<()> {
+    let length = (payload.len() as u32).to_le_bytes();
+    output.write_all(&length)?;
+    output.write_all(&compute_checksum(&length, payload))?;
+    output.write_all(payload)
+}
+
+fn read_frame(input: &mut dyn Read) -> Result<Option<Frame>, BackupError> {
+    let header = read_exactly(input, 8)?;
+    let (length_bytes, checksum) = header.split_first_chunk().expect("the header has 8 bytes");
+    let length = u32::from_le_bytes(*length_bytes) as usize;
+    if length > MAX_FRAME_BYTES {
+        return Err(BackupError::Invalid { reason: "a frame is too long" });
+    }
+    let payload = read_exactly(input, length)?;
+    if compute_checksum(length_bytes, &payload) != checksum {
+        return Err(BackupError::Invalid { reason: "a frame fails its checksum" });
+    }
+    if payload.is_empty() {
+        return Ok(None);
+    }
+    let frame = Frame::decode(Bytes::from(payload)).ok().filter(|frame| frame.page.has_valid_keys());
+    frame.map(Some).ok_or(BackupError::Invalid { reason: "a frame does not decode" })
+}
+
+fn read_exactly(input: &mut dyn Read, length: usize) -> Result<Vec<u8>, BackupError> {
+    let mut buffer = vec![0; length];
+    match input.read_exact(&mut buffer) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            Err(BackupError::Invalid { reason: "it is truncated" })
+        }
+        result => Ok(result.map(|()| buffer)?),
+    }
+}
+
+/// Covers the length too, so that zeroed bytes are not taken for the end of the stream.
+fn compute_checksum(length: &[u8], payload: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(length);
+    hasher.update(payload);
+    hasher.finalize().to_le_bytes()
+}

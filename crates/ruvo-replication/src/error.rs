@@ -1,0 +1,56 @@
+//! One error type for each operation that can fail.
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_storage::StorageError;
+
+/// Why a node cannot be bootstrapped or opened.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum OpenError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("shard {shard} must appear once, with distinct replicas that include node {node_id}")]
+    InvalidGroup { shard: ShardId, node_id: NodeId },
+    #[error("cannot bootstrap a disk that already has data")]
+    AlreadyBootstrapped,
+}
+
+/// Why an entry was not added to the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// Another replica is the leader, or none is.
+    #[error("this replica is not the leader")]
+    NotLeader,
+    /// Retry after a later input.
+    #[error("too many entries wait for a quorum or the disk, or leadership is being transferred")]
+    Overloaded,
+}
+
+/// Why a peer's message was rejected. The shards that precede the invalid part have been processed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum PeerMessageError {
+    #[error("cannot decode a replication message: {0}")]
+    Decode(#[from] prost::DecodeError),
+    #[error("node {node} shares no shard with this node")]
+    UnknownPeer { node: NodeId },
+    #[error("shard {shard} does not have replicas on both this node and node {node}")]
+    UnknownShard { shard: ShardId, node: NodeId },
+    #[error("invalid message for shard {shard}: {reason}")]
+    Invalid { shard: ShardId, reason: &'static str },
+}
+
+/// Why a recovery cannot be forced.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ForceRecoveryError {
+    #[error("this node has no replica of shard {shard}")]
+    UnknownShard { shard: ShardId },
+    #[error("the replica of shard {shard} is not waiting for a recovery")]
+    NotWaiting { shard: ShardId },
+    #[error(
+        "shard {shard} has {running_count} running replicas and needs {quorum}: start a node with an empty data \
+         directory in place of a dead one"
+    )]
+    NoQuorum { shard: ShardId, running_count: usize, quorum: usize },
+}

@@ -1,0 +1,59 @@
+//! The outputs of [`crate::Replication`], and the results of its jobs.
+
+use bytes::Bytes;
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_storage::{Job, WalPosition};
+
+use crate::StateReader;
+use crate::message::SnapshotChunk;
+use crate::replica::EntryReader;
+use crate::state::{Checkpoint, StateId};
+
+/// Something that the node must do or know. The events of one shard are in the order in which they take effect.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Event {
+    /// Pass `message` to [`crate::Replication::handle_peer_message`] on `node`. It may be lost, delayed or repeated.
+    SendToPeer { node: NodeId, message: Bytes },
+    /// Run the job on its queue, and pass the result to [`crate::Replication::handle_job_result`].
+    RunJob(Job<JobResult>),
+    /// Discard everything known about the shard and load `state`, whose epoch is `epoch`. A checkpoint of the earlier
+    /// state does not complete, and that state's keys are being deleted.
+    StateLoaded { shard: ShardId, state: StateReader, epoch: u64 },
+    /// Apply an entry. Indexes increase, with gaps for entries that replication uses itself.
+    Committed { shard: ShardId, index: u64, data: Bytes },
+    /// Committed entries may have been lost at this point of the log. `epoch` is random; the initial epoch is 0.
+    EpochChanged { shard: ShardId, epoch: u64 },
+    /// The term, the leader or `is_current` changed.
+    StatusChanged { shard: ShardId },
+    /// The preceding events include every entry that was committed when the request was made.
+    ReadIndexReached { shard: ShardId, request_id: u64 },
+    /// The shard keeps the WAL from being released. Call [`crate::Replication::write_checkpoint`].
+    CheckpointRequired { shard: ShardId },
+    /// The checkpoint is durable, and visible through the shard's [`StateReader`].
+    CheckpointCompleted { shard: ShardId },
+}
+
+/// The result of an [`Event::RunJob`].
+#[derive(Debug)]
+pub struct JobResult(pub(crate) Completion);
+
+#[derive(Debug)]
+pub(crate) enum Completion {
+    WalAppended(WalPosition),
+    WalReleased,
+    /// `next_key` is `None` when the state has no more keys.
+    GarbageDeleted {
+        next_key: Option<Bytes>,
+    },
+    Replica(ShardId, ReplicaCompletion),
+}
+
+#[derive(Debug)]
+pub(crate) enum ReplicaCompletion {
+    EntriesRead { reader: EntryReader, state_id: StateId, first_index: u64, entries: Vec<Bytes> },
+    CheckpointWritten(Checkpoint),
+    ChunkRead { node: NodeId, term: u64, chunk: SnapshotChunk },
+    ChunkWritten { state_id: StateId },
+    SnapshotInstalled(Checkpoint),
+}

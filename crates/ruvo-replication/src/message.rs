@@ -1,0 +1,241 @@
+//! The messages between nodes, in Protobuf. Network bytes never reach the `protobuf` 2 decoder of raft-rs.
+
+use bytes::Bytes;
+use prost::{Message, Oneof};
+
+use crate::state::{Checkpoint, StatePage, StateWriter};
+use crate::{LogPosition, ReplicaCondition};
+
+/// Terms and indexes stay far from overflowing.
+const MAX_NUMBER: u64 = u64::MAX - (1 << 40);
+
+/// Everything that one node sends another at once. Without messages, it is only a sign of life.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct PeerMessage {
+    #[prost(uint64, tag = "1")]
+    pub wall_time_ms: u64,
+    #[prost(message, repeated, tag = "2")]
+    pub messages: Vec<ShardMessage>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ShardMessage {
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The sender's term, or the proposed term of a pre-vote.
+    #[prost(uint64, tag = "2")]
+    pub term: u64,
+    /// `None` if a later release added the kind of message.
+    #[prost(oneof = "Body", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19")]
+    pub body: Option<Body>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub(crate) enum Body {
+    #[prost(message, tag = "3")]
+    Append(Append),
+    #[prost(message, tag = "4")]
+    AppendResponse(AppendResponse),
+    /// From the leader: this entry is committed. It has no response.
+    #[prost(message, tag = "5")]
+    CommitNotification(LogPosition),
+    #[prost(message, tag = "6")]
+    Heartbeat(Heartbeat),
+    #[prost(message, tag = "7")]
+    HeartbeatResponse(HeartbeatResponse),
+    /// From a follower: it has committed up to this entry. The leader verifies that its own log has the entry.
+    #[prost(message, tag = "8")]
+    AlreadyCommitted(LogPosition),
+    #[prost(message, tag = "9")]
+    VoteRequest(VoteRequest),
+    #[prost(message, tag = "10")]
+    VoteResponse(VoteResponse),
+    /// From the leader: take over now.
+    #[prost(message, tag = "11")]
+    TimeoutNow(()),
+    /// From a recovered replica: it ignores earlier terms, so their leader must be elected again.
+    #[prost(message, tag = "12")]
+    TermFence(()),
+    /// Has the ID of the follower's batch of reads.
+    #[prost(fixed64, tag = "13")]
+    ReadIndexRequest(u64),
+    #[prost(message, tag = "14")]
+    ReadIndexResponse(ReadIndexResponse),
+    /// Has a random nonce.
+    #[prost(fixed64, tag = "15")]
+    RecoveryRequest(u64),
+    #[prost(message, tag = "16")]
+    RecoveryResponse(RecoveryResponse),
+    #[prost(message, tag = "17")]
+    SnapshotOffer(SnapshotOffer),
+    #[prost(message, tag = "18")]
+    SnapshotRequest(SnapshotRequest),
+    #[prost(message, boxed, tag = "19")]
+    SnapshotChunk(Box<SnapshotChunk>),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Append {
+    /// The entry that precedes `entries`.
+    #[prost(message, required, tag = "1")]
+    pub previous: LogPosition,
+    #[prost(uint64, tag = "2")]
+    pub commit_index: u64,
+    #[prost(message, repeated, tag = "3")]
+    pub entries: Vec<LogEntry>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct LogEntry {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// The state machine's data. Empty in a leader's first entry and in an epoch entry.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub data: Bytes,
+    /// Not 0 in an entry that proposes an epoch for the generation of `term`.
+    #[prost(fixed64, tag = "3")]
+    pub epoch: u64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct AppendResponse {
+    /// The last durable index that matches the leader's log, or the rejected `previous` index.
+    #[prost(uint64, tag = "1")]
+    pub index: u64,
+    /// In a rejection, the last entry that may match.
+    #[prost(message, optional, tag = "2")]
+    pub rejection_hint: Option<LogPosition>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Heartbeat {
+    #[prost(uint64, tag = "1")]
+    pub commit_index: u64,
+    /// Every replica has the log up to this index.
+    #[prost(uint64, tag = "2")]
+    pub replicated_index: u64,
+    /// Identifies the read index that this heartbeat confirms, if any.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub read_context: Bytes,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct HeartbeatResponse {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub read_context: Bytes,
+    /// The follower is current and not shutting down.
+    #[prost(bool, tag = "2")]
+    pub can_lead: bool,
+    #[prost(bool, tag = "3")]
+    pub needs_commit_notification: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct VoteRequest {
+    #[prost(message, required, tag = "1")]
+    pub last_position: LogPosition,
+    #[prost(bool, tag = "2")]
+    pub is_pre_vote: bool,
+    /// The previous leader gave up its lease.
+    #[prost(bool, tag = "3")]
+    pub is_transfer: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct VoteResponse {
+    #[prost(bool, tag = "1")]
+    pub is_granted: bool,
+    #[prost(bool, tag = "2")]
+    pub is_pre_vote: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ReadIndexResponse {
+    #[prost(fixed64, tag = "1")]
+    pub batch_id: u64,
+    #[prost(uint64, tag = "2")]
+    pub index: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct RecoveryResponse {
+    #[prost(fixed64, tag = "1")]
+    pub nonce: u64,
+    #[prost(enumeration = "ReplicaCondition", tag = "2")]
+    pub condition: i32,
+    /// The end of the responder's durable log.
+    #[prost(message, required, tag = "3")]
+    pub last_position: LogPosition,
+    /// The position that the responder's own recovery must still reach, once it knows it.
+    #[prost(message, optional, tag = "4")]
+    pub target: Option<LogPosition>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct SnapshotOffer {
+    /// Increases within a term.
+    #[prost(uint64, tag = "1")]
+    pub snapshot_id: u64,
+    /// An entry that the follower has committed and the leader's log lacks.
+    #[prost(message, optional, tag = "2")]
+    pub lost_position: Option<LogPosition>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct SnapshotRequest {
+    #[prost(uint64, tag = "1")]
+    pub snapshot_id: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub start_key: Bytes,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct SnapshotChunk {
+    #[prost(message, required, tag = "1")]
+    pub request: SnapshotRequest,
+    #[prost(message, required, tag = "2")]
+    pub checkpoint: Checkpoint,
+    #[prost(message, required, tag = "3")]
+    pub page: StatePage,
+}
+
+impl Body {
+    /// Checks what raft-rs and the store would otherwise assert, as far as it does not depend on the receiver.
+    pub fn validate(&self, term: u64) -> Result<(), &'static str> {
+        let is_valid_position = |position: LogPosition| {
+            position.term <= term && position.index <= MAX_NUMBER && (position.term == 0) == (position.index == 0)
+        };
+        let require = |condition, reason| if condition { Ok(()) } else { Err(reason) };
+        require(term <= MAX_NUMBER, "term is too large")?;
+        // raft-rs takes term 0 for a local message.
+        require(term > 0 || matches!(self, Self::RecoveryRequest(_) | Self::RecoveryResponse(_)), "term is 0")?;
+        match self {
+            Self::Append(Append { previous, entries, .. }) => {
+                let terms = [previous.term.max(1)].into_iter().chain(entries.iter().map(|entry| entry.term));
+                require(is_valid_position(*previous), "previous is not a valid position")?;
+                require(terms.chain([term]).is_sorted(), "the terms of the entries are out of order")
+            }
+            Self::CommitNotification(position)
+            | Self::AlreadyCommitted(position)
+            | Self::VoteRequest(VoteRequest { last_position: position, .. })
+            | Self::RecoveryResponse(RecoveryResponse { last_position: position, .. }) => {
+                require(is_valid_position(*position), "the log position is not valid")
+            }
+            Self::SnapshotChunk(chunk) => {
+                require(is_valid_position(chunk.checkpoint.position), "the checkpoint position is not valid")?;
+                require(chunk.page.has_valid_keys(), "a key is too long")
+            }
+            Self::SnapshotRequest(request) => {
+                require(request.start_key.len() <= StateWriter::MAX_KEY_BYTES, "start_key is too long")
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl StatePage {
+    /// Whether the store accepts every key.
+    pub fn has_valid_keys(&self) -> bool {
+        self.pairs.iter().all(|pair| pair.key.len() <= StateWriter::MAX_KEY_BYTES)
+    }
+}

@@ -1,0 +1,100 @@
+//! The other nodes that share a shard with this one: their pending messages and their clocks.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use ruvo_protocol::{NodeId, Now};
+
+use crate::message::{Body, PeerMessage, ShardMessage};
+use crate::{Event, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES};
+
+/// Messages are combined up to this size. A larger one travels alone.
+const MAX_COMBINED_BYTES: usize = MAX_PEER_MESSAGE_BYTES - MAX_ENTRY_BYTES;
+
+pub(crate) struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    /// The peers that get a message in the next flush.
+    due_nodes: Vec<NodeId>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Emptied at least once a tick.
+    messages: Vec<ShardMessage>,
+    is_due: bool,
+    /// When the last message arrived, and the peer's wall clock in it.
+    last_contact: Option<(Instant, u64)>,
+}
+
+impl Peers {
+    pub fn new(nodes: impl Iterator<Item = NodeId>) -> Self {
+        Self { peers: nodes.map(|node| (node, Peer::default())).collect(), due_nodes: Vec::new() }
+    }
+
+    /// Queues `message` for the next flush. A heartbeat response that confirms no read waits for other traffic or
+    /// the next tick instead, so that idle nodes exchange one packet a tick.
+    pub fn send_message(&mut self, node: NodeId, message: ShardMessage) {
+        if !matches!(&message.body, Some(Body::HeartbeatResponse(response)) if response.read_context.is_empty()) {
+            self.mark_due(node);
+        }
+        self.peers.entry(node).or_default().messages.push(message);
+    }
+
+    /// Makes the next flush send `node` a message, even an empty one.
+    pub fn mark_due(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.is_due) {
+            peer.is_due = true;
+            self.due_nodes.push(node);
+        }
+    }
+
+    pub fn mark_all_due(&mut self) {
+        self.due_nodes.clear();
+        self.due_nodes.extend(self.peers.keys());
+        self.peers.values_mut().for_each(|peer| peer.is_due = true);
+    }
+
+    /// Encodes the messages of the peers that are due.
+    pub fn flush(&mut self, wall_time_ms: u64, mut emit: impl FnMut(Event)) {
+        for node in self.due_nodes.drain(..) {
+            let peer = self.peers.get_mut(&node).expect("due_nodes lists only peers");
+            peer.is_due = false;
+            let mut combined = PeerMessage { wall_time_ms, messages: Vec::with_capacity(peer.messages.len()) };
+            let mut combined_bytes = 0;
+            for message in peer.messages.drain(..) {
+                let message_bytes = message.encoded_len();
+                if combined_bytes > 0 && combined_bytes + message_bytes > MAX_COMBINED_BYTES {
+                    emit(Event::SendToPeer { node, message: combined.encode_to_vec().into() });
+                    combined.messages.clear();
+                    combined_bytes = 0;
+                }
+                combined_bytes += message_bytes;
+                combined.messages.push(message);
+            }
+            emit(Event::SendToPeer { node, message: combined.encode_to_vec().into() });
+        }
+    }
+
+    /// Records a message from `node`. Returns false if it is not a peer.
+    pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) -> bool {
+        self.peers.get_mut(&node).map(|peer| peer.last_contact = Some((now.instant, wall_time_ms))).is_some()
+    }
+
+    pub fn forget_contact(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.last_contact = None;
+        }
+    }
+
+    /// Extrapolates the wall clock of `node` from a message that is at most `max_age` old.
+    pub fn estimate_wall_time_ms(&self, node: NodeId, now: Now, max_age: Duration) -> Option<u64> {
+        let (instant, wall_time_ms) = self.peers.get(&node)?.last_contact?;
+        let age = now.instant.saturating_duration_since(instant);
+        (age <= max_age).then(|| wall_time_ms.saturating_add(age.as_millis() as u64))
+    }
+
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied()
+    }
+}

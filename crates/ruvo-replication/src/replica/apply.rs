@@ -1,0 +1,134 @@
+//! Hands committed entries to the node, and checkpoints the result.
+
+use bytes::Bytes;
+use ruvo_protocol::NodeId;
+use ruvo_storage::JobQueue;
+
+use super::Replica;
+use crate::context::{Context, Output};
+use crate::event::ReplicaCompletion;
+use crate::message::LogEntry;
+use crate::position::extract_generation;
+use crate::state::{Checkpoint, StateId, StatePrefix};
+use crate::{CheckpointBuilder, Event, LogPosition, StateReader};
+
+/// Who needs entries that were evicted. Each has at most one read running.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum EntryReader {
+    StateMachine,
+    Follower { node: NodeId, term: u64 },
+}
+
+impl Replica {
+    pub fn write_checkpoint(&mut self, checkpoint: Checkpoint, build: CheckpointBuilder, context: &mut Context) {
+        if checkpoint.state_id != self.checkpoint.state_id || self.snapshot_receiver.is_installing() {
+            return;
+        }
+        let (index, durable_index) = (checkpoint.position.index, self.checkpoint.position.index);
+        assert!(index >= durable_index, "checkpoint index {index} precedes the durable checkpoint at {durable_index}");
+        let (shard, reader) = (self.shard, self.create_state_reader(context));
+        context.run_replica_job(shard, JobQueue::StoreWrite, move |storage| {
+            let mut batch = reader.build_batch(build)?;
+            checkpoint.write(shard, &mut batch);
+            storage.store.commit(batch).map(|()| ReplicaCompletion::CheckpointWritten(checkpoint))
+        });
+    }
+
+    pub(super) fn handle_written_checkpoint(&mut self, checkpoint: Checkpoint, context: &mut Context) {
+        (self.checkpoint, self.is_checkpoint_requested) = (checkpoint, false);
+        context.emit(Event::CheckpointCompleted { shard: self.shard });
+    }
+
+    /// Makes the node replace its state with the durable `checkpoint`.
+    pub(super) fn load_state(&mut self, checkpoint: Checkpoint, context: &mut Context) {
+        (self.applied, self.checkpoint, self.is_checkpoint_requested) = (checkpoint, checkpoint, false);
+        self.replayed_entries.clear();
+        self.reads.verify_state();
+        let state = self.create_state_reader(context);
+        let event = Event::StateLoaded { shard: self.shard, state, epoch: checkpoint.epoch };
+        context.outputs.push_back(Output::Applied(self.shard, checkpoint, Some(event)));
+    }
+
+    /// Applies committed entries, whether or not they are durable here. Returns false if the budget ran out first.
+    pub(super) fn apply_committed_entries(&mut self, context: &mut Context) -> bool {
+        let is_paused = self.is_apply_paused || self.snapshot_receiver.is_installing();
+        while self.applied.position.index < self.commit_index() && !is_paused {
+            if context.budgets.apply_bytes == 0 {
+                return false;
+            }
+            let index = self.applied.position.index + 1;
+            let replayed_entry = self.replayed_entries.pop_front().map(|data| self.log().build_entry(index, data));
+            let Some(entry) = replayed_entry.or_else(|| self.log().get_cached_entry(index)) else {
+                if !std::mem::replace(&mut self.is_replay_read_running, true) {
+                    self.read_entries(EntryReader::StateMachine, index, context);
+                }
+                break;
+            };
+            context.budgets.apply_bytes = context.budgets.apply_bytes.saturating_sub(entry.size_bytes());
+            self.apply_entry(index, entry, context);
+        }
+        // raft-rs broadcasts every commit until it has seen the entries of earlier terms applied.
+        self.raft.commit_apply(self.applied.position.index.min(self.raft.raft_log.persisted));
+        true
+    }
+
+    /// Starts to read evicted entries from `first_index` on.
+    pub(super) fn read_entries(&self, reader: EntryReader, first_index: u64, context: &mut Context) {
+        let (log, state_id) = (self.log(), self.checkpoint.state_id);
+        let last_index = log.find_batch_end(first_index, log.last_evicted_index(), context.options.max_append_bytes);
+        let locations: Vec<_> = (first_index..=last_index)
+            .map(|index| log.get_location(index).expect("an evicted entry is durable"))
+            .collect();
+        context.run_replica_job(self.shard, JobQueue::StoreRead, move |storage| {
+            // The result is shorter if records were released in the meantime.
+            let entries = locations.iter().map_while(|location| {
+                storage.wal.read(location.record, location.offset as usize, location.length as usize).transpose()
+            });
+            let entries = entries.collect::<Result<_, _>>()?;
+            Ok(ReplicaCompletion::EntriesRead { reader, state_id, first_index, entries })
+        });
+    }
+
+    pub(super) fn handle_read_entries(
+        &mut self,
+        reader: EntryReader,
+        state_id: StateId,
+        first_index: u64,
+        entries: Vec<Bytes>,
+        context: &mut Context,
+    ) {
+        context.counters.wal_read_bytes += entries.iter().map(|data| data.len() as u64).sum::<u64>();
+        match reader {
+            EntryReader::StateMachine => {
+                self.is_replay_read_running = false;
+                if state_id == self.checkpoint.state_id {
+                    assert_eq!(first_index, self.applied.position.index + 1, "entries were applied during their read");
+                    self.replayed_entries = entries.into();
+                }
+            }
+            EntryReader::Follower { node, term } if term == self.raft.term => {
+                self.send_fetched_entries(node, first_index, entries, context);
+            }
+            EntryReader::Follower { .. } => {}
+        }
+    }
+
+    fn apply_entry(&mut self, index: u64, entry: LogEntry, context: &mut Context) {
+        let (shard, generation) = (self.shard, extract_generation(entry.term));
+        self.applied.position = LogPosition { term: entry.term, index };
+        // Several leaders of one generation may propose an epoch. The first one counts.
+        let event = if entry.epoch != 0 && generation > self.applied.generation {
+            tracing::warn!(%shard, index, entry.epoch, "a new epoch starts: committed entries may have been lost");
+            (self.applied.epoch, self.applied.generation) = (entry.epoch, generation);
+            Some(Event::EpochChanged { shard, epoch: entry.epoch })
+        } else {
+            (!entry.data.is_empty()).then_some(Event::Committed { shard, index, data: entry.data })
+        };
+        context.outputs.push_back(Output::Applied(shard, self.applied, event));
+    }
+
+    fn create_state_reader(&self, context: &Context) -> StateReader {
+        let prefix = StatePrefix { shard: self.shard, state_id: self.checkpoint.state_id };
+        StateReader::new(context.storage.store.clone(), prefix)
+    }
+}

@@ -1,0 +1,150 @@
+//! When a replica campaigns, and whom it may vote for.
+//!
+//! The timer replaces that of raft-rs, which is unseeded and equally long whether or not the leader is known to be gone.
+
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use rand::RngExt;
+use ruvo_protocol::NodeId;
+
+use super::Replica;
+use super::raft_adapter::build_raft_message;
+use crate::context::Context;
+use crate::message::{VoteRequest, VoteResponse};
+
+/// For this long after it hears from its leader, a follower ignores candidates. A leader that has not heard from a
+/// quorum for this long steps down.
+pub(crate) const LEASE_TICKS: usize = 10;
+/// The wait between campaigns without a leader, before backoff.
+const RETRY_TICKS: usize = 2;
+/// The wait doubles with each term that has no leader, up to this many times, so that slow disks still elect one.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct ElectionTimer {
+    /// The leader is gone, or a campaign has started. Otherwise one may exist that this replica has not heard yet.
+    is_leader_missing: bool,
+    /// The terms since the last one with a known leader.
+    leaderless_term_count: u32,
+}
+
+impl ElectionTimer {
+    pub fn record_change(&mut self, is_new_term: bool, has_leader: bool) {
+        self.is_leader_missing = !has_leader;
+        self.leaderless_term_count = if has_leader { 0 } else { self.leaderless_term_count + u32::from(is_new_term) };
+    }
+}
+
+impl Replica {
+    pub(super) fn tick_election_timer(&mut self, context: &mut Context) {
+        // The election that is under way waits for this disk.
+        if self.leader().is_none() && !self.is_durable(context) {
+            return;
+        }
+        self.raft.election_elapsed += 1;
+        // Candidates start in order of preference, so that they rarely split the vote.
+        let stagger_ticks = self.find_rank(self.leader()) + context.random.random_range(0..2);
+        let timeout_ticks = if self.election_timer.is_leader_missing {
+            let exponent = self.election_timer.leaderless_term_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+            (RETRY_TICKS + stagger_ticks) << exponent
+        } else {
+            LEASE_TICKS + 1 + stagger_ticks
+        };
+        if self.raft.election_elapsed >= timeout_ticks {
+            self.forget_leader(context);
+            self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+        }
+    }
+
+    pub(super) fn handle_unreachable_leader(&mut self, leader: NodeId, context: &mut Context) {
+        self.forget_leader(context);
+        self.raft.election_elapsed = 0;
+        self.campaign_if_first_candidate(Some(leader), context);
+    }
+
+    /// Campaigns without a timeout if this is the most preferred replica other than `excluded_node`.
+    pub(super) fn campaign_if_first_candidate(&mut self, excluded_node: Option<NodeId>, context: &mut Context) {
+        if self.find_rank(excluded_node) == 0 {
+            self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+        }
+    }
+
+    pub(super) fn handle_timeout_now(&mut self, context: &mut Context) {
+        self.campaign(raft::CAMPAIGN_TRANSFER, context);
+    }
+
+    pub(super) fn campaign(&mut self, campaign_type: &'static [u8], context: &mut Context) {
+        if self.recovery.is_intact()
+            && !self.is_leader()
+            && !self.snapshot_receiver.is_installing()
+            && !context.is_shutting_down
+        {
+            self.election_timer.is_leader_missing = true;
+            self.raft.election_elapsed = 0;
+            self.raft.campaign(campaign_type);
+            self.collect_raft_output(context);
+        }
+    }
+
+    pub(super) fn handle_vote_request(&mut self, from: NodeId, term: u64, request: VoteRequest, context: &mut Context) {
+        let VoteRequest { last_position, is_pre_vote, is_transfer } = request;
+        if !self.recovery.permits_vote(last_position) || self.snapshot_receiver.is_installing() {
+            return;
+        }
+        if is_pre_vote && term > self.raft.term && self.leader().is_none() {
+            if last_position < self.log().last_position() {
+                // That candidate cannot get this vote, and this replica can get the candidate's.
+                if self.raft.state == StateRole::Follower {
+                    self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+                }
+            } else if self.raft.state == StateRole::PreCandidate && self.is_preferred_to_self(from) {
+                self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            }
+        }
+        let message_type = if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
+        let message = Message {
+            index: last_position.index,
+            log_term: last_position.term,
+            context: if is_transfer { raft::CAMPAIGN_TRANSFER.into() } else { Default::default() },
+            ..build_raft_message(message_type, from, term)
+        };
+        self.step_raft(message, context);
+    }
+
+    pub(super) fn handle_vote_response(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        response: VoteResponse,
+        context: &mut Context,
+    ) {
+        let VoteResponse { is_granted, is_pre_vote } = response;
+        // A vote that arrives before this replica's own is durable answers a request from before a restart.
+        let expected_term = self.raft.term + u64::from(is_pre_vote);
+        if is_granted && (term != expected_term || !(is_pre_vote || self.is_durable(context))) {
+            return;
+        }
+        let message_type =
+            if is_pre_vote { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse };
+        self.step_raft(Message { reject: !is_granted, ..build_raft_message(message_type, from, term) }, context);
+    }
+
+    pub(super) fn is_preferred_to_self(&self, node: NodeId) -> bool {
+        self.members[..self.find_rank(None)].contains(&node)
+    }
+
+    /// Ends the leader's lease on this replica. Its next message renews it.
+    fn forget_leader(&mut self, context: &mut Context) {
+        self.raft.leader_id = raft::INVALID_ID;
+        self.collect_raft_output(context);
+    }
+
+    /// The number of replicas, other than `excluded_node`, that are preferred to this one.
+    fn find_rank(&self, excluded_node: Option<NodeId>) -> usize {
+        self.members
+            .iter()
+            .take_while(|&&node| node != self.node_id())
+            .filter(|&&node| Some(node) != excluded_node)
+            .count()
+    }
+}

@@ -1,0 +1,90 @@
+//! A follower's handling of its leader's appends and heartbeats.
+
+use bytes::Bytes;
+use raft::eraftpb::{Message, MessageType};
+use ruvo_protocol::NodeId;
+
+use super::Replica;
+use super::raft_adapter::{build_raft_message, to_raft_id};
+use crate::context::Context;
+use crate::message::{Append, Body, Heartbeat, HeartbeatResponse};
+
+impl Replica {
+    pub fn set_commit_notification(&mut self, is_enabled: bool, context: &mut Context) {
+        let was_enabled = std::mem::replace(&mut self.needs_commit_notification, is_enabled);
+        if let Some(leader) = self.leader().filter(|_| is_enabled && !was_enabled && !self.is_leader()) {
+            self.send_now(leader, self.build_heartbeat_response(Bytes::new(), context), context);
+            context.peers.mark_due(leader);
+        }
+    }
+
+    pub(super) fn handle_append(&mut self, from: NodeId, term: u64, append: Append, context: &mut Context) {
+        let Append { previous, commit_index, entries } = append;
+        if term >= self.raft.term {
+            if !self.follow_leader(from, term, context)
+                || self.snapshot_receiver.is_installing()
+                || context.is_wal_overloaded()
+            {
+                return;
+            }
+            // Raft would assume that the leader has every committed entry, which is false after an epoch change.
+            let committed = self.log().get_position(self.commit_index());
+            if previous.index <= committed.index && previous != committed {
+                return self.report_committed_position(context);
+            }
+        }
+        let entries = (previous.index + 1..).zip(entries).map(|(index, entry)| entry.into_raft_entry(index));
+        let message = Message {
+            index: previous.index,
+            log_term: previous.term,
+            commit: commit_index,
+            entries: entries.collect(),
+            ..build_raft_message(MessageType::MsgAppend, from, term)
+        };
+        self.step_raft(message, context);
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, from: NodeId, term: u64, heartbeat: Heartbeat, context: &mut Context) {
+        if term >= self.raft.term {
+            if heartbeat.commit_index > self.log().last_index() || !self.follow_leader(from, term, context) {
+                return;
+            }
+            self.replicated_index = heartbeat.replicated_index;
+        }
+        let message = Message {
+            commit: heartbeat.commit_index,
+            context: heartbeat.read_context,
+            ..build_raft_message(MessageType::MsgHeartbeat, from, term)
+        };
+        self.step_raft(message, context);
+    }
+
+    pub(super) fn build_heartbeat_response(&self, read_context: Bytes, context: &Context) -> Body {
+        Body::HeartbeatResponse(HeartbeatResponse {
+            read_context,
+            can_lead: self.is_current() && !context.is_shutting_down,
+            needs_commit_notification: self.needs_commit_notification,
+        })
+    }
+
+    /// Asks the leader to continue after the last committed entry, or to send a snapshot if it lacks that entry.
+    pub(super) fn report_committed_position(&mut self, context: &mut Context) {
+        if let Some(leader) = self.leader() {
+            let position = self.log().get_position(self.commit_index());
+            self.send_when_durable(leader, Body::AlreadyCommitted(position), context);
+        }
+    }
+
+    /// Accepts `leader` for `term`, which is not below the current one. Returns false if this replica leads that term.
+    fn follow_leader(&mut self, leader: NodeId, term: u64, context: &mut Context) -> bool {
+        if term == self.raft.term && self.is_leader() {
+            return false;
+        }
+        if (term, Some(leader)) != (self.raft.term, self.leader()) {
+            self.raft.become_follower(term, to_raft_id(leader));
+            self.collect_raft_output(context);
+        }
+        self.raft.election_elapsed = 0;
+        true
+    }
+}

@@ -1,0 +1,241 @@
+//! A leader's proposals, its service to each follower, and the transfer of its leadership.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use raft::ProgressState;
+use raft::eraftpb::{Message, MessageType};
+use rand::RngExt;
+use ruvo_protocol::NodeId;
+
+use super::raft_adapter::{build_raft_message, to_raft_id};
+use super::snapshot_sender::OutgoingSnapshot;
+use super::{EntryReader, Replica};
+use crate::context::Context;
+use crate::message::{AppendResponse, Body, HeartbeatResponse, LogEntry};
+use crate::{LogPosition, ProposeError};
+
+/// How long a preferred replica must keep up before it gets the leadership back.
+const STABLE_TICKS: u32 = 20;
+/// How long a transfer may block proposals.
+const TRANSFER_TIMEOUT_TICKS: u32 = 3;
+/// A follower that has been silent for longer gets no WAL reads, snapshots or leadership.
+const MAX_SILENT_TICKS: u32 = 5;
+/// Appends from the WAL are large, so few of them are in flight.
+const MAX_INFLIGHT_WAL_APPENDS: usize = 2;
+
+/// The state of a leader, for one term.
+pub(super) struct Leadership {
+    pub followers: BTreeMap<NodeId, Follower>,
+    pub last_snapshot_id: u64,
+    /// The commit index at the previous tick.
+    previous_commit_index: u64,
+    transfer_ticks: u32,
+}
+
+/// What a leader knows about a follower, beyond the progress that raft-rs tracks.
+#[derive(Default)]
+pub(super) struct Follower {
+    pub snapshot: Option<OutgoingSnapshot>,
+    silent_ticks: u32,
+    /// The consecutive ticks in which it could lead and kept up.
+    stable_ticks: u32,
+    can_lead: bool,
+    needs_commit_notification: bool,
+    sent_commit_index: u64,
+    is_wal_read_running: bool,
+}
+
+impl Follower {
+    pub fn is_responsive(&self) -> bool {
+        self.silent_ticks <= MAX_SILENT_TICKS
+    }
+}
+
+impl Replica {
+    pub fn propose(&mut self, data: Bytes, context: &mut Context) -> Result<(), ProposeError> {
+        if !self.is_leader() {
+            return Err(ProposeError::NotLeader);
+        }
+        if self.raft.lead_transferee.is_some()
+            || self.log().count_bytes_after(self.commit_index()) > context.options.max_uncommitted_bytes
+            || context.is_wal_overloaded()
+        {
+            return Err(ProposeError::Overloaded);
+        }
+        self.append_entry(LogEntry { data, ..LogEntry::default() });
+        self.collect_raft_output(context);
+        Ok(())
+    }
+
+    /// Starts a transfer to a stable replica that is preferred, or to any current one at shutdown.
+    pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
+        let Some(leadership) = self.leadership.as_ref().filter(|_| self.raft.lead_transferee.is_none()) else { return };
+        let mut candidates = self.members.iter().filter_map(|&node| Some((node, leadership.followers.get(&node)?)));
+        let successor = if context.is_shutting_down {
+            let candidates = candidates.filter(|(_, follower)| follower.can_lead && follower.is_responsive());
+            candidates.min_by_key(|(_, follower)| follower.stable_ticks == 0)
+        } else if leadership.followers.values().any(|follower| follower.snapshot.is_some()) {
+            // A new leader would start the snapshot again.
+            None
+        } else {
+            candidates
+                .find(|&(node, follower)| follower.stable_ticks >= STABLE_TICKS && self.is_preferred_to_self(node))
+        };
+        if let Some((node, _)) = successor {
+            self.step_raft(build_raft_message(MessageType::MsgTransferLeader, node, 0), context);
+        }
+    }
+
+    /// Creates or drops the leader's state after the term or the leader has changed.
+    pub(super) fn update_leadership(&mut self, context: &mut Context) {
+        self.leadership = None;
+        if !self.is_leader() {
+            return;
+        }
+        tracing::debug!(shard = %self.shard, term = self.raft.term, "this replica is the leader");
+        context.counters.won_election_count += 1;
+        let create_follower = |node| (node, Follower { needs_commit_notification: true, ..Follower::default() });
+        let followers = self.list_other_members().map(create_follower).collect();
+        self.leadership =
+            Some(Leadership { followers, last_snapshot_id: 0, previous_commit_index: 0, transfer_ticks: 0 });
+        if !self.has_current_epoch() {
+            self.append_entry(LogEntry { epoch: context.random.random_range(1..=u64::MAX), ..LogEntry::default() });
+        }
+    }
+
+    pub(super) fn tick_leader(&mut self, context: &mut Context) {
+        let commit_index = self.commit_index();
+        let Some(leadership) = &mut self.leadership else { return };
+        for (&node, follower) in &mut leadership.followers {
+            follower.silent_ticks = follower.silent_ticks.saturating_add(1);
+            let matched_index = self.raft.prs().get(to_raft_id(node)).map_or(0, |progress| progress.matched);
+            let is_stable =
+                follower.can_lead && follower.is_responsive() && matched_index >= leadership.previous_commit_index;
+            follower.stable_ticks = if is_stable { follower.stable_ticks.saturating_add(1) } else { 0 };
+        }
+        leadership.previous_commit_index = commit_index;
+        leadership.transfer_ticks = if self.raft.lead_transferee.is_some() { leadership.transfer_ticks + 1 } else { 0 };
+        if leadership.transfer_ticks >= TRANSFER_TIMEOUT_TICKS {
+            let transferee = self.raft.lead_transferee.take();
+            let followers = leadership.followers.iter_mut().filter(|(node, _)| Some(to_raft_id(**node)) == transferee);
+            followers.for_each(|(_, follower)| (follower.stable_ticks, follower.can_lead) = (0, false));
+        }
+        self.replicated_index = self.raft.prs().iter().map(|(_, progress)| progress.matched).min().unwrap_or(0);
+        self.raft.tick();
+        self.collect_raft_output(context);
+        self.tick_outgoing_snapshots(context);
+        self.transfer_leadership_if_needed(context);
+    }
+
+    pub(super) fn handle_append_response(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        response: AppendResponse,
+        context: &mut Context,
+    ) {
+        let hint = response.rejection_hint.unwrap_or_default();
+        if term == self.raft.term {
+            let is_valid = response.index <= self.log().last_index() && hint.index <= response.index;
+            let Some(follower) = self.find_follower(from).filter(|_| is_valid) else { return };
+            follower.silent_ticks = 0;
+        }
+        let message = Message {
+            index: response.index,
+            reject: response.rejection_hint.is_some(),
+            reject_hint: hint.index,
+            log_term: hint.term,
+            ..build_raft_message(MessageType::MsgAppendResponse, from, term)
+        };
+        self.step_raft(message, context);
+    }
+
+    pub(super) fn handle_heartbeat_response(
+        &mut self,
+        from: NodeId,
+        response: HeartbeatResponse,
+        context: &mut Context,
+    ) {
+        let Some(follower) = self.find_follower(from) else { return };
+        follower.silent_ticks = 0;
+        follower.can_lead = response.can_lead;
+        follower.needs_commit_notification = response.needs_commit_notification;
+        let message = build_raft_message(MessageType::MsgHeartbeatResponse, from, self.raft.term);
+        self.step_raft(Message { context: response.read_context, ..message }, context);
+    }
+
+    pub(super) fn handle_already_committed(&mut self, from: NodeId, position: LogPosition, context: &mut Context) {
+        if self.log().contains(position) {
+            let response = AppendResponse { index: position.index, rejection_hint: None };
+            self.handle_append_response(from, self.raft.term, response, context);
+        } else if self.is_leader() {
+            self.handle_unknown_committed_position(from, position, context);
+        }
+    }
+
+    pub(super) fn handle_unreachable_follower(&mut self, node: NodeId, context: &mut Context) {
+        if let Some(follower) = self.find_follower(node) {
+            follower.silent_ticks = u32::MAX;
+        }
+        self.step_raft(build_raft_message(MessageType::MsgUnreachable, node, 0), context);
+    }
+
+    pub(super) fn record_sent_commit(&mut self, node: NodeId, commit_index: u64) {
+        if let Some(follower) = self.find_follower(node) {
+            follower.sent_commit_index = follower.sent_commit_index.max(commit_index);
+        }
+    }
+
+    /// Sends commit notifications, and starts WAL reads for followers that need evicted entries.
+    pub(super) fn serve_followers(&mut self, context: &mut Context) {
+        let Some(mut leadership) = self.leadership.take() else { return };
+        for (&node, follower) in leadership.followers.iter_mut().filter(|(_, follower)| follower.is_responsive()) {
+            let progress = self.get_progress(node);
+            let (log, commit_index) = (self.log(), self.commit_index().min(progress.next_idx - 1));
+            if follower.needs_commit_notification
+                && progress.state == ProgressState::Replicate
+                && commit_index > follower.sent_commit_index.max(log.base().index)
+            {
+                follower.sent_commit_index = commit_index;
+                self.send_now(node, Body::CommitNotification(log.get_position(commit_index)), context);
+            }
+            if (log.base().index + 1..=log.last_evicted_index()).contains(&progress.next_idx)
+                && !progress.is_paused()
+                && progress.ins.count() < MAX_INFLIGHT_WAL_APPENDS
+                && !std::mem::replace(&mut follower.is_wal_read_running, true)
+            {
+                self.read_entries(EntryReader::Follower { node, term: self.raft.term }, progress.next_idx, context);
+            }
+        }
+        self.leadership = Some(leadership);
+    }
+
+    pub(super) fn send_fetched_entries(
+        &mut self,
+        node: NodeId,
+        first_index: u64,
+        entries: Vec<Bytes>,
+        context: &mut Context,
+    ) {
+        let Some(follower) = self.find_follower(node) else { return };
+        follower.is_wal_read_running = false;
+        self.raft.mut_store().fetched = Some((first_index, entries));
+        self.raft.send_append(to_raft_id(node));
+        self.raft.mut_store().fetched = None;
+        self.collect_raft_output(context);
+    }
+
+    pub(super) fn find_follower(&mut self, node: NodeId) -> Option<&mut Follower> {
+        self.leadership.as_mut()?.followers.get_mut(&node)
+    }
+
+    pub(super) fn get_progress(&self, node: NodeId) -> &raft::Progress {
+        self.raft.prs().get(to_raft_id(node)).expect("every member has a progress")
+    }
+
+    fn append_entry(&mut self, entry: LogEntry) {
+        assert!(self.raft.append_entry(&mut [entry.into_raft_entry(0)]), "raft-rs has no limit on uncommitted entries");
+        self.raft.bcast_append();
+    }
+}

@@ -1,0 +1,221 @@
+//! A replica's use of the WAL: what it must write, which messages wait for that, and what it no longer needs.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use ruvo_protocol::NodeId;
+use ruvo_storage::WalPosition;
+
+use super::Replica;
+use crate::Event;
+use crate::context::Context;
+use crate::message::{AppendResponse, Body, ShardMessage};
+use crate::wal_record::{EntryCursor, EntryHeader, ReplicaUpdate};
+
+/// The messages of one replica that wait for a stalled disk. Raft tolerates the loss of further ones.
+const MAX_HELD_MESSAGES: usize = 256;
+
+pub(super) struct Persistence {
+    /// The term and the vote that the WAL has or will get.
+    recorded_vote: (u64, u64),
+    /// The entries up to this index are in an append that has started.
+    written_index: u64,
+    /// Whether the next append includes this replica.
+    is_dirty: bool,
+    /// The append that makes every change so far durable.
+    required_sequence: u64,
+    held_messages: VecDeque<HeldMessage>,
+}
+
+struct HeldMessage {
+    sequence: u64,
+    to: NodeId,
+    message: ShardMessage,
+}
+
+impl Persistence {
+    pub fn new(term: u64, vote: u64, last_index: u64) -> Self {
+        Self {
+            recorded_vote: (term, vote),
+            written_index: last_index,
+            is_dirty: false,
+            required_sequence: 0,
+            held_messages: VecDeque::new(),
+        }
+    }
+}
+
+impl Replica {
+    /// Builds this replica's part of an append, and adds the data of its entries to `parts`.
+    pub fn build_update(&mut self, parts: &mut Vec<Bytes>) -> ReplicaUpdate {
+        let log = self.raft.store();
+        let previous = log.get_position(self.persistence.written_index);
+        let entries = (previous.index + 1..=log.last_index()).map(|index| {
+            let entry = log.get_cached_entry(index).expect("an unwritten entry is not evicted");
+            let header = EntryHeader { term: entry.term, length: entry.data.len() as u32, epoch: entry.epoch };
+            parts.push(entry.data);
+            header
+        });
+        let entries = entries.collect();
+        (self.persistence.written_index, self.persistence.is_dirty) = (log.last_index(), false);
+        ReplicaUpdate {
+            shard: self.shard.0,
+            state_id: self.checkpoint.state_id,
+            term: self.raft.term,
+            vote: self.raft.vote,
+            commit_index: self.commit_index(),
+            condition: self.recovery.condition.into(),
+            previous,
+            entries,
+        }
+    }
+
+    /// Handles the completed append of `update`, whose entries are the next ones of `cursor`.
+    pub fn handle_durable_update(&mut self, update: &ReplicaUpdate, cursor: &mut EntryCursor, context: &mut Context) {
+        self.hard_state_record = cursor.record;
+        // A conflict or a snapshot may have replaced entries since the append started.
+        let is_same_log = update.state_id == self.checkpoint.state_id;
+        let mut durable_index = None;
+        for (index, entry) in (update.previous.index + 1..).zip(&update.entries) {
+            let location = cursor.locate_next(entry);
+            context.counters.wal_entry_bytes += u64::from(entry.length);
+            if is_same_log && index <= self.persistence.written_index {
+                self.raft.mut_store().set_location(index, location);
+                durable_index = Some((index, entry.term));
+            }
+        }
+        if let Some((index, term)) = durable_index {
+            self.raft.on_persist_entries(index, term);
+            self.collect_raft_output(context);
+            self.finish_recovery_if_caught_up(context);
+        }
+        let durable_sequence = context.wal_writer.durable_sequence();
+        while let Some(held) = self.persistence.held_messages.pop_front_if(|held| held.sequence <= durable_sequence) {
+            context.peers.send_message(held.to, held.message);
+        }
+    }
+
+    /// The first WAL record that a restart or a lagging follower needs.
+    pub fn find_oldest_record(&self) -> WalPosition {
+        let first_location = self.log().get_location(self.log().base().index + 1);
+        first_location.map_or(self.hard_state_record, |location| location.record)
+    }
+
+    pub(super) fn is_durable(&self, context: &Context) -> bool {
+        self.persistence.required_sequence <= context.wal_writer.durable_sequence()
+    }
+
+    /// The entries up to this index may be evicted or compacted, if they are committed.
+    pub(super) fn durable_index(&self) -> u64 {
+        self.raft.raft_log.persisted.min(self.persistence.written_index)
+    }
+
+    /// Writes the hard state, and holds later messages until it is durable.
+    pub(super) fn require_write(&mut self, context: &mut Context) {
+        self.persistence.required_sequence = context.wal_writer.next_sequence();
+        self.schedule_write(context);
+    }
+
+    /// Writes the term and the vote if they have changed. The commit index is only written along with other changes.
+    pub(super) fn record_hard_state(&mut self, context: &mut Context) {
+        let vote = (self.raft.term, self.raft.vote);
+        if std::mem::replace(&mut self.persistence.recorded_vote, vote) != vote {
+            self.require_write(context);
+        }
+    }
+
+    /// Writes the entries from `first_index` on, which replace any that the WAL has there.
+    pub(super) fn record_new_entries(&mut self, first_index: u64, entry_bytes: u64, context: &mut Context) {
+        self.persistence.written_index = self.persistence.written_index.min(first_index - 1);
+        context.wal_writer.add_dirty_bytes(entry_bytes);
+        self.require_write(context);
+    }
+
+    /// Starts the WAL's copy of the log again, after a snapshot replaced the log.
+    pub(super) fn record_new_log(&mut self, context: &mut Context) {
+        self.persistence.written_index = self.log().last_index();
+        self.require_write(context);
+    }
+
+    pub(super) fn send_when_durable(&mut self, to: NodeId, body: Body, context: &mut Context) {
+        self.hold_until_durable(to, self.build_message(body), context);
+    }
+
+    /// Sends `message` once every change so far is durable.
+    pub(super) fn hold_until_durable(&mut self, to: NodeId, message: ShardMessage, context: &mut Context) {
+        if self.is_durable(context) {
+            return context.peers.send_message(to, message);
+        }
+        let held = HeldMessage { sequence: self.persistence.required_sequence, to, message };
+        let held_messages = &mut self.persistence.held_messages;
+        held_messages.pop_back_if(|last| held.supersedes(last));
+        if held_messages.len() < MAX_HELD_MESSAGES {
+            held_messages.push_back(held);
+        }
+    }
+
+    /// Removes the entries that nobody needs, and frees this replica's old WAL records.
+    pub(super) fn compact_log(&mut self, context: &mut Context) {
+        let Context { options, budgets, storage, .. } = &*context;
+        let is_older_than = |record, distance_bytes| storage.wal.count_bytes_from(record) > distance_bytes;
+        let log = self.raft.store();
+
+        let mut index = log.find_last_old_index(|record| is_older_than(record, options.max_retained_wal_bytes));
+        if budgets.retained_entry_count > options.max_retained_entry_count {
+            let fair_count = options.max_retained_entry_count / budgets.replica_count;
+            index = index.max(log.last_index().saturating_sub(fair_count as u64));
+        }
+        let index = index.max(self.replicated_index).min(self.checkpoint.position.index).min(self.durable_index());
+
+        let is_old = |record| is_older_than(record, options.checkpoint_distance_bytes);
+        let is_entry_old = |index| log.get_location(index).is_some_and(|location| is_old(location.record));
+        let needs_checkpoint = self.applied.position.index > self.checkpoint.position.index
+            && is_entry_old(self.checkpoint.position.index + 1);
+        // An idle replica, or one without a quorum, copies what it cannot checkpoint to the end of the WAL.
+        let has_old_uncommitted_entry = is_entry_old(self.commit_index() + 1) && self.is_durable(context);
+        let needs_rewrite = has_old_uncommitted_entry || is_old(self.hard_state_record);
+
+        self.raft.mut_store().compact_through(index);
+        if has_old_uncommitted_entry {
+            self.persistence.written_index = self.persistence.written_index.min(self.commit_index());
+        }
+        if needs_rewrite {
+            self.schedule_write(context);
+        }
+        if needs_checkpoint && !std::mem::replace(&mut self.is_checkpoint_requested, true) {
+            context.emit(Event::CheckpointRequired { shard: self.shard });
+        }
+    }
+
+    /// Frees the data of entries that everyone has, and of other committed entries while the node is over its budget.
+    pub(super) fn evict_entries(&mut self, context: &mut Context) {
+        let evictable_index = self.commit_index().min(self.durable_index());
+        let unneeded_index = evictable_index.min(self.replicated_index).min(self.applied.position.index);
+        let Context { options, budgets, .. } = context;
+        let log = self.raft.mut_store();
+        log.evict_through(unneeded_index, 0);
+        let other_bytes = budgets.cached_bytes - self.accounted_cache_bytes;
+        let fair_bytes = options.max_cached_bytes / budgets.replica_count as u64;
+        log.evict_through(evictable_index, options.max_cached_bytes.saturating_sub(other_bytes).max(fair_bytes));
+        self.accounted_cache_bytes = log.cached_bytes();
+        budgets.cached_bytes = other_bytes + self.accounted_cache_bytes;
+    }
+
+    fn schedule_write(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.persistence.is_dirty, true) {
+            context.wal_writer.add_dirty_shard(self.shard);
+        }
+    }
+}
+
+impl HeldMessage {
+    /// Whether both acknowledge the same leader after the same append, and this one covers `earlier`.
+    fn supersedes(&self, earlier: &Self) -> bool {
+        let get_acknowledged_index = |held: &Self| match held.message.body {
+            Some(Body::AppendResponse(AppendResponse { index, rejection_hint: None })) => Some(index),
+            _ => None,
+        };
+        (self.sequence, self.to, self.message.term) == (earlier.sequence, earlier.to, earlier.message.term)
+            && get_acknowledged_index(earlier).is_some_and(|index| get_acknowledged_index(self) >= Some(index))
+    }
+}

@@ -1,0 +1,194 @@
+//! The follower's side of a snapshot: it requests one chunk at a time, and writes them under a new state ID.
+//!
+//! The last chunk's batch also replaces the checkpoint record, which switches states atomically. After a crash before
+//! that, the new state is garbage; after it, the old one is.
+
+use bytes::Bytes;
+use raft::eraftpb::HardState;
+use ruvo_protocol::ShardId;
+use ruvo_storage::JobQueue;
+
+use super::Replica;
+use super::raft_adapter::create_raft;
+use crate::context::Context;
+use crate::event::ReplicaCompletion;
+use crate::log::Log;
+use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
+use crate::state::{Checkpoint, StateId, StatePrefix};
+
+/// How long to wait for a chunk before requesting it again.
+const RETRY_TICKS: u32 = 10;
+/// A transfer ends after this long without an offer, which the leader repeats every tick.
+const OFFER_TIMEOUT_TICKS: u32 = 30;
+
+pub(super) struct SnapshotReceiver {
+    transfer: Option<IncomingSnapshot>,
+    /// The term and the ID of the latest offer that was accepted.
+    latest_offer: (u64, u64),
+    last_state_id: StateId,
+}
+
+struct IncomingSnapshot {
+    term: u64,
+    offer: SnapshotOffer,
+    state_id: StateId,
+    next_key: Bytes,
+    phase: Phase,
+    ticks_since_offer: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Waits for the node's bandwidth budget.
+    Throttled,
+    Requested {
+        elapsed_ticks: u32,
+    },
+    Writing,
+    /// The last batch is being written. The log and the state must not change, and the transfer cannot be cancelled.
+    Installing,
+}
+
+impl SnapshotReceiver {
+    /// Deletes the states in `stored_ids` other than `current_id`.
+    pub fn new(shard: ShardId, current_id: StateId, stored_ids: Vec<StateId>, context: &mut Context) -> Self {
+        for &state_id in stored_ids.iter().filter(|&&state_id| state_id != current_id) {
+            context.garbage.add_state(StatePrefix { shard, state_id });
+        }
+        Self {
+            transfer: None,
+            latest_offer: (0, 0),
+            last_state_id: stored_ids.into_iter().fold(current_id, StateId::max),
+        }
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    pub fn is_installing(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.phase == Phase::Installing)
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_snapshot_offer(&mut self, offer: SnapshotOffer, context: &mut Context) {
+        let (term, receiver) = (self.raft.term, &mut self.snapshot_receiver);
+        if receiver.is_installing() || (term, offer.snapshot_id) < receiver.latest_offer {
+            return;
+        }
+        if let Some(transfer) =
+            receiver.transfer.as_mut().filter(|transfer| (transfer.term, transfer.offer) == (term, offer))
+        {
+            transfer.ticks_since_offer = 0;
+            return;
+        }
+        if (term, offer.snapshot_id) == receiver.latest_offer {
+            // The transfer is over, and the leader has not heard of it.
+            return self.report_committed_position(context);
+        }
+        self.cancel_incoming_snapshot(context);
+        self.reads.verify_state();
+        if context.budgets.incoming_snapshot_count >= context.options.max_incoming_snapshot_count {
+            return;
+        }
+        context.budgets.incoming_snapshot_count += 1;
+        let receiver = &mut self.snapshot_receiver;
+        receiver.latest_offer = (term, offer.snapshot_id);
+        receiver.last_state_id += 1;
+        let (state_id, next_key, phase) = (receiver.last_state_id, Bytes::new(), Phase::Throttled);
+        receiver.transfer = Some(IncomingSnapshot { term, offer, state_id, next_key, phase, ticks_since_offer: 0 });
+        self.request_chunk(context);
+    }
+
+    pub(super) fn tick_snapshot_receiver(&mut self, context: &mut Context) {
+        let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
+        transfer.ticks_since_offer += 1;
+        match &mut transfer.phase {
+            Phase::Installing => {}
+            _ if transfer.term != self.raft.term || transfer.ticks_since_offer > OFFER_TIMEOUT_TICKS => {
+                self.snapshot_receiver.latest_offer = (0, 0);
+                self.cancel_incoming_snapshot(context);
+            }
+            Phase::Requested { elapsed_ticks } if *elapsed_ticks < RETRY_TICKS => *elapsed_ticks += 1,
+            Phase::Requested { .. } | Phase::Throttled => self.request_chunk(context),
+            Phase::Writing => {}
+        }
+    }
+
+    pub(super) fn handle_snapshot_chunk(&mut self, chunk: SnapshotChunk, context: &mut Context) {
+        let SnapshotChunk { request, checkpoint, page } = chunk;
+        let committed = self.log().get_position(self.commit_index());
+        let is_covered = checkpoint.position.index <= committed.index || self.log().contains(checkpoint.position);
+        let Some(transfer) = self.snapshot_receiver.transfer.as_mut().filter(|transfer| {
+            (transfer.term, transfer.offer.snapshot_id, &transfer.next_key)
+                == (self.raft.term, request.snapshot_id, &request.start_key)
+                && matches!(transfer.phase, Phase::Requested { .. })
+        }) else {
+            return;
+        };
+        // Installing would discard acknowledged entries, which is only right if they continue a lost history.
+        if is_covered && transfer.offer.lost_position != Some(committed) {
+            self.raft.raft_log.maybe_commit(checkpoint.position.index, checkpoint.position.term);
+            self.cancel_incoming_snapshot(context);
+            return self.report_committed_position(context);
+        }
+
+        let (shard, state_id, is_last) = (self.shard, transfer.state_id, page.next_key.is_none());
+        transfer.phase = if is_last { Phase::Installing } else { Phase::Writing };
+        transfer.next_key = page.next_key.map(|key| Bytes::copy_from_slice(&key)).unwrap_or_default();
+        context.budgets.snapshot_bytes -=
+            page.pairs.iter().map(|pair| (pair.key.len() + pair.value.len()) as i64).sum::<i64>();
+        context.run_replica_job(shard, JobQueue::StoreWrite, move |storage| {
+            let mut batch = StatePrefix { shard, state_id }.build_batch(page.pairs);
+            if !is_last {
+                return storage.store.commit(batch).map(|()| ReplicaCompletion::ChunkWritten { state_id });
+            }
+            let checkpoint = Checkpoint { state_id, ..checkpoint };
+            checkpoint.write(shard, &mut batch);
+            storage.store.commit(batch).map(|()| ReplicaCompletion::SnapshotInstalled(checkpoint))
+        });
+    }
+
+    pub(super) fn handle_written_chunk(&mut self, state_id: StateId, context: &mut Context) {
+        if self.snapshot_receiver.transfer.as_ref().is_some_and(|transfer| transfer.state_id == state_id) {
+            self.request_chunk(context);
+        }
+    }
+
+    pub(super) fn handle_installed_snapshot(&mut self, checkpoint: Checkpoint, context: &mut Context) {
+        tracing::info!(shard = %self.shard, position = ?checkpoint.position, "installed a snapshot");
+        self.snapshot_receiver.transfer = None;
+        context.budgets.incoming_snapshot_count -= 1;
+        context.counters.installed_snapshot_count += 1;
+        context.garbage.add_state(StatePrefix { shard: self.shard, state_id: self.checkpoint.state_id });
+
+        let (hard_state, leader_id) = (self.raft.hard_state(), self.raft.leader_id);
+        let hard_state = HardState { commit: checkpoint.position.index, ..hard_state };
+        self.raft = create_raft(&self.members, Log::new(checkpoint.position), hard_state, context);
+        self.raft.leader_id = leader_id;
+        self.load_state(checkpoint, context);
+        self.record_new_log(context);
+        self.finish_recovery_if_caught_up(context);
+        self.report_committed_position(context);
+    }
+
+    fn request_chunk(&mut self, context: &mut Context) {
+        let leader = self.leader().filter(|_| context.budgets.snapshot_bytes >= 0);
+        let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
+        transfer.phase = Phase::Throttled;
+        if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term) {
+            transfer.phase = Phase::Requested { elapsed_ticks: 0 };
+            let request =
+                SnapshotRequest { snapshot_id: transfer.offer.snapshot_id, start_key: transfer.next_key.clone() };
+            self.send_now(leader, Body::SnapshotRequest(request), context);
+        }
+    }
+
+    fn cancel_incoming_snapshot(&mut self, context: &mut Context) {
+        if let Some(transfer) = self.snapshot_receiver.transfer.take() {
+            context.budgets.incoming_snapshot_count -= 1;
+            context.garbage.add_state(StatePrefix { shard: self.shard, state_id: transfer.state_id });
+        }
+    }
+}

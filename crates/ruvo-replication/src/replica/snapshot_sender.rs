@@ -1,0 +1,122 @@
+//! The leader's side of a snapshot: it offers one, and answers each request with a chunk from a store snapshot.
+
+use std::sync::Arc;
+
+use ruvo_protocol::NodeId;
+use ruvo_storage::{JobQueue, StoreView};
+
+use super::Replica;
+use crate::LogPosition;
+use crate::context::Context;
+use crate::event::ReplicaCompletion;
+use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
+use crate::state::{Checkpoint, StatePrefix};
+
+/// A store snapshot retains replaced files, so it is dropped after this long without a request.
+const IDLE_TIMEOUT_TICKS: u32 = 100;
+
+pub(super) struct OutgoingSnapshot {
+    offer: SnapshotOffer,
+    /// The transfer is over when the follower's match index exceeds this.
+    initial_matched_index: u64,
+    /// Taken at the first request, since the follower may be busy with other shards until then.
+    view: Option<Arc<dyn StoreView>>,
+    idle_ticks: u32,
+    is_read_running: bool,
+}
+
+impl Replica {
+    /// Ends finished transfers, and offers a snapshot to each follower that needs entries which were compacted.
+    pub(super) fn tick_outgoing_snapshots(&mut self, context: &mut Context) {
+        for rank in 0..self.members.len() {
+            let node = self.members[rank];
+            let (progress, base_index) = (self.get_progress(node), self.log().base().index);
+            let (matched_index, needs_compacted_entry) = (progress.matched, progress.next_idx <= base_index);
+            let Some(follower) = self.find_follower(node) else { continue };
+            follower.snapshot.take_if(|snapshot| {
+                snapshot.idle_ticks += 1;
+                snapshot.idle_ticks > IDLE_TIMEOUT_TICKS || matched_index > snapshot.initial_matched_index
+            });
+            if !follower.is_responsive() {
+                continue;
+            }
+            if let Some(offer) = follower.snapshot.as_ref().map(|snapshot| snapshot.offer) {
+                self.send_now(node, Body::SnapshotOffer(offer), context);
+            } else if needs_compacted_entry {
+                self.offer_new_snapshot(node, None, context);
+            }
+        }
+    }
+
+    /// Handles a follower whose last committed entry, at `position`, is not in this leader's log.
+    pub(super) fn handle_unknown_committed_position(
+        &mut self,
+        node: NodeId,
+        position: LogPosition,
+        context: &mut Context,
+    ) {
+        let matched_index = self.get_progress(node).matched;
+        let is_compacted = position.index < self.log().base().index;
+        // A follower that has matched this log once is consistent with it, so its message is stale.
+        if matched_index > 0 && (!is_compacted || position.index < matched_index) {
+            return;
+        }
+        let lost_position = (!is_compacted).then_some(position);
+        let Some(follower) = self.find_follower(node) else { return };
+        if follower
+            .snapshot
+            .as_ref()
+            .is_none_or(|snapshot| !is_compacted && snapshot.offer.lost_position != lost_position)
+        {
+            self.offer_new_snapshot(node, lost_position, context);
+        }
+    }
+
+    pub(super) fn handle_snapshot_request(&mut self, node: NodeId, request: SnapshotRequest, context: &mut Context) {
+        let (shard, term, max_bytes) = (self.shard, self.raft.term, context.options.snapshot_chunk_bytes);
+        let Some(snapshot) = self.find_outgoing_snapshot(node, request.snapshot_id) else { return };
+        snapshot.idle_ticks = 0;
+        if std::mem::replace(&mut snapshot.is_read_running, true) {
+            return;
+        }
+        let view = Arc::clone(snapshot.view.get_or_insert_with(|| context.storage.store.snapshot()));
+        context.run_replica_job(shard, JobQueue::StoreRead, move |_| {
+            let checkpoint = Checkpoint::read(&*view, shard)?.unwrap_or_default();
+            let page = StatePrefix { shard, state_id: checkpoint.state_id }.read_page(
+                &*view,
+                &request.start_key,
+                max_bytes,
+            )?;
+            Ok(ReplicaCompletion::ChunkRead { node, term, chunk: SnapshotChunk { request, checkpoint, page } })
+        });
+    }
+
+    pub(super) fn handle_read_chunk(&mut self, node: NodeId, term: u64, chunk: SnapshotChunk, context: &mut Context) {
+        let (is_current_term, base_index) = (term == self.raft.term, self.log().base().index);
+        let snapshot = self.find_outgoing_snapshot(node, chunk.request.snapshot_id);
+        let Some(snapshot) = snapshot.filter(|_| is_current_term) else { return };
+        snapshot.is_read_running = false;
+        if chunk.checkpoint.position.index < base_index {
+            // The log after the snapshot exceeded the retention limit, so the follower could not continue from it.
+            let lost_position = snapshot.offer.lost_position;
+            self.offer_new_snapshot(node, lost_position, context);
+        } else {
+            self.send_now(node, Body::SnapshotChunk(Box::new(chunk)), context);
+        }
+    }
+
+    fn offer_new_snapshot(&mut self, node: NodeId, lost_position: Option<LogPosition>, context: &mut Context) {
+        let initial_matched_index = self.get_progress(node).matched;
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.last_snapshot_id += 1;
+        let offer = SnapshotOffer { snapshot_id: leadership.last_snapshot_id, lost_position };
+        let snapshot =
+            OutgoingSnapshot { offer, initial_matched_index, view: None, idle_ticks: 0, is_read_running: false };
+        leadership.followers.entry(node).and_modify(|follower| follower.snapshot = Some(snapshot));
+        self.send_now(node, Body::SnapshotOffer(offer), context);
+    }
+
+    fn find_outgoing_snapshot(&mut self, node: NodeId, snapshot_id: u64) -> Option<&mut OutgoingSnapshot> {
+        self.find_follower(node)?.snapshot.as_mut().filter(|snapshot| snapshot.offer.snapshot_id == snapshot_id)
+    }
+}

@@ -1,0 +1,322 @@
+//! The interface of the crate: routes inputs to replicas, and batches their outputs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use bytes::Bytes;
+use prost::Message;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_storage::Storage;
+
+use crate::context::{Budgets, Context, Output};
+use crate::event::Completion;
+use crate::message::PeerMessage;
+use crate::peers::Peers;
+use crate::replica::{LEASE_TICKS, Replica};
+use crate::wal_writer::WalWriter;
+use crate::{
+    CheckpointBuilder, CheckpointPosition, Counters, Event, ForceRecoveryError, JobResult, MAX_ENTRY_BYTES, OpenError,
+    Options, PeerMessageError, ProposeError, RecoveryPlan, ReplicaStatus, startup,
+};
+
+/// The replicas of one node.
+///
+/// Call it in rounds: any number of inputs, then [`Self::flush`], then [`Self::poll_event`] until it returns `None`.
+/// A longer round makes larger batches. Methods that take a shard panic if the node has no replica of it, unless they
+/// return an error for that.
+pub struct Replication {
+    replicas: BTreeMap<ShardId, Replica>,
+    /// The replicas that the next flush visits.
+    touched_shards: VecDeque<ShardId>,
+    context: Context,
+    next_tick: Instant,
+    /// The time of the last flush, if it left committed entries unapplied.
+    unfinished_flush: Option<Instant>,
+}
+
+impl Replication {
+    /// Prepares an empty disk as part of a new cluster. Every replica of each group must be bootstrapped.
+    pub fn bootstrap(
+        storage: &Storage,
+        node_id: NodeId,
+        groups: impl IntoIterator<Item = (ShardId, Vec<NodeId>)>,
+    ) -> Result<(), OpenError> {
+        startup::bootstrap_replicas(storage, startup::validate_groups(node_id, groups)?.into_keys())
+    }
+
+    /// Reads the disk, in any condition, and emits [`Event::StateLoaded`] for each group. It blocks.
+    ///
+    /// A group lists its nodes in order of preference for leadership. `seed` must differ between starts.
+    pub fn open(
+        node_id: NodeId,
+        groups: impl IntoIterator<Item = (ShardId, Vec<NodeId>)>,
+        storage: Storage,
+        options: Options,
+        now: Now,
+        seed: [u8; 32],
+    ) -> Result<Self, OpenError> {
+        let groups = startup::validate_groups(node_id, groups)?;
+        let stored_replicas = startup::load_replicas(&storage, groups.keys().copied())
+            .inspect_err(|error| storage.record_failure(error))?;
+        let next_tick = now.instant + options.tick_interval;
+        let mut context = Context {
+            node_id,
+            options,
+            random: ChaCha8Rng::from_seed(seed),
+            wall_time_ms: now.wall_time_ms,
+            is_shutting_down: false,
+            peers: Peers::new(groups.values().flatten().copied().filter(|&node| node != node_id)),
+            wal_writer: WalWriter::new(storage.wal.clone()),
+            storage,
+            garbage: Default::default(),
+            outputs: VecDeque::new(),
+            counters: Counters::default(),
+            budgets: Budgets { replica_count: groups.len(), ..Budgets::default() },
+        };
+        let replicas = (stored_replicas.into_iter().zip(groups.into_values()))
+            .map(|((shard, stored), members)| (shard, Replica::open(shard, members, stored, &mut context)))
+            .collect();
+        let mut replication =
+            Self { replicas, touched_shards: VecDeque::new(), context, next_tick, unfinished_flush: Some(now.instant) };
+        replication.update_all_replicas(|_, _| {});
+        Ok(replication)
+    }
+
+    /// Handles the `message` of an [`Event::SendToPeer`] on the authenticated node `from`.
+    pub fn handle_peer_message(&mut self, from: NodeId, message: Bytes, now: Now) -> Result<(), PeerMessageError> {
+        self.context.wall_time_ms = now.wall_time_ms;
+        let PeerMessage { wall_time_ms, messages } = PeerMessage::decode(message)?;
+        if !self.context.peers.record_contact(from, wall_time_ms, now) {
+            return Err(PeerMessageError::UnknownPeer { node: from });
+        }
+        for message in messages {
+            let (shard, Some(body)) = (ShardId(message.shard), message.body) else { continue };
+            if !self.replicas.get(&shard).is_some_and(|replica| replica.has_member(from)) {
+                return Err(PeerMessageError::UnknownShard { shard, node: from });
+            }
+            body.validate(message.term).map_err(|reason| PeerMessageError::Invalid { shard, reason })?;
+            self.update_replica(shard, |replica, context| replica.handle_message(from, message.term, body, context));
+        }
+        Ok(())
+    }
+
+    /// Repeats at once what `node` may have missed, instead of at the next timeout.
+    pub fn handle_peer_connected(&mut self, node: NodeId, _now: Now) {
+        self.context.peers.mark_due(node);
+        self.update_shared_replicas(node, |replica, context| replica.handle_peer_connected(node, context));
+    }
+
+    /// Starts elections for the shards that `node` leads. They fail harmlessly if a majority still reaches it.
+    pub fn handle_peer_disconnected(&mut self, node: NodeId, _now: Now) {
+        self.context.peers.forget_contact(node);
+        self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
+    }
+
+    /// Handles the result of an [`Event::RunJob`]. Results of one ordered queue must arrive in order.
+    pub fn handle_job_result(&mut self, result: JobResult, _now: Now) {
+        match result.0 {
+            Completion::WalAppended(position) => {
+                self.context.counters.wal_append_count += 1;
+                let (updates, mut cursor) = self.context.wal_writer.finish_append(position);
+                for update in updates {
+                    self.update_replica(ShardId(update.shard), |replica, context| {
+                        replica.handle_durable_update(&update, &mut cursor, context);
+                    });
+                }
+            }
+            Completion::WalReleased => self.context.wal_writer.finish_release(),
+            Completion::GarbageDeleted { next_key } => self.context.garbage.finish_batch(next_key),
+            Completion::Replica(shard, completion) => {
+                self.update_replica(shard, |replica, context| replica.handle_completion(completion, context));
+            }
+        }
+    }
+
+    /// Runs one tick if it is due. Missed ticks are skipped, so a node that was stalled blames no other node.
+    pub fn handle_timeout(&mut self, now: Now) {
+        if now.instant < self.next_tick {
+            return;
+        }
+        let Context { options, budgets, .. } = &mut self.context;
+        self.next_tick = now.instant + options.tick_interval;
+        let tick_bytes = (options.snapshot_bytes_per_second as f64 * options.tick_interval.as_secs_f64()) as i64;
+        budgets.snapshot_bytes = budgets.snapshot_bytes.min(0) + tick_bytes;
+        budgets.retained_entry_count = self.replicas.values().map(Replica::entry_count).sum();
+        self.context.wall_time_ms = now.wall_time_ms;
+        self.context.peers.mark_all_due();
+        self.update_all_replicas(Replica::tick);
+
+        if let Some(position) = self.replicas.values().map(Replica::find_oldest_record).min() {
+            let job = self.context.wal_writer.start_release(position);
+            self.context.run_job(job);
+        }
+    }
+
+    /// When to call [`Self::handle_timeout`] and [`Self::flush`]. It is in the past while entries wait to be applied.
+    pub fn poll_timeout(&self) -> Instant {
+        self.unfinished_flush.unwrap_or(self.next_tick)
+    }
+
+    /// Appends `data` to the log of `shard`. It is lost without notice if the term changes before it is committed.
+    ///
+    /// Panics if `data` is empty or exceeds [`MAX_ENTRY_BYTES`].
+    pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<(), ProposeError> {
+        assert!((1..=MAX_ENTRY_BYTES).contains(&data.len()), "entry length {} is out of range", data.len());
+        self.update_replica(shard, |replica, context| replica.propose(data, context))
+    }
+
+    /// Requests an [`Event::ReadIndexReached`], on any replica. It is retried until a leader confirms it.
+    pub fn request_read_index(&mut self, shard: ShardId, request_id: u64) {
+        self.update_replica(shard, |replica, _| replica.request_read_index(request_id));
+    }
+
+    /// Makes this follower learn of each commit at once, instead of with the next append or heartbeat.
+    pub fn set_commit_notification(&mut self, shard: ShardId, is_enabled: bool) {
+        self.update_replica(shard, |replica, context| replica.set_commit_notification(is_enabled, context));
+    }
+
+    /// Stops or resumes [`Event::Committed`] and [`Event::EpochChanged`] for `shard`. Replication continues.
+    pub fn set_apply_paused(&mut self, shard: ShardId, is_paused: bool) {
+        self.update_replica(shard, |replica, _| replica.is_apply_paused = is_paused);
+    }
+
+    /// Returns the position of the last event that was polled, for a later [`Self::write_checkpoint`].
+    pub fn begin_checkpoint(&self, shard: ShardId) -> CheckpointPosition {
+        CheckpointPosition(self.replicas[&shard].polled)
+    }
+
+    /// Commits the writes of `build`, which must produce the state as of `position`.
+    ///
+    /// [`Event::CheckpointCompleted`] follows, or [`Event::StateLoaded`] if a snapshot replaces the state. Wait for
+    /// one of them before the shard's next checkpoint.
+    pub fn write_checkpoint(&mut self, shard: ShardId, position: CheckpointPosition, build: CheckpointBuilder) {
+        self.update_replica(shard, |replica, context| replica.write_checkpoint(position.0, build, context));
+    }
+
+    /// Transfers every leadership to another replica, and accepts no more. The node otherwise continues to work.
+    pub fn begin_shutdown(&mut self) {
+        self.context.is_shutting_down = true;
+        self.update_all_replicas(Replica::transfer_leadership_if_needed);
+    }
+
+    /// Ends the wait of a recovering replica without the nodes that have not answered, and starts a new epoch.
+    ///
+    /// Committed entries may be lost. Call it on every running replica that waits. `dry_run` only returns the plan.
+    pub fn force_recovery(
+        &mut self,
+        shard: ShardId,
+        dry_run: bool,
+        now: Now,
+    ) -> Result<RecoveryPlan, ForceRecoveryError> {
+        if !self.replicas.contains_key(&shard) {
+            return Err(ForceRecoveryError::UnknownShard { shard });
+        }
+        self.context.wall_time_ms = now.wall_time_ms;
+        self.update_replica(shard, |replica, context| replica.force_recovery(dry_run, context))
+    }
+
+    /// Applies committed entries, sends one message to each peer that has any, and starts at most one WAL append.
+    pub fn flush(&mut self, now: Now) {
+        let Self { replicas, touched_shards, context, .. } = self;
+        context.wall_time_ms = now.wall_time_ms;
+        context.budgets.apply_bytes = context.options.max_applied_bytes_per_flush;
+        let output_count = context.outputs.len();
+        let mut interrupted_shard = None;
+        for _ in 0..touched_shards.len() {
+            let shard = touched_shards.pop_front().expect("the loop pops at most the initial length");
+            let replica = find_replica(replicas, shard);
+            let had_budget = context.budgets.apply_bytes > 0;
+            replica.is_touched = !replica.flush(context);
+            match (replica.is_touched, had_budget) {
+                // The shard that used up the budget goes last, so that it cannot starve the others.
+                (true, true) => interrupted_shard = Some(shard),
+                (true, false) => touched_shards.push_back(shard),
+                (false, _) => {}
+            }
+        }
+        touched_shards.extend(interrupted_shard);
+        self.unfinished_flush = (!touched_shards.is_empty()).then_some(now.instant);
+
+        // The disk and the peers start their work before the node applies entries.
+        let applied_output_count = context.outputs.len() - output_count;
+        let append = context.wal_writer.start_append(|shard, parts| find_replica(replicas, shard).build_update(parts));
+        context.run_job(append);
+        context.peers.flush(now.wall_time_ms, |event| {
+            context.counters.peer_message_count += 1;
+            context.outputs.push_back(Output::Event(event));
+        });
+        context.outputs.make_contiguous()[output_count..].rotate_left(applied_output_count);
+        let deletion = context.garbage.start_batch(&context.storage.store, context.options.snapshot_chunk_bytes);
+        context.run_job(deletion);
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        loop {
+            match self.context.outputs.pop_front()? {
+                Output::Event(event) => return Some(event),
+                Output::Applied(shard, state, event) => {
+                    find_replica(&mut self.replicas, shard).polled = state;
+                    if event.is_some() {
+                        return event;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the state of the replica of `shard`. Its indexes and `is_current` include events not yet polled.
+    pub fn replica_status(&self, shard: ShardId) -> ReplicaStatus {
+        self.replicas[&shard].status()
+    }
+
+    /// Estimates the wall clock of `node`. Returns `None` if it has been silent for ten ticks.
+    pub fn peer_wall_time_ms(&self, node: NodeId, now: Now) -> Option<u64> {
+        self.context.peers.estimate_wall_time_ms(node, now, self.context.options.tick_interval * LEASE_TICKS as u32)
+    }
+
+    /// Lists the other nodes that have a replica of one of this node's shards.
+    pub fn list_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.context.peers.list_nodes()
+    }
+
+    /// Returns the totals since the node opened.
+    pub fn counters(&self) -> Counters {
+        self.context.counters
+    }
+
+    fn update_replica<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Replica, &mut Context) -> T) -> T {
+        let replica = find_replica(&mut self.replicas, shard);
+        mark_touched(shard, replica, &mut self.touched_shards);
+        update(replica, &mut self.context)
+    }
+
+    fn update_all_replicas(&mut self, mut update: impl FnMut(&mut Replica, &mut Context)) {
+        for (&shard, replica) in &mut self.replicas {
+            mark_touched(shard, replica, &mut self.touched_shards);
+            update(replica, &mut self.context);
+        }
+    }
+
+    fn update_shared_replicas(&mut self, node: NodeId, mut update: impl FnMut(&mut Replica, &mut Context)) {
+        if node != self.context.node_id {
+            self.update_all_replicas(|replica, context| {
+                if replica.has_member(node) {
+                    update(replica, context);
+                }
+            });
+        }
+    }
+}
+
+fn find_replica(replicas: &mut BTreeMap<ShardId, Replica>, shard: ShardId) -> &mut Replica {
+    replicas.get_mut(&shard).unwrap_or_else(|| panic!("this node has no replica of shard {shard}"))
+}
+
+fn mark_touched(shard: ShardId, replica: &mut Replica, touched_shards: &mut VecDeque<ShardId>) {
+    if !std::mem::replace(&mut replica.is_touched, true) {
+        touched_shards.push_back(shard);
+    }
+}

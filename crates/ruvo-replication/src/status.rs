@@ -1,0 +1,76 @@
+//! What a node reports about its replicas.
+
+use ruvo_protocol::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::LogPosition;
+
+/// Whether a replica still has everything that it acknowledged. It is durable, and only catching up improves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, prost::Enumeration)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaCondition {
+    /// It is a full voter.
+    Intact = 0,
+    /// Its machine rebooted, so nothing proves that its disk is the latest.
+    Recovering = 1,
+    /// Its disk was behind, empty or corrupt.
+    Lost = 2,
+}
+
+/// The state of one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The Raft term.
+    pub term: u64,
+    /// The leader of `term`, if it is known.
+    pub leader: Option<NodeId>,
+    /// Whether this replica is the leader.
+    pub is_leader: bool,
+    /// Whether it is an intact voter that has applied the latest epoch, and everything that was committed before it
+    /// opened or began to receive a snapshot.
+    pub is_current: bool,
+    /// Whether it still has everything that it acknowledged.
+    pub condition: ReplicaCondition,
+    /// Whether it is receiving a snapshot.
+    pub is_receiving_snapshot: bool,
+    /// The index of the last entry in its log.
+    pub last_index: u64,
+    /// The highest index that it knows to be committed.
+    pub commit_index: u64,
+    /// The index of the last entry that it applied.
+    pub applied_index: u64,
+    /// The index of the last entry in its durable checkpoint.
+    pub checkpoint_index: u64,
+    /// A node without whose answer its recovery cannot proceed.
+    pub waiting_for: Option<NodeId>,
+}
+
+/// What a forced recovery does. It always starts a new epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPlan {
+    /// The recovered shard.
+    pub shard: ShardId,
+    /// The node with the most up-to-date log among those that answered.
+    pub source: NodeId,
+    /// The end of that log. Later entries are lost, even if they were committed.
+    pub last_position: LogPosition,
+    /// The nodes that did not answer. They get a snapshot if they return with entries that were lost.
+    pub abandoned_nodes: Vec<NodeId>,
+}
+
+/// Totals since the node opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Group commits, each one sync.
+    pub wal_append_count: u64,
+    /// Entry bytes in those group commits.
+    pub wal_entry_bytes: u64,
+    /// Entry bytes that were read from the WAL, for a replay or a lagging follower.
+    pub wal_read_bytes: u64,
+    /// Messages to peers, each for any number of shards.
+    pub peer_message_count: u64,
+    /// Elections that a replica of this node won.
+    pub won_election_count: u64,
+    /// Snapshots that this node installed.
+    pub installed_snapshot_count: u64,
+}

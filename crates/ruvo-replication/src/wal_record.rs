@@ -1,0 +1,87 @@
+//! The payload of a WAL record: a length-delimited Protobuf header, then the data of its entries in order.
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_storage::{StorageError, WalPosition};
+
+use crate::log::EntryLocation;
+use crate::state::StateId;
+use crate::{LogPosition, ReplicaCondition};
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct RecordHeader {
+    #[prost(message, repeated, tag = "1")]
+    pub updates: Vec<ReplicaUpdate>,
+}
+
+/// The whole hard state of one replica, and a change to its log. The latest update makes earlier ones unnecessary,
+/// except for their entries.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ReplicaUpdate {
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The state that the log continues. Installing a snapshot invalidates the log without a WAL write.
+    #[prost(uint32, tag = "2")]
+    pub state_id: StateId,
+    #[prost(uint64, tag = "3")]
+    pub term: u64,
+    /// The Raft ID of the replica that got the vote in `term`, or 0.
+    #[prost(uint64, tag = "4")]
+    pub vote: u64,
+    #[prost(uint64, tag = "5")]
+    pub commit_index: u64,
+    #[prost(enumeration = "ReplicaCondition", tag = "6")]
+    pub condition: i32,
+    /// `entries` replace everything after this entry.
+    #[prost(message, required, tag = "7")]
+    pub previous: LogPosition,
+    #[prost(message, repeated, tag = "8")]
+    pub entries: Vec<EntryHeader>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct EntryHeader {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    #[prost(uint32, tag = "2")]
+    pub length: u32,
+    #[prost(fixed64, tag = "3")]
+    pub epoch: u64,
+}
+
+impl RecordHeader {
+    /// Decodes the header of the record at `position`, and returns it with a cursor at its first entry.
+    pub fn decode_record(position: WalPosition, payload: &Bytes) -> Result<(Self, EntryCursor), StorageError> {
+        let create_error = |cause| StorageError::corrupt(format!("the WAL record at {position:?}: {cause}"));
+        let mut data = payload.clone();
+        let header = Self::decode_length_delimited(&mut data).map_err(|error| create_error(error.to_string()))?;
+        let entries = header.updates.iter().flat_map(|update| &update.entries);
+        let expected_length: usize = entries.map(|entry| entry.length as usize).sum();
+        if data.len() != expected_length {
+            return Err(create_error(format!("{} bytes of entries, expected {expected_length}", data.len())));
+        }
+        Ok((header, EntryCursor::new(position, payload.len() - data.len())))
+    }
+
+    pub fn encode_header(&self) -> Bytes {
+        self.encode_length_delimited_to_vec().into()
+    }
+}
+
+/// Yields the locations of a record's entries, in order.
+pub(crate) struct EntryCursor {
+    pub record: WalPosition,
+    offset: u32,
+}
+
+impl EntryCursor {
+    pub fn new(record: WalPosition, header_length: usize) -> Self {
+        Self { record, offset: header_length as u32 }
+    }
+
+    pub fn locate_next(&mut self, entry: &EntryHeader) -> EntryLocation {
+        let location = EntryLocation { record: self.record, offset: self.offset, length: entry.length };
+        self.offset += entry.length;
+        location
+    }
+}

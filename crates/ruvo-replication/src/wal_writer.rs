@@ -1,0 +1,109 @@
+//! Group commit: one WAL record at a time holds the changes of every replica.
+
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ruvo_protocol::ShardId;
+use ruvo_storage::{Job, JobQueue, Wal, WalPosition};
+
+use crate::JobResult;
+use crate::event::Completion;
+use crate::wal_record::{EntryCursor, RecordHeader, ReplicaUpdate};
+
+pub(crate) struct WalWriter {
+    wal: Arc<Wal>,
+    /// The replicas that have changed since the last append started.
+    dirty_shards: Vec<ShardId>,
+    /// The entries that those replicas added.
+    dirty_bytes: u64,
+    running_append: Option<RunningAppend>,
+    /// The number of completed appends.
+    durable_sequence: u64,
+    released_segment: u64,
+    is_releasing: bool,
+}
+
+struct RunningAppend {
+    header: RecordHeader,
+    header_length: usize,
+    entry_bytes: u64,
+}
+
+impl WalWriter {
+    pub fn new(wal: Arc<Wal>) -> Self {
+        Self {
+            wal,
+            dirty_shards: Vec::new(),
+            dirty_bytes: 0,
+            running_append: None,
+            durable_sequence: 0,
+            released_segment: 0,
+            is_releasing: false,
+        }
+    }
+
+    /// The value that [`Self::durable_sequence`] has once a change that is made now is durable.
+    pub fn next_sequence(&self) -> u64 {
+        self.durable_sequence + 1 + u64::from(self.running_append.is_some())
+    }
+
+    pub fn durable_sequence(&self) -> u64 {
+        self.durable_sequence
+    }
+
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.dirty_bytes + self.running_append.as_ref().map_or(0, |append| append.entry_bytes)
+    }
+
+    /// Includes `shard`, which must not be included yet, in the next append.
+    pub fn add_dirty_shard(&mut self, shard: ShardId) {
+        self.dirty_shards.push(shard);
+    }
+
+    pub fn add_dirty_bytes(&mut self, entry_bytes: u64) {
+        self.dirty_bytes += entry_bytes;
+    }
+
+    /// Starts an append unless one is running or nothing has changed. `build_update` adds the data of its entries to
+    /// its second argument.
+    pub fn start_append(
+        &mut self,
+        mut build_update: impl FnMut(ShardId, &mut Vec<Bytes>) -> ReplicaUpdate,
+    ) -> Option<Job<JobResult>> {
+        if self.running_append.is_some() || self.dirty_shards.is_empty() {
+            return None;
+        }
+        let mut parts = vec![Bytes::new()];
+        let updates = self.dirty_shards.drain(..).map(|shard| build_update(shard, &mut parts)).collect();
+        let header = RecordHeader { updates };
+        parts[0] = header.encode_header();
+        let entry_bytes = mem::take(&mut self.dirty_bytes);
+        self.running_append = Some(RunningAppend { header, header_length: parts[0].len(), entry_bytes });
+        let wal = Arc::clone(&self.wal);
+        Some(Job::new(JobQueue::Wal, move || Ok(JobResult(Completion::WalAppended(wal.append(&parts)?)))))
+    }
+
+    /// Returns the updates that are now durable at `position`, and the locations of their entries.
+    pub fn finish_append(&mut self, position: WalPosition) -> (Vec<ReplicaUpdate>, EntryCursor) {
+        let append = self.running_append.take().expect("a job completes once");
+        self.durable_sequence += 1;
+        (append.header.updates, EntryCursor::new(position, append.header_length))
+    }
+
+    /// Starts to release the records before `position`, if that frees a segment.
+    pub fn start_release(&mut self, position: WalPosition) -> Option<Job<JobResult>> {
+        if self.is_releasing || position.segment <= self.released_segment {
+            return None;
+        }
+        (self.is_releasing, self.released_segment) = (true, position.segment);
+        let wal = Arc::clone(&self.wal);
+        Some(Job::new(JobQueue::StoreWrite, move || {
+            wal.release_before(position).map(|()| JobResult(Completion::WalReleased))
+        }))
+    }
+
+    pub fn finish_release(&mut self) {
+        self.is_releasing = false;
+    }
+}
