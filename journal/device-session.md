@@ -1,0 +1,40 @@
+# One session for the SDK, the benchmark and the simulator
+
+## Problem
+
+Three programs speak the device side of the protocol. With one implementation each, the benchmark would measure, and the
+simulator would verify, code that no user runs. The load generator also needs 100,000 sessions in memory.
+
+## Decision
+
+`ruvo_session::Session` is a sans-IO state machine of under 1 KiB that keeps nothing durable. The caller says when an
+envelope is stored and when a send's outcome is stored, so the session never acknowledges ahead of a store.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| A reconnect while envelopes are received but not stored | Subscribe at the stored cursor and skip repeats; or wait for the store | Wait. Skipping needs credit accounting for the repeats, and a rule for a `ResyncRequired` that overlaps envelopes that the caller already has. Waiting costs one commit |
+| Where to resume after `Retransmit` | At its `accepted_sequence`; or at the last `SendAck` | At the last `SendAck`. `Retransmit` has no send ID, so its count may include a clone's sends. Skipping those would wait forever for an answer; a duplicate gets a `SendAck`, which reveals the clone |
+| A clone or a new epoch | Reset the session; or stop it | Stop. The caller has to commit a new incarnation first, and a new session cannot keep stale state |
+| Who owns the session | The tokio driver; or the caller | The caller. The first version's driver owned it, which suited neither the SDK (a mutex) nor the benchmark (its own event loop) |
+
+## Telling a failed node from a slow one
+
+A paused or partitioned node closes no connection. A fixed short timeout leaves it quickly, but under overload it makes
+every device reconnect, and a connection costs the relay 200 to 230 µs (prototype measurement), against 7 µs for a read.
+A fixed long timeout misses the 2 s target for a pause.
+
+- A device pings only while it waits for an answer: after 300 ms of silence, with 600 ms for any frame to arrive. It thus
+  leaves a silent node after 900 ms, and an idle device costs one ping in 4 minutes.
+- Each timeout is at least 4 times a latency estimate, which rises at once with a slow pong or handshake, and decays
+  with fast ones. A node that slows down gradually keeps its devices: in the test, pongs slow from 0.4 s to 3 s without a
+  reconnect. A node that goes from fast to over 900 ms at once loses its waiting devices once.
+- Each timeout makes the next 1.5 times as long, so a slow link eventually connects.
+- The ping delay doubles with each pong that brings no progress, up to 2.4 s. Otherwise 60,000 devices that wait for an
+  unavailable shard would send 200,000 pings per second.
+
+The cost: a device that only receives notices a silent node at its next keepalive, send or check.
+
+Two wrong first drafts, both found on paper. Following each redirect's first address lets two nodes without a leader
+redirect to each other forever, so a round now tries each known replica once. Taking the latency of a `SendAck` as a
+sample would count an election as slowness of the node and delay the next failover, so without an outstanding ping a
+sample can only lower the estimate.
