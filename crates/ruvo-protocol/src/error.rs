@@ -38,3 +38,9 @@ impl fmt::Display for Error {
 }
 
 impl std::error::Error for Error {}
+
+impl From<crate::IdError> for Error {
+    fn from(error: crate::IdError) -> Self {
+        Self::new(ErrorCode::Malformed, error.to_string())
+    }
+}

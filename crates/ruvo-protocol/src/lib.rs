@@ -3,6 +3,7 @@
 mod client_config;
 mod device_list;
 mod error;
+mod frame;
 mod ids;
 pub mod limits;
 mod signatures;
@@ -10,6 +11,7 @@ mod time;
 
 pub use client_config::ClientConfig;
 pub use device_list::{Device, DeviceList, DeviceListError};
+pub use frame::decode_client_frame;
 pub use ids::{AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId};
 pub use signatures::{TokenError, build_login_text, verify_signature};
 pub use time::Now;
