@@ -1,0 +1,11 @@
+//! Generates the Rust types of the log and store formats.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let descriptors = protox::compile(["log.proto", "state.proto"], ["proto", "../ruvo-protocol/proto"])?;
+    prost_build::Config::new()
+        .bytes(["."])
+        .extern_path(".ruvo.v1", "::ruvo_protocol::wire")
+        .compile_fds(descriptors)?;
+    Ok(())
+}

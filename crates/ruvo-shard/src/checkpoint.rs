@@ -1,0 +1,157 @@
+//! Checkpoints, which move the shard's recent changes from memory to the store.
+//!
+//! A checkpoint captures the state when it begins, and is written later. Connected devices acknowledge their envelopes
+//! in between, so those are never written to the store.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use prost::Message;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_replication::{StateReader, StateWriter};
+use ruvo_storage::StorageError;
+
+use crate::FORMAT_VERSION;
+use crate::chunk::{delete_chunks, write_chunk_changes};
+use crate::format::{AccountRecord, ShardRecord};
+use crate::keys::Table;
+use crate::mailbox::ChunkChanges;
+use crate::reclamation::reclaim_expired;
+use crate::record_overlay::RecordChanges;
+use crate::shard::Shard;
+
+/// The memory of a modified account, apart from its envelopes.
+const ACCOUNT_BYTES: usize = 512;
+
+/// The state of a shard's checkpoint.
+#[derive(Default)]
+pub struct CheckpointProgress {
+    captured: Option<CheckpointWrite>,
+    account_ids: Vec<AccountId>,
+    /// The memory that completing the checkpoint frees.
+    bytes: usize,
+    /// Set by the write if it left expired data in the store.
+    has_reclamation_backlog: Arc<AtomicBool>,
+}
+
+/// The blocking part of a checkpoint, which runs outside the event loop.
+pub struct CheckpointWrite {
+    shard: ShardRecord,
+    accounts: Vec<(AccountId, AccountRecord)>,
+    chunks: Vec<(DeviceAddress, ChunkChanges)>,
+    revoked_devices: Vec<DeviceAddress>,
+    records: Arc<RecordChanges>,
+    outbox: RecordChanges,
+    has_reclamation_backlog: Arc<AtomicBool>,
+}
+
+impl Shard {
+    /// An estimate of the memory that the next checkpoint would free.
+    pub fn modified_bytes(&self) -> usize {
+        self.unstored_bytes + self.accounts.modified_count() * ACCOUNT_BYTES
+    }
+
+    /// An estimate of the memory that the checkpoint in progress will free.
+    pub fn checkpoint_bytes(&self) -> usize {
+        self.checkpoint.bytes
+    }
+
+    /// Whether another checkpoint would free more of the store.
+    pub fn has_reclamation_backlog(&self) -> bool {
+        self.checkpoint.has_reclamation_backlog.load(Ordering::Relaxed)
+    }
+
+    /// Captures the state after the last applied entry.
+    pub fn begin_checkpoint(&mut self) {
+        self.checkpoint.bytes = self.modified_bytes();
+        self.unstored_bytes = 0;
+        let mut account_ids = self.accounts.begin_checkpoint();
+        account_ids.sort_unstable();
+        let accounts = account_ids.iter().map(|&id| (id, self.accounts.get_for_checkpoint(id).to_record())).collect();
+        self.checkpoint.account_ids = account_ids;
+        let (progress, outbox) = self.outbox.begin_checkpoint();
+        let shard = ShardRecord {
+            format_version: FORMAT_VERSION,
+            epoch: self.epoch,
+            earlier_epochs: self.earlier_epochs.clone(),
+            last_position: self.outbox.last_position(),
+            progress,
+            watermarks: self.watermarks.to_records(),
+            retention: Some(self.retention.clone()),
+        };
+        self.checkpoint.captured = Some(CheckpointWrite {
+            shard,
+            accounts,
+            chunks: Vec::new(),
+            revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
+            records: self.records.begin_checkpoint(),
+            outbox,
+            has_reclamation_backlog: Arc::clone(&self.checkpoint.has_reclamation_backlog),
+        });
+    }
+
+    /// Adds the captured envelopes that are still not trimmed, and returns the write.
+    pub fn prepare_checkpoint_write(&mut self) -> CheckpointWrite {
+        let mut write = self.checkpoint.captured.take().expect("begin_checkpoint precedes prepare_checkpoint_write");
+        let expired_period = write.shard.retention.as_ref().map_or(0, |retention| retention.expired_period);
+        for &mut (account_id, ref mut record) in &mut write.accounts {
+            let account = self.accounts.get_for_checkpoint(account_id);
+            for device_record in &mut record.devices {
+                let address = DeviceAddress { account_id, device_index: DeviceIndex(device_record.device_index) };
+                let mailbox = match account.find_device_mut(address.device_index) {
+                    Some(device) => &mut device.mailbox,
+                    None => {
+                        let revoked = self.revoked_mailboxes.iter_mut().find(|(device, _)| *device == address);
+                        &mut revoked.expect("a captured device is active or was revoked since").1
+                    }
+                };
+                let captured = device_record.mailbox.get_or_insert_default();
+                let (mailbox_record, changes) = mailbox.plan_checkpoint(captured.last_sequence, expired_period);
+                *captured = mailbox_record;
+                if changes.trimmed_ends.is_some() || !changes.envelopes.is_empty() {
+                    write.chunks.push((address, changes));
+                }
+            }
+        }
+        write
+    }
+
+    /// Frees what the store now holds. Call it once the write is durable.
+    pub fn complete_checkpoint(&mut self) {
+        for account_id in std::mem::take(&mut self.checkpoint.account_ids) {
+            for device in &mut self.accounts.get_for_checkpoint(account_id).devices {
+                device.mailbox.complete_checkpoint();
+            }
+        }
+        self.checkpoint.bytes = 0;
+        self.accounts.complete_checkpoint();
+        self.records.complete_checkpoint();
+    }
+}
+
+impl CheckpointWrite {
+    /// Writes the checkpoint on top of `state`. The caller commits `writer` atomically with the applied index.
+    pub fn write(self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
+        // Reclamation sees only the previous checkpoint, so it comes first and the changes below override it.
+        if let Some(retention) = &self.shard.retention {
+            self.has_reclamation_backlog.store(reclaim_expired(state, writer, retention)?, Ordering::Relaxed);
+        }
+        writer.put(&Table::Shard.build_key(&[]), self.shard.encode_to_vec());
+        for (account_id, record) in self.accounts {
+            writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
+        }
+        for (device, changes) in self.chunks {
+            write_chunk_changes(state, writer, device, changes)?;
+        }
+        for device in self.revoked_devices {
+            delete_chunks(state, writer, device, 0..=u64::MAX)?;
+        }
+        for (key, value) in self.records.iter().chain(&self.outbox) {
+            match value {
+                Some(value) => writer.put(key, value.clone()),
+                None => writer.delete(key),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Forwarding between shards: the source builds batches and records progress, and the destination applies them.
+
+use prost::Message;
+use ruvo_protocol::wire::RecipientResult;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId};
+use ruvo_storage::StorageError;
+
+use crate::account::{Operation, copy_recipient_result};
+use crate::format::{BatchHeader, ForwardAck, ForwardBatch, ForwardItem, ItemResult};
+use crate::outbox::PendingOperation;
+use crate::partition::parse_shard_hash;
+use crate::sends::{check_recipient, find_sends};
+use crate::shard::{Shard, ShardEvent};
+
+impl Shard {
+    /// Builds the batch that follows `sent_position` in the queue that starts at `first_hash`, if it has more items.
+    /// The batch ends with the item that reaches `max_bytes`. Its `ForwardAck` goes to `source_node_id`.
+    pub fn build_forward_batch(
+        &mut self,
+        first_hash: u64,
+        sent_position: u64,
+        max_bytes: usize,
+        source_node_id: NodeId,
+    ) -> Option<ForwardBatch> {
+        let (progress, _) = self.outbox.get_progress(first_hash);
+        let previous_position = sent_position.max(progress);
+        let (destination_range, queued_items) = self.outbox.iterate_queue(first_hash, previous_position);
+        let mut items = Vec::new();
+        let mut batch_bytes = 0;
+        for item in queued_items {
+            batch_bytes += item.encoded_len();
+            items.push(item);
+            if batch_bytes >= max_bytes {
+                break;
+            }
+        }
+        let header = BatchHeader {
+            source_range: Some(self.range.into()),
+            destination_range: Some(destination_range.into()),
+            source_epoch: self.epoch,
+            previous_position,
+            last_position: items.last()?.position,
+            source_node_id: source_node_id.0,
+        };
+        Some(ForwardBatch { header: Some(header), progress, earlier_epochs: self.earlier_epochs.clone(), items })
+    }
+
+    pub(crate) fn apply_forward(&mut self, batch: &ForwardBatch) -> Result<(), StorageError> {
+        let Some(header) = batch.header else { return Ok(()) };
+        let Some((source_range, destination_range)) = header.parse_ranges() else { return Ok(()) };
+        if !self.range.contains_range(destination_range) || !self.watermarks.admit_batch(source_range, &header, batch) {
+            return Ok(());
+        }
+        let mut results = Vec::new();
+        for item in &batch.items {
+            let sender_hash = parse_shard_hash(&item.sender_account_id);
+            let recipients = if self.watermarks.is_applied(sender_hash, header.source_epoch, item.position) {
+                self.recompute_results(item)?
+            } else {
+                let operation = Operation {
+                    sender_account_id: &item.sender_account_id,
+                    sender_device_index: item.sender_device_index,
+                    body: &item.body,
+                    period: self.retention.assign_period(),
+                };
+                self.append_operation(&operation, &item.recipients)?
+            };
+            if !recipients.is_empty() {
+                results.push(ItemResult { position: item.position, recipients });
+            }
+        }
+        self.watermarks.raise(source_range, &header);
+        self.events.push(ShardEvent::ForwardApplied(ForwardAck { header: Some(header), results }));
+        Ok(())
+    }
+
+    pub(crate) fn record_progress(&mut self, ack: &ForwardAck) -> Result<(), StorageError> {
+        let Some(header) = ack.header.filter(|header| header.source_epoch == self.epoch) else { return Ok(()) };
+        let Some((source_range, destination_range)) = header.parse_ranges() else { return Ok(()) };
+        if !source_range.contains_range(self.range) || header.last_position > self.outbox.last_position() {
+            return Ok(());
+        }
+        for result in &ack.results {
+            self.record_results(result, header.previous_position)?;
+        }
+        let mut completed = Vec::new();
+        let positions = (header.previous_position, header.last_position);
+        self.outbox.advance_progress(destination_range, positions, &mut completed);
+        completed.iter().try_for_each(|operation| self.complete_send(operation))
+    }
+
+    fn recompute_results(&mut self, item: &ForwardItem) -> Result<Vec<RecipientResult>, StorageError> {
+        let mut results = Vec::new();
+        for recipient in &item.recipients {
+            if let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) {
+                results.extend(check_recipient(recipient, self.accounts.get(account_id)?));
+            }
+        }
+        Ok(results)
+    }
+
+    /// Stores the results of the recipients whose progress the batch after `previous_position` is about to advance.
+    fn record_results(&mut self, result: &ItemResult, previous_position: u64) -> Result<(), StorageError> {
+        let Some(operation) = self.outbox.find_operation(result.position) else { return Ok(()) };
+        let device = parse_sender(operation);
+        let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
+        let Some(sends) = find_sends(account, device, operation.incarnation) else { return Ok(()) };
+        for recipient in &result.recipients {
+            let (progress, _) = self.outbox.get_progress(parse_shard_hash(&recipient.account_id));
+            if (previous_position..result.position).contains(&progress) {
+                sends.ensure_result(operation.send_sequence).recipients.push(copy_recipient_result(recipient));
+            }
+        }
+        Ok(())
+    }
+
+    fn complete_send(&mut self, operation: &PendingOperation) -> Result<(), StorageError> {
+        let (device, send_sequence) = (parse_sender(operation), operation.send_sequence);
+        let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
+        account.outbox_bytes -= operation.size;
+        if let Some(sends) = find_sends(account, device, operation.incarnation)
+            && let Ok(index) = sends.pending_sequences.binary_search(&send_sequence)
+        {
+            sends.pending_sequences.remove(index);
+            let has_result = sends.find_result(send_sequence).is_ok();
+            self.events.push(ShardEvent::SendCompleted { device, send_sequence, has_result });
+        }
+        Ok(())
+    }
+}
+
+fn parse_sender(operation: &PendingOperation) -> DeviceAddress {
+    let account_id = operation.item.sender_account_id[..].try_into().expect("an accepted send has a valid sender");
+    DeviceAddress { account_id, device_index: DeviceIndex(operation.item.sender_device_index) }
+}

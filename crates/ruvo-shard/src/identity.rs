@@ -1,0 +1,323 @@
+//! Requests about accounts: device lists, incarnations, prekeys, tokens, and link and recovery records.
+
+use bytes::Bytes;
+use ruvo_protocol::limits::MAX_ONE_TIME_KEY_COUNT;
+use ruvo_protocol::wire::{self, Error, ErrorCode, Prekey, Response, response};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
+use ruvo_storage::StorageError;
+
+use crate::account::{Account, Device};
+use crate::format::shard_request::Kind;
+use crate::format::{
+    DeviceListRecord, ExpiringRecord, MailboxRecord, Origin, PrekeyRecord, RedeemToken, SendState, ShardRequest,
+    StoreLinkRecord,
+};
+use crate::keys::{Table, build_prekeys_key, build_record_expiry_key};
+use crate::mailbox::Mailbox;
+use crate::partition::parse_shard_hash;
+use crate::shard::{Shard, ShardEvent};
+
+/// A refusal goes to the requester. A storage error ends the process.
+enum RequestError {
+    Refused(Error),
+    Storage(StorageError),
+}
+
+impl<E: Into<Error>> From<E> for RequestError {
+    fn from(error: E) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+use RequestError::Storage;
+
+type RequestResult<T = Option<response::Kind>> = Result<T, RequestError>;
+
+impl ShardRequest {
+    /// Whether the request changes nothing, and so needs a read-index check instead of a log entry.
+    pub fn is_query(&self) -> bool {
+        matches!(self.kind, Some(Kind::GetDeviceList(_) | Kind::GetLinkRecord(_) | Kind::GetRecoveryRecord(_)))
+    }
+
+    /// The hash whose shard serves the request.
+    pub fn shard_hash(&self) -> u64 {
+        parse_shard_hash(match &self.kind {
+            Some(Kind::RedeemToken(request)) => &request.token_id,
+            Some(Kind::ClaimPrekeys(request)) => &request.account_id,
+            Some(Kind::GetDeviceList(request)) => &request.account_id,
+            Some(Kind::GetLinkRecord(request)) => &request.link_id,
+            Some(Kind::StoreLinkRecord(StoreLinkRecord { put: Some(put), .. })) => &put.link_id,
+            _ => self.origin.as_ref().map_or(&[], |origin| &origin.account_id),
+        })
+    }
+}
+
+impl Origin {
+    pub(crate) fn parse_device(&self) -> Option<DeviceAddress> {
+        let account_id = self.account_id[..].try_into().ok()?;
+        Some(DeviceAddress { account_id, device_index: DeviceIndex(self.device_index) })
+    }
+}
+
+impl Shard {
+    /// Answers a request for which [`ShardRequest::is_query`] holds. Call it after a read-index check.
+    pub fn answer_query(&mut self, request: ShardRequest) -> Result<Response, StorageError> {
+        assert!(request.is_query(), "only a log entry may change the shard");
+        self.execute_request(request)
+    }
+
+    /// Returns the key that verifies a recovery login of `account_id`.
+    pub fn read_recovery_key(&self, account_id: AccountId) -> Result<Option<[u8; 32]>, StorageError> {
+        Ok(self.read_device_list(account_id)?.1.recovery_key().copied())
+    }
+
+    /// Returns the number of one-time keys that `device` has published in `incarnation` and that are unclaimed.
+    pub fn count_one_time_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<usize, StorageError> {
+        Ok(self.read_prekeys(device, incarnation)?.one_time_keys.len())
+    }
+
+    pub(crate) fn execute_request(&mut self, request: ShardRequest) -> Result<Response, StorageError> {
+        let request_id = request.request_id;
+        let kind = match self.dispatch_request(request) {
+            Ok(kind) => kind,
+            Err(RequestError::Refused(error)) => Some(response::Kind::Error(error)),
+            Err(Storage(error)) => return Err(error),
+        };
+        Ok(Response { request_id, kind })
+    }
+
+    fn dispatch_request(&mut self, request: ShardRequest) -> RequestResult {
+        if !self.range.contains(request.shard_hash()) {
+            return Err(Error::new(ErrorCode::Unavailable, "the request reached a shard that does not own it").into());
+        }
+        let malformed = || Error::new(ErrorCode::Malformed, "the request lacks a required field");
+        let origin = request.origin.unwrap_or_default();
+        let device = origin.parse_device().ok_or_else(malformed);
+        match request.kind.ok_or_else(malformed)? {
+            Kind::CreateAccount(create) => {
+                let entry = create.first_entry.ok_or_else(malformed)?;
+                self.append_device_list(device?.account_id, entry, create.fallback_key)?;
+            }
+            Kind::AppendDeviceList(append) => {
+                let entry = append.entry.ok_or_else(malformed)?;
+                self.append_device_list(device?.account_id, entry, append.fallback_key)?;
+            }
+            Kind::StartIncarnation(start) => {
+                self.start_incarnation(device?, origin.incarnation, start.replaced_incarnation)?;
+            }
+            Kind::RedeemToken(redeem) => self.redeem_token(device?.account_id, &redeem)?,
+            Kind::PublishPrekeys(publish) => self.publish_prekeys(device?, origin.incarnation, publish)?,
+            Kind::ClaimPrekeys(claim) => return self.claim_prekeys(&claim),
+            Kind::StoreLinkRecord(StoreLinkRecord { put, expires_at_ms }) => {
+                let put = put.ok_or_else(malformed)?;
+                let record = ExpiringRecord { account_id: origin.account_id, expires_at_ms, value: put.record };
+                if !self.put_expiring_record(Table::Link, &put.link_id, &record).map_err(Storage)? {
+                    return Err(Error::new(ErrorCode::PermissionDenied, "another account used this link_id").into());
+                }
+            }
+            Kind::PutRecoveryRecord(put) => {
+                let key = Table::Recovery.build_account_key(device?.account_id);
+                self.records.put_bytes(key, Bytes::copy_from_slice(&put.record));
+            }
+            Kind::GetDeviceList(get) => return self.list_device_entries(&get),
+            Kind::GetLinkRecord(get) => {
+                let record = self.read_expiring_record(&Table::Link.build_key(&[&get.link_id])).map_err(Storage)?;
+                return build_record_response(record.map(|record| record.value));
+            }
+            Kind::GetRecoveryRecord(_) => {
+                let key = Table::Recovery.build_account_key(device?.account_id);
+                return build_record_response(self.records.get_bytes(&key).map_err(Storage)?);
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_device_list(&self, account_id: AccountId) -> Result<(DeviceListRecord, DeviceList), StorageError> {
+        let key = Table::DeviceList.build_account_key(account_id);
+        let record: DeviceListRecord = self.records.get(&key)?.unwrap_or_default();
+        let list = DeviceList::from_verified_entries(account_id, &record.entries)
+            .map_err(|error| StorageError::corrupt(format!("the device list of {account_id} is invalid: {error}")))?;
+        Ok((record, list))
+    }
+
+    fn list_device_entries(&self, request: &wire::GetDeviceList) -> RequestResult {
+        let account_id = AccountId::try_from(&request.account_id[..])?;
+        let record = self.records.get(&Table::DeviceList.build_account_key(account_id)).map_err(Storage)?;
+        let DeviceListRecord { entries } = record.ok_or_else(|| build_unknown_account_error(account_id))?;
+        let version = entries.len() as u32;
+        let entries = entries.into_iter().skip(request.known_version as usize).collect();
+        Ok(Some(response::Kind::DeviceList(wire::DeviceListEntries { entries, version })))
+    }
+
+    /// Appends `entry`, whose signature is its only authorization. The first entry creates the account.
+    fn append_device_list(
+        &mut self,
+        account_id: AccountId,
+        entry: wire::DeviceListEntry,
+        fallback_key: Option<Prekey>,
+    ) -> RequestResult<()> {
+        let (mut record, mut list) = self.read_device_list(account_id).map_err(Storage)?;
+        if record.entries.iter().any(|stored| stored.change == entry.change) {
+            return Ok(());
+        }
+        list.append(&entry).map_err(convert_device_list_error)?;
+        let added_device = list.find_device(DeviceIndex(list.version()));
+        if added_device.is_some() && fallback_key.is_none() {
+            return Err(Error::new(ErrorCode::Malformed, "an entry that adds a device needs a fallback_key").into());
+        }
+        record.entries.push(entry);
+        self.records.put(Table::DeviceList.build_account_key(account_id), &record);
+
+        if list.version() == 1 {
+            self.accounts.create(account_id, Account { device_list_version: 0, outbox_bytes: 0, devices: Vec::new() });
+        }
+        let account = self.accounts.modify(account_id).map_err(Storage)?.expect("an account with a device list exists");
+        account.device_list_version = list.version();
+        let is_revoked = |device: &mut Device| list.find_device(device.index).is_some_and(|listed| listed.revoked);
+        for revoked in account.devices.extract_if(.., is_revoked) {
+            let device = DeviceAddress { account_id, device_index: revoked.index };
+            self.records.delete(build_prekeys_key(device));
+            self.revoked_mailboxes.push((device, revoked.mailbox));
+        }
+        if let Some(&ruvo_protocol::Device { index, signing_key, .. }) = added_device {
+            let mailbox = Mailbox::new(MailboxRecord { created_epoch: self.epoch, ..MailboxRecord::default() });
+            account.devices.reserve_exact(1);
+            account.devices.push(Device { index, signing_key, sends: SendState::default(), mailbox });
+            let key = build_prekeys_key(DeviceAddress { account_id, device_index: index });
+            self.records.put(key, &PrekeyRecord { fallback_key, ..PrekeyRecord::default() });
+        }
+        self.events.push(ShardEvent::DevicesChanged { account_id });
+        Ok(())
+    }
+
+    fn start_incarnation(&mut self, address: DeviceAddress, incarnation: u64, replaced: u64) -> RequestResult<()> {
+        let account = self.accounts.modify(address.account_id).map_err(Storage)?;
+        let device = account.and_then(|account| account.find_device_mut(address.device_index));
+        let sends = &mut device.ok_or_else(|| build_revoked_error(address))?.sends;
+        if sends.incarnation != incarnation {
+            // After a new epoch, the stored incarnation may be older than the device's.
+            if sends.incarnation != 0 && sends.incarnation != replaced && sends.epoch == self.epoch {
+                return Err(build_superseded_error(sends.incarnation).into());
+            }
+            *sends = SendState { incarnation, ..SendState::default() };
+            self.events.push(ShardEvent::DevicesChanged { account_id: address.account_id });
+        }
+        sends.epoch = self.epoch;
+        Ok(())
+    }
+
+    /// Reads the prekeys of `device`, without one-time keys from another incarnation or epoch.
+    fn read_prekeys(&self, device: DeviceAddress, incarnation: u64) -> Result<PrekeyRecord, StorageError> {
+        let record: PrekeyRecord = self.records.get(&build_prekeys_key(device))?.unwrap_or_default();
+        if (record.incarnation, record.epoch) == (incarnation, self.epoch) {
+            return Ok(record);
+        }
+        Ok(PrekeyRecord { incarnation, epoch: self.epoch, fallback_key: record.fallback_key, ..Default::default() })
+    }
+
+    fn find_incarnation(&mut self, address: DeviceAddress) -> Result<Option<u64>, StorageError> {
+        let device =
+            self.accounts.get(address.account_id)?.and_then(|account| account.find_device(address.device_index));
+        Ok(device.map(|device| device.sends.incarnation))
+    }
+
+    fn publish_prekeys(
+        &mut self,
+        device: DeviceAddress,
+        incarnation: u64,
+        request: wire::PublishPrekeys,
+    ) -> RequestResult<()> {
+        let current = self.find_incarnation(device).map_err(Storage)?.ok_or_else(|| build_revoked_error(device))?;
+        if current != incarnation {
+            return Err(build_superseded_error(current).into());
+        }
+        let mut record = self.read_prekeys(device, incarnation).map_err(Storage)?;
+        if request.publication_sequence > record.publication_sequence {
+            record.publication_sequence = request.publication_sequence;
+            record.one_time_keys.extend(request.one_time_keys);
+            record.one_time_keys.drain(..record.one_time_keys.len().saturating_sub(MAX_ONE_TIME_KEY_COUNT));
+            record.fallback_key = request.fallback_key.or(record.fallback_key);
+            self.records.put(build_prekeys_key(device), &record);
+        }
+        Ok(())
+    }
+
+    fn claim_prekeys(&mut self, request: &wire::ClaimPrekeys) -> RequestResult {
+        let account_id = AccountId::try_from(&request.account_id[..])?;
+        self.accounts.get(account_id).map_err(Storage)?.ok_or_else(|| build_unknown_account_error(account_id))?;
+        let mut prekeys = Vec::new();
+        for &device_index in &request.device_indexes {
+            let device = DeviceAddress { account_id, device_index: DeviceIndex(device_index) };
+            let Some(incarnation) = self.find_incarnation(device).map_err(Storage)? else { continue };
+            let mut record = self.read_prekeys(device, incarnation).map_err(Storage)?;
+            let is_fallback = record.one_time_keys.is_empty();
+            let prekey = if is_fallback { record.fallback_key.clone() } else { Some(record.one_time_keys.remove(0)) };
+            if !is_fallback {
+                self.records.put(build_prekeys_key(device), &record);
+            }
+            prekeys.push(wire::ClaimedPrekey { device_index, prekey, is_fallback });
+        }
+        Ok(Some(response::Kind::ClaimedPrekeys(wire::ClaimedPrekeys { prekeys })))
+    }
+
+    fn redeem_token(&mut self, account_id: AccountId, request: &RedeemToken) -> RequestResult<()> {
+        // The record of an expired token may be gone, so a node with a slow clock must not redeem it again.
+        if request.expires_at_ms <= self.retention.time_ms {
+            return Err(Error::new(ErrorCode::InvalidToken, "the sign-up token has expired").into());
+        }
+        let record = ExpiringRecord {
+            account_id: account_id.to_bytes(),
+            expires_at_ms: request.expires_at_ms,
+            value: Bytes::new(),
+        };
+        if !self.put_expiring_record(Table::Token, &request.token_id, &record).map_err(Storage)? {
+            return Err(Error::new(ErrorCode::InvalidToken, "the sign-up token was already used").into());
+        }
+        Ok(())
+    }
+
+    fn read_expiring_record(&self, key: &[u8]) -> Result<Option<ExpiringRecord>, StorageError> {
+        Ok(self.records.get::<ExpiringRecord>(key)?.filter(|record| record.expires_at_ms > self.retention.time_ms))
+    }
+
+    /// Stores `record`, unless another account has one with this `id`. Returns whether it did.
+    fn put_expiring_record(&mut self, table: Table, id: &[u8], record: &ExpiringRecord) -> Result<bool, StorageError> {
+        let key = table.build_key(&[id]);
+        if self.read_expiring_record(&key)?.is_some_and(|stored| stored.account_id != record.account_id) {
+            return Ok(false);
+        }
+        self.records.put_bytes(build_record_expiry_key(record.expires_at_ms, &key), Bytes::new());
+        self.records.put(key, record);
+        Ok(true)
+    }
+}
+
+/// The error for an account that does not exist.
+pub fn build_unknown_account_error(account_id: AccountId) -> Error {
+    Error::new(ErrorCode::UnknownAccount, format!("account {account_id} does not exist"))
+}
+
+/// The error for a device that is not active.
+pub fn build_revoked_error(device: DeviceAddress) -> Error {
+    Error::new(ErrorCode::DeviceRevoked, format!("device {device} was revoked"))
+}
+
+/// The error for an incarnation that `current_incarnation` replaced.
+pub fn build_superseded_error(current_incarnation: u64) -> Error {
+    Error { current_incarnation, ..Error::new(ErrorCode::DeviceSuperseded, "another copy of this device took over") }
+}
+
+fn build_record_response(record: Option<Bytes>) -> RequestResult {
+    let record = record.ok_or_else(|| Error::new(ErrorCode::NotFound, "the record does not exist"))?;
+    Ok(Some(response::Kind::Record(record)))
+}
+
+fn convert_device_list_error(error: DeviceListError) -> Error {
+    let code = match error {
+        DeviceListError::Conflict { .. } => ErrorCode::DeviceListConflict,
+        DeviceListError::InvalidSignature | DeviceListError::LastDevice => ErrorCode::PermissionDenied,
+        DeviceListError::TooManyDevices | DeviceListError::TooManyEntries => ErrorCode::LimitExceeded,
+        _ => ErrorCode::Malformed,
+    };
+    Error::new(code, error.to_string())
+}

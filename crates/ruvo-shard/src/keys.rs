@@ -1,0 +1,85 @@
+//! The keys of a shard's state. A key is a table byte followed by big-endian fields, so keys sort by their fields.
+
+use prost::Message;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_storage::StorageError;
+
+/// The first byte of a key. The comments give the other fields and the value.
+#[derive(Clone, Copy)]
+pub enum Table {
+    /// No fields: `ShardRecord`.
+    Shard = 1,
+    /// Account: `AccountRecord`.
+    Account = 2,
+    /// Account, device index, last sequence: `Chunk`.
+    Chunk = 3,
+    /// Position: `OutboxRecord`.
+    Outbox = 4,
+    /// Account: `DeviceListRecord`.
+    DeviceList = 5,
+    /// Account, device index: `PrekeyRecord`.
+    Prekeys = 6,
+    /// Account: the opaque recovery record.
+    Recovery = 7,
+    /// Link ID: `ExpiringRecord`.
+    Link = 8,
+    /// Token ID: `ExpiringRecord`.
+    Token = 9,
+    /// Period, account, device index: empty. The mailbox may have a chunk that expires with the period.
+    MailboxExpiry = 10,
+    /// Unix milliseconds, the key of an `ExpiringRecord`: empty.
+    RecordExpiry = 11,
+}
+
+impl Table {
+    pub fn build_key(self, fields: &[&[u8]]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(32);
+        key.push(self as u8);
+        fields.iter().for_each(|field| key.extend_from_slice(field));
+        key
+    }
+
+    pub fn build_account_key(self, account_id: AccountId) -> Vec<u8> {
+        self.build_key(&[&account_id.0])
+    }
+
+    pub fn build_number_key(self, number: u64) -> Vec<u8> {
+        self.build_key(&[&number.to_be_bytes()])
+    }
+}
+
+pub fn build_prekeys_key(device: DeviceAddress) -> Vec<u8> {
+    Table::Prekeys.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes()])
+}
+
+pub fn build_chunk_key(device: DeviceAddress, last_sequence: u64) -> Vec<u8> {
+    Table::Chunk.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes(), &last_sequence.to_be_bytes()])
+}
+
+pub fn parse_chunk_sequence(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.last_chunk().expect("a chunk key ends with a sequence"))
+}
+
+pub fn build_mailbox_expiry_key(period: u64, device: DeviceAddress) -> Vec<u8> {
+    Table::MailboxExpiry.build_key(&[&period.to_be_bytes(), &device.account_id.0, &device.device_index.0.to_be_bytes()])
+}
+
+pub fn parse_mailbox_expiry_key(key: &[u8]) -> DeviceAddress {
+    let (rest, device_index) = key.split_last_chunk().expect("an expiry key ends with a device index");
+    let account_id = AccountId(*rest.last_chunk().expect("an expiry key has an account ID"));
+    DeviceAddress { account_id, device_index: DeviceIndex(u32::from_be_bytes(*device_index)) }
+}
+
+pub fn build_record_expiry_key(expires_at_ms: u64, record_key: &[u8]) -> Vec<u8> {
+    Table::RecordExpiry.build_key(&[&expires_at_ms.to_be_bytes(), record_key])
+}
+
+/// Returns the key of the record that `key` expires.
+pub fn parse_record_expiry_key(key: &[u8]) -> &[u8] {
+    &key[1 + size_of::<u64>()..]
+}
+
+/// Decodes a stored value.
+pub fn decode_value<M: Message + Default>(value: bytes::Bytes) -> Result<M, StorageError> {
+    M::decode(value).map_err(|error| StorageError::corrupt(format!("a stored value cannot be decoded: {error}")))
+}

@@ -1,0 +1,44 @@
+//! The replicated state machine of a shard: accounts, mailboxes, the outbox and retention.
+//!
+//! A [`Shard`] is a function of its log. It keeps recent changes in memory and reads the rest from the store, so its
+//! memory does not grow with stored envelopes or dormant accounts. Replicas write checkpoints and reclaim space
+//! independently: their stores differ, and what they answer does not.
+
+mod account;
+mod account_cache;
+mod checkpoint;
+mod chunk;
+mod forwards;
+mod identity;
+mod keys;
+mod mailbox;
+mod mailbox_reader;
+mod outbox;
+mod partition;
+mod reclamation;
+mod record_overlay;
+mod retention;
+mod sends;
+mod shard;
+mod watermarks;
+
+pub use account::{Account, Device};
+pub use checkpoint::CheckpointWrite;
+pub use identity::{build_revoked_error, build_superseded_error, build_unknown_account_error};
+pub use mailbox::Mailbox;
+pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
+pub use outbox::Outbox;
+pub use sends::{check_limit, prepare_send};
+pub use shard::{Shard, ShardEvent, ShardOptions};
+
+/// The messages of the log and store formats.
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub mod format {
+    include!(concat!(env!("OUT_DIR"), "/ruvo.shard.v1.rs"));
+}
+
+/// The version of the keys and values in the store.
+pub const FORMAT_VERSION: u32 = 1;
+
+#[cfg(test)]
+mod tests;

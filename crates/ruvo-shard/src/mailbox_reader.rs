@@ -1,0 +1,230 @@
+//! Reads a mailbox in order for one subscription, from memory or from the store, and detects every gap.
+
+use std::ops::ControlFlow;
+
+use ruvo_protocol::wire::{Cursor, Envelope, ResyncReason, ResyncRequired};
+use ruvo_protocol::{ClusterId, DeviceAddress};
+use ruvo_replication::StateReader;
+use ruvo_storage::StorageError;
+
+use crate::chunk::{ExpiredSenders, scan_chunks};
+use crate::format::Chunk;
+use crate::mailbox::Mailbox;
+use crate::shard::Shard;
+
+/// A position in a mailbox. It holds no envelopes, so a slow device costs no memory.
+pub struct MailboxReader {
+    device: DeviceAddress,
+    cluster_id: ClusterId,
+    /// The last sequence that was passed to the caller, or at which the reader started.
+    delivered_sequence: u64,
+    /// The expired envelopes after `delivered_sequence` that have been skipped so far.
+    gap: Option<Box<Gap>>,
+}
+
+#[derive(Default)]
+struct Gap {
+    last_sequence: u64,
+    senders: ExpiredSenders,
+}
+
+/// Why a read stopped.
+pub enum ReadStatus {
+    /// Every envelope was read.
+    Drained,
+    /// The caller declined the next envelope.
+    Declined,
+    /// The next envelope is in the store. Read again with the result of [`Shard::prepare_page_read`].
+    PageRequired,
+    /// Envelopes are missing. The reader must not be used again.
+    Resync(ResyncRequired),
+}
+
+/// A blocking read of the store, which runs outside the event loop.
+pub struct PageRead {
+    state: StateReader,
+    device: DeviceAddress,
+    first_sequence: u64,
+    max_bytes: usize,
+}
+
+/// Consecutive chunks, each with its last sequence.
+pub struct Page {
+    first_sequence: u64,
+    chunks: Vec<(u64, Chunk)>,
+    size_bytes: usize,
+}
+
+impl Shard {
+    /// Opens a reader after `cursor`, which a read-index check must have preceded. `device` must be active.
+    pub fn open_reader(
+        &mut self,
+        device: DeviceAddress,
+        cluster_id: ClusterId,
+        cursor: Option<&Cursor>,
+    ) -> Result<Result<MailboxReader, ResyncRequired>, StorageError> {
+        let epoch = self.epoch;
+        let mailbox = self.load_mailbox(device)?;
+        let is_current_epoch = match cursor {
+            Some(cursor) => cursor.epoch == epoch && cursor.cluster_id == cluster_id.0[..],
+            None => mailbox.created_epoch() == epoch,
+        };
+        let delivered_sequence = cursor.map_or(0, |cursor| cursor.sequence);
+        let reader = MailboxReader { device, cluster_id, delivered_sequence, gap: None };
+        let reason = if !is_current_epoch {
+            ResyncReason::EpochChanged
+        } else if delivered_sequence > mailbox.last_sequence() {
+            ResyncReason::CursorAhead
+        } else {
+            return Ok(Ok(reader));
+        };
+        Ok(Err(ResyncRequired {
+            first_missing_sequence: 0,
+            ..reader.build_resync(reason, epoch, mailbox.trimmed_sequence())
+        }))
+    }
+
+    /// Passes the next envelopes to `deliver` until it returns false, first from `page` and then from memory.
+    /// The reader's device must be active.
+    pub fn read_mailbox(
+        &mut self,
+        reader: &mut MailboxReader,
+        page: Option<Page>,
+        mut deliver: impl FnMut(&Envelope) -> bool,
+    ) -> Result<ReadStatus, StorageError> {
+        let (epoch, expired_period) = (self.epoch, self.retention.expired_period);
+        let mailbox = self.load_mailbox(reader.device)?;
+        // A page was read earlier, so trimming and expiry are checked now.
+        if reader.delivered_sequence < mailbox.trimmed_sequence() {
+            return Ok(ReadStatus::Resync(reader.build_resync(
+                ResyncReason::Trimmed,
+                epoch,
+                mailbox.trimmed_sequence(),
+            )));
+        }
+        let mut flow = ControlFlow::Continue(());
+        if let Some(page) = page.filter(|page| page.first_sequence == reader.next_sequence()) {
+            flow = reader.visit_page(&page, expired_period, &mut deliver)?;
+        }
+        if flow.is_continue() {
+            let Some(mut envelopes) = mailbox.iterate_after(reader.next_sequence() - 1) else {
+                return Ok(ReadStatus::PageRequired);
+            };
+            flow = envelopes.try_for_each(|dated| {
+                reader.visit_envelope(&dated.envelope, dated.period <= expired_period, &mut deliver)
+            });
+        }
+        Ok(match reader.gap.take() {
+            Some(gap) => ReadStatus::Resync(ResyncRequired {
+                sender_account_ids: gap.senders.account_ids.into_iter().collect(),
+                senders_incomplete: gap.senders.is_incomplete,
+                ..reader.build_resync(ResyncReason::Expired, epoch, gap.last_sequence)
+            }),
+            None if flow.is_break() => ReadStatus::Declined,
+            None => ReadStatus::Drained,
+        })
+    }
+
+    /// Prepares to read the chunks after the reader's position, ending with the one that reaches `max_bytes`.
+    pub fn prepare_page_read(&self, reader: &MailboxReader, max_bytes: usize) -> PageRead {
+        PageRead { state: self.state.clone(), device: reader.device, first_sequence: reader.next_sequence(), max_bytes }
+    }
+
+    fn load_mailbox(&mut self, address: DeviceAddress) -> Result<&Mailbox, StorageError> {
+        let device =
+            self.accounts.get(address.account_id)?.and_then(|account| account.find_device(address.device_index));
+        Ok(&device.unwrap_or_else(|| panic!("device {address} is read but not active")).mailbox)
+    }
+}
+
+impl MailboxReader {
+    /// The last sequence that was delivered, or at which the reader started.
+    pub fn delivered_sequence(&self) -> u64 {
+        self.delivered_sequence
+    }
+
+    fn next_sequence(&self) -> u64 {
+        self.gap.as_ref().map_or(self.delivered_sequence, |gap| gap.last_sequence) + 1
+    }
+
+    fn visit_page(
+        &mut self,
+        page: &Page,
+        expired_period: u64,
+        deliver: &mut impl FnMut(&Envelope) -> bool,
+    ) -> Result<ControlFlow<()>, StorageError> {
+        let device = self.device;
+        let build_error = |sequence| StorageError::corrupt(format!("no chunk of {device} has sequence {sequence}"));
+        if page.chunks.is_empty() {
+            return Err(build_error(page.first_sequence));
+        }
+        for &(last_sequence, ref chunk) in &page.chunks {
+            if chunk.envelopes.is_empty() {
+                let gap = self.gap.get_or_insert_default();
+                gap.last_sequence = last_sequence;
+                gap.senders.add_expired_chunk(chunk);
+                continue;
+            }
+            let unread_count = (last_sequence + 1 - self.next_sequence()) as usize;
+            let read_count = chunk.envelopes.len().checked_sub(unread_count);
+            let read_count = read_count.ok_or_else(|| build_error(self.next_sequence()))?;
+            for (envelope, &period) in chunk.envelopes.iter().zip(&chunk.periods).skip(read_count) {
+                if self.visit_envelope(envelope, period <= expired_period, deliver).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// Skips an expired envelope, stops at the end of a gap, and otherwise offers the envelope to `deliver`.
+    fn visit_envelope(
+        &mut self,
+        envelope: &Envelope,
+        is_expired: bool,
+        deliver: &mut impl FnMut(&Envelope) -> bool,
+    ) -> ControlFlow<()> {
+        if is_expired {
+            let sequence = self.next_sequence();
+            let gap = self.gap.get_or_insert_default();
+            gap.last_sequence = sequence;
+            gap.senders.add_sender(&envelope.sender_account_id);
+        } else if self.gap.is_none() && deliver(envelope) {
+            self.delivered_sequence += 1;
+        } else {
+            return ControlFlow::Break(());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn build_resync(&self, reason: ResyncReason, epoch: u64, resume_sequence: u64) -> ResyncRequired {
+        ResyncRequired {
+            reason: reason.into(),
+            first_missing_sequence: self.delivered_sequence.saturating_add(1),
+            resume_cursor: Some(Cursor { cluster_id: self.cluster_id.to_bytes(), epoch, sequence: resume_sequence }),
+            sender_account_ids: Vec::new(),
+            senders_incomplete: true,
+        }
+    }
+}
+
+impl Page {
+    /// The encoded size of the chunks.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+}
+
+impl PageRead {
+    /// Reads the page.
+    pub fn run(self) -> Result<Page, StorageError> {
+        let mut chunks = Vec::new();
+        let mut page_bytes = 0;
+        scan_chunks(&self.state, self.device, self.first_sequence, |last_sequence, chunk, size| {
+            chunks.push((last_sequence, chunk));
+            page_bytes += size;
+            if page_bytes < self.max_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(Page { first_sequence: self.first_sequence, chunks, size_bytes: page_bytes })
+    }
+}

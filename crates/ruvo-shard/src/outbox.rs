@@ -1,0 +1,238 @@
+//! Accepted operations that other shards have yet to commit.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::HashRange;
+use ruvo_protocol::wire::Recipient;
+
+use crate::format::{ForwardItem, OutboxRecord, ProgressRecord};
+use crate::keys::Table;
+use crate::partition::{Partition, parse_shard_hash};
+use crate::record_overlay::RecordChanges;
+
+/// Operations by position, with one queue per destination range.
+///
+/// The replicated state is the operations and the progress of each hash. How the hash space is divided into queues is
+/// local to the replica, and follows the ranges that it is asked about.
+pub struct Outbox {
+    last_position: u64,
+    operations: BTreeMap<u64, PendingOperation>,
+    queues: Partition<Queue>,
+    total_bytes: u64,
+    /// The store has, or the checkpoint in progress writes, the operations through this position.
+    stored_position: u64,
+    completed_stored_positions: Vec<u64>,
+    /// The first hash of each queue that received an operation since `take_extended_queues`.
+    extended_queues: Vec<u64>,
+}
+
+pub struct PendingOperation {
+    pub item: ForwardItem,
+    pub incarnation: u64,
+    pub send_sequence: u64,
+    pub size: u64,
+    queue_count: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    progress: u64,
+    /// The positions above `progress` that have a recipient in the range.
+    positions: VecDeque<u64>,
+    /// The sum of their operations' sizes.
+    bytes: u64,
+    is_extended: bool,
+}
+
+impl Outbox {
+    pub(crate) fn load(last_position: u64, progress: &[ProgressRecord], records: Vec<OutboxRecord>) -> Self {
+        let build_queue = |record: &ProgressRecord| Queue { progress: record.position, ..Queue::default() };
+        let mut outbox = Self {
+            last_position,
+            operations: BTreeMap::new(),
+            queues: Partition::new(progress.iter().map(|record| (record.first_hash, build_queue(record)))),
+            total_bytes: 0,
+            stored_position: last_position,
+            completed_stored_positions: Vec::new(),
+            extended_queues: Vec::new(),
+        };
+        for record in records {
+            outbox.insert(record.item.unwrap_or_default(), record.incarnation, record.send_sequence);
+        }
+        outbox
+    }
+
+    /// The number of operations.
+    pub fn operation_count(&self) -> usize {
+        self.operations.len()
+    }
+
+    /// The size of all operations.
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    /// Returns the size of the operations that wait for the shard of `account_id`.
+    pub fn get_queued_bytes(&self, account_id: &[u8]) -> u64 {
+        self.queues.get(parse_shard_hash(account_id)).bytes
+    }
+
+    /// Returns the highest position that is durable in the destination of `hash`, and whether later ones are queued.
+    pub fn get_progress(&self, hash: u64) -> (u64, bool) {
+        let queue = self.queues.get(hash);
+        (queue.progress, !queue.positions.is_empty())
+    }
+
+    /// Returns the first hash of every queue that is not empty.
+    pub fn list_waiting_queues(&self) -> Vec<u64> {
+        self.queues.iter().filter(|(_, queue)| !queue.positions.is_empty()).map(|(range, _)| range.first).collect()
+    }
+
+    /// Appends the first hash of each queue that received an operation since the last call.
+    pub fn take_extended_queues(&mut self, first_hashes: &mut Vec<u64>) {
+        for &hash in &self.extended_queues {
+            self.queues.get_mut(hash).1.is_extended = false;
+        }
+        first_hashes.append(&mut self.extended_queues);
+    }
+
+    /// Makes `range` consist of whole queues.
+    pub fn align_queues(&mut self, range: HashRange) -> std::ops::RangeInclusive<usize> {
+        self.queues.align(range, |lower_queue, lower_range, upper_range| {
+            let mut upper_queue = Queue { progress: lower_queue.progress, ..Queue::default() };
+            lower_queue.bytes = 0;
+            for position in std::mem::take(&mut lower_queue.positions) {
+                let operation = self.operations.get_mut(&position).expect("a queued operation exists");
+                operation.queue_count -= 1;
+                for (queue, range) in [(&mut *lower_queue, lower_range), (&mut upper_queue, upper_range)] {
+                    if !select_recipients(&operation.item, range).is_empty() {
+                        queue.push(position, operation);
+                    }
+                }
+            }
+            upper_queue
+        })
+    }
+
+    /// Returns the range of the queue that starts at `first_hash`, and its items after `position`.
+    pub(crate) fn iterate_queue(
+        &mut self,
+        first_hash: u64,
+        position: u64,
+    ) -> (HashRange, impl Iterator<Item = ForwardItem>) {
+        let (range, queue) = self.queues.get_mut(first_hash);
+        let positions = queue.positions.range(queue.positions.partition_point(|&queued| queued <= position)..);
+        let operations = &self.operations;
+        let items = positions.map(move |position| {
+            let item = &operations[position].item;
+            ForwardItem {
+                sender_account_id: item.sender_account_id.clone(),
+                body: item.body.clone(),
+                recipients: select_recipients(item, range).to_vec(),
+                ..*item
+            }
+        });
+        (range, items)
+    }
+
+    pub(crate) fn last_position(&self) -> u64 {
+        self.last_position
+    }
+
+    pub(crate) fn find_operation(&self, position: u64) -> Option<&PendingOperation> {
+        self.operations.get(&position)
+    }
+
+    /// Adds an operation at the next position, and returns its size.
+    pub(crate) fn push(&mut self, item: ForwardItem, incarnation: u64, send_sequence: u64) -> u64 {
+        self.last_position += 1;
+        self.insert(ForwardItem { position: self.last_position, ..item }, incarnation, send_sequence)
+    }
+
+    /// Records that `range` committed the positions above `previous_position` through `last_position`, and appends the
+    /// operations that this completes. A queue ignores it if the answer to an earlier batch, and so its results, is
+    /// missing.
+    pub(crate) fn advance_progress(
+        &mut self,
+        range: HashRange,
+        (previous_position, last_position): (u64, u64),
+        completed: &mut Vec<PendingOperation>,
+    ) {
+        let indexes = self.align_queues(range);
+        for queue in self.queues.values_mut()[indexes].iter_mut().filter(|queue| previous_position <= queue.progress) {
+            queue.progress = queue.progress.max(last_position);
+            while let Some(position) = queue.positions.pop_front_if(|position| *position <= last_position) {
+                let operation = self.operations.get_mut(&position).expect("a queued operation exists");
+                queue.bytes -= operation.size;
+                operation.queue_count -= 1;
+                if operation.queue_count == 0 {
+                    self.total_bytes -= operation.size;
+                    completed.extend(self.operations.remove(&position));
+                    if position <= self.stored_position {
+                        self.completed_stored_positions.push(position);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the progress and the changed keys since the last checkpoint.
+    pub(crate) fn begin_checkpoint(&mut self) -> (Vec<ProgressRecord>, RecordChanges) {
+        let deletions = self.completed_stored_positions.drain(..);
+        let mut changes: RecordChanges =
+            deletions.map(|position| (Table::Outbox.build_number_key(position), None)).collect();
+        for (&position, operation) in self.operations.range_mut(self.stored_position + 1..) {
+            let PendingOperation { incarnation, send_sequence, .. } = *operation;
+            let record = OutboxRecord { item: Some(std::mem::take(&mut operation.item)), incarnation, send_sequence };
+            let value = Bytes::from(record.encode_to_vec());
+            // The item now refers to its own buffer, so a long wait does not keep a whole log entry in memory.
+            operation.item =
+                OutboxRecord::decode(value.clone()).ok().and_then(|record| record.item).expect("just encoded");
+            changes.insert(Table::Outbox.build_number_key(position), Some(value));
+        }
+        self.stored_position = self.last_position;
+        let progress = self
+            .queues
+            .iter()
+            .map(|(range, queue)| ProgressRecord { first_hash: range.first, position: queue.progress });
+        (progress.collect(), changes)
+    }
+
+    fn insert(&mut self, item: ForwardItem, incarnation: u64, send_sequence: u64) -> u64 {
+        let (position, size) = (item.position, item.encoded_len() as u64);
+        let mut operation = PendingOperation { item, incarnation, send_sequence, size, queue_count: 0 };
+        for index in 0..operation.item.recipients.len() {
+            let (range, queue) = self.queues.get_mut(parse_shard_hash(&operation.item.recipients[index].account_id));
+            if queue.progress < position && queue.positions.back() != Some(&position) {
+                queue.push(position, &mut operation);
+                if !std::mem::replace(&mut queue.is_extended, true) {
+                    self.extended_queues.push(range.first);
+                }
+            }
+        }
+        assert!(operation.queue_count > 0, "the operation at position {position} has no pending destination");
+        self.total_bytes += size;
+        self.operations.insert(position, operation);
+        size
+    }
+}
+
+impl Queue {
+    fn push(&mut self, position: u64, operation: &mut PendingOperation) {
+        self.positions.push_back(position);
+        self.bytes += operation.size;
+        operation.queue_count += 1;
+    }
+}
+
+fn select_recipients(item: &ForwardItem, range: HashRange) -> &[Recipient] {
+    &item.recipients[find_recipients(&item.recipients, range)]
+}
+
+/// Returns the indexes of the sorted `recipients` that are in `range`.
+pub fn find_recipients(recipients: &[Recipient], range: HashRange) -> std::ops::Range<usize> {
+    let start = recipients.partition_point(|recipient| parse_shard_hash(&recipient.account_id) < range.first);
+    start..recipients.partition_point(|recipient| parse_shard_hash(&recipient.account_id) <= range.last)
+}

@@ -1,0 +1,91 @@
+//! A map from the whole hash space to values.
+
+use ruvo_protocol::HashRange;
+
+use crate::format::Range;
+
+/// Adjacent ranges that cover the hash space, each with a value.
+pub struct Partition<T> {
+    /// The first hash of each range, ascending from 0. Separate from the values, so that a search touches little memory.
+    first_hashes: Vec<u64>,
+    values: Vec<T>,
+}
+
+impl<T: Default> Partition<T> {
+    /// Creates a partition from `(first_hash, value)` pairs in ascending order, or with one range if there are none.
+    pub fn new(ranges: impl IntoIterator<Item = (u64, T)>) -> Self {
+        let (mut first_hashes, mut values): (Vec<_>, Vec<_>) = ranges.into_iter().unzip();
+        if first_hashes.first() != Some(&0) {
+            first_hashes.insert(0, 0);
+            values.insert(0, T::default());
+        }
+        Self { first_hashes, values }
+    }
+
+    pub fn get(&self, hash: u64) -> &T {
+        &self.values[self.find_index(hash)]
+    }
+
+    pub fn get_mut(&mut self, hash: u64) -> (HashRange, &mut T) {
+        let index = self.find_index(hash);
+        (self.get_range(index), &mut self.values[index])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (HashRange, &T)> {
+        self.values.iter().enumerate().map(|(index, value)| (self.get_range(index), value))
+    }
+
+    /// Divides ranges until `range` is a union of whole ones, and returns their indexes. `split_value` gets a value and
+    /// its two new ranges, changes it to the lower one's value, and returns the upper one's.
+    pub fn align(
+        &mut self,
+        range: HashRange,
+        mut split_value: impl FnMut(&mut T, HashRange, HashRange) -> T,
+    ) -> std::ops::RangeInclusive<usize> {
+        for boundary in [Some(range.first), range.last.checked_add(1)].into_iter().flatten() {
+            let index = self.find_index(boundary);
+            let HashRange { first, last } = self.get_range(index);
+            if first != boundary {
+                let (lower, upper) = (HashRange { first, last: boundary - 1 }, HashRange { first: boundary, last });
+                let upper_value = split_value(&mut self.values[index], lower, upper);
+                self.first_hashes.insert(index + 1, boundary);
+                self.values.insert(index + 1, upper_value);
+            }
+        }
+        self.find_index(range.first)..=self.find_index(range.last)
+    }
+
+    pub fn values_mut(&mut self) -> &mut [T] {
+        &mut self.values
+    }
+
+    pub fn get_range(&self, index: usize) -> HashRange {
+        let last = self.first_hashes.get(index + 1).map_or(u64::MAX, |next_hash| next_hash - 1);
+        HashRange { first: self.first_hashes[index], last }
+    }
+
+    fn find_index(&self, hash: u64) -> usize {
+        self.first_hashes.partition_point(|&first_hash| first_hash <= hash) - 1
+    }
+}
+
+impl From<HashRange> for Range {
+    fn from(HashRange { first, last }: HashRange) -> Self {
+        Self { first, last }
+    }
+}
+
+impl crate::format::BatchHeader {
+    /// Returns the source and destination ranges, unless one is missing or empty.
+    pub fn parse_ranges(&self) -> Option<(HashRange, HashRange)> {
+        let parse_range = |range: Option<Range>| {
+            range.filter(|range| range.first <= range.last).map(|Range { first, last }| HashRange { first, last })
+        };
+        parse_range(self.source_range).zip(parse_range(self.destination_range))
+    }
+}
+
+/// Returns the shard hash of an account, link or token ID in binary form; 0 if it is too short to be one.
+pub fn parse_shard_hash(id: &[u8]) -> u64 {
+    id.first_chunk().map_or(0, |prefix| u64::from_be_bytes(*prefix))
+}

@@ -1,0 +1,66 @@
+//! Rarely used records, read from the store unless they changed since the last completed checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_replication::StateReader;
+use ruvo_storage::StorageError;
+
+use crate::keys::decode_value;
+
+/// Changed values by key; `None` is a deletion.
+pub type RecordChanges = BTreeMap<Vec<u8>, Option<Bytes>>;
+
+pub struct RecordOverlay {
+    state: StateReader,
+    changes: RecordChanges,
+    /// The changes in the checkpoint that has begun.
+    checkpoint_changes: Arc<RecordChanges>,
+    written_bytes: usize,
+}
+
+impl RecordOverlay {
+    pub fn new(state: StateReader) -> Self {
+        Self { state, changes: RecordChanges::new(), checkpoint_changes: Arc::default(), written_bytes: 0 }
+    }
+
+    pub fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        match self.changes.get(key).or_else(|| self.checkpoint_changes.get(key)) {
+            Some(value) => Ok(value.clone()),
+            None => self.state.get(key),
+        }
+    }
+
+    pub fn get<M: Message + Default>(&self, key: &[u8]) -> Result<Option<M>, StorageError> {
+        self.get_bytes(key)?.map(decode_value).transpose()
+    }
+
+    pub fn put_bytes(&mut self, key: Vec<u8>, value: Bytes) {
+        self.written_bytes += key.len() + value.len();
+        self.changes.insert(key, Some(value));
+    }
+
+    pub fn put(&mut self, key: Vec<u8>, value: &impl Message) {
+        self.put_bytes(key, value.encode_to_vec().into());
+    }
+
+    pub fn delete(&mut self, key: Vec<u8>) {
+        self.changes.insert(key, None);
+    }
+
+    /// Returns the bytes put since the last call.
+    pub fn take_written_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.written_bytes)
+    }
+
+    pub fn begin_checkpoint(&mut self) -> Arc<RecordChanges> {
+        self.checkpoint_changes = Arc::new(std::mem::take(&mut self.changes));
+        Arc::clone(&self.checkpoint_changes)
+    }
+
+    pub fn complete_checkpoint(&mut self) {
+        self.checkpoint_changes = Arc::default();
+    }
+}

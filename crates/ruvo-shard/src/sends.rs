@@ -1,0 +1,180 @@
+//! Validates and accepts a device's sends, and appends operations to local mailboxes.
+
+use prost::Message;
+use ruvo_protocol::limits::{MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES};
+use ruvo_protocol::wire::{Error, ErrorCode, Recipient, RecipientResult, Send};
+use ruvo_protocol::{AccountId, DeviceAddress};
+use ruvo_storage::StorageError;
+
+use crate::account::{Account, Operation, copy_recipient_result};
+use crate::format::{AcceptSend, ForwardItem, Origin, SendState, Trim};
+use crate::mailbox::DatedEnvelope;
+use crate::outbox::find_recipients;
+use crate::shard::{Shard, ShardEvent};
+
+// These limits decide what a log entry does, so all replicas must have the same values.
+/// A send is refused while its account has this much in the outbox.
+const MAX_ACCOUNT_OUTBOX_BYTES: u64 = 4 << 20;
+/// A send is refused while the outbox is this large.
+const MAX_OUTBOX_BYTES: u64 = 32 << 20;
+/// A send is refused while its device has not confirmed this many recipients' results.
+const MAX_UNCONFIRMED_RESULT_COUNT: usize = 4 * MAX_RECIPIENT_COUNT;
+
+/// Builds the command for `send`. A send that breaks a limit becomes a permanent refusal without content.
+pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
+    let refusal = normalize_send(&mut send).err();
+    if refusal.is_some() {
+        send = Send { recipients: Vec::new(), body: bytes::Bytes::new(), ..send };
+    }
+    AcceptSend { origin: Some(origin), send: Some(send), refusal }
+}
+
+fn normalize_send(send: &mut Send) -> Result<(), Error> {
+    check_limit("body size", send.body.len(), MAX_BODY_BYTES)?;
+    check_limit("recipient count", send.recipients.len(), MAX_RECIPIENT_COUNT)?;
+    check_limit("send size", send.encoded_len(), MAX_SEND_BYTES)?;
+    for recipient in &mut send.recipients {
+        let account_id = AccountId::try_from(&recipient.account_id[..])?;
+        check_limit("header count of a recipient", recipient.headers.len(), MAX_DEVICE_COUNT)?;
+        for header in &recipient.headers {
+            check_limit("header size", header.header.len(), MAX_HEADER_BYTES)?;
+        }
+        recipient.headers.sort_unstable_by_key(|header| header.device_index);
+        if !recipient.headers.is_sorted_by(|left, right| left.device_index < right.device_index) {
+            return Err(Error::new(ErrorCode::Malformed, format!("a device of account {account_id} has two headers")));
+        }
+    }
+    send.recipients.sort_unstable_by(|left, right| left.account_id.cmp(&right.account_id));
+    if !send.recipients.is_sorted_by(|left, right| left.account_id < right.account_id) {
+        return Err(Error::new(ErrorCode::Malformed, "an account appears twice in recipients"));
+    }
+    Ok(())
+}
+
+/// Fails with `LIMIT_EXCEEDED` if `value` is above `limit`.
+pub fn check_limit(name: &str, value: usize, limit: usize) -> Result<(), Error> {
+    if value > limit {
+        return Err(Error::new(ErrorCode::LimitExceeded, format!("{name} {value} exceeds the limit of {limit}")));
+    }
+    Ok(())
+}
+
+impl Shard {
+    pub(crate) fn accept_send(&mut self, command: AcceptSend) -> Result<(), StorageError> {
+        let AcceptSend { origin: Some(origin), send: Some(mut send), refusal } = command else { return Ok(()) };
+        let Some(device) = origin.parse_device() else { return Ok(()) };
+        let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
+        let account_outbox_bytes = account.outbox_bytes;
+        let Some(sends) = find_sends(account, device, origin.incarnation) else { return Ok(()) };
+        if send.send_sequence > sends.accepted_sequence + 1 {
+            // An earlier send was lost or refused. The node asks for a retransmission.
+            return Ok(());
+        }
+        if send.send_sequence <= sends.accepted_sequence || send.previous_send_id != sends.accepted_send_id {
+            self.events.push(ShardEvent::SendMismatched { device });
+            return Ok(());
+        }
+
+        sends.results.retain(|result| result.send_sequence > send.confirmed_sequence);
+        let local_indexes = find_recipients(&send.recipients, self.range);
+        let is_forwarded = local_indexes.len() < send.recipients.len();
+        let result_count: usize = sends.results.iter().map(|result| result.recipients.len()).sum();
+        let overload_reason = if result_count >= MAX_UNCONFIRMED_RESULT_COUNT {
+            Some("the device has too many unconfirmed results")
+        } else if is_forwarded && account_outbox_bytes >= MAX_ACCOUNT_OUTBOX_BYTES {
+            Some("the account has too many unacknowledged sends")
+        } else if is_forwarded && self.outbox.total_bytes() >= MAX_OUTBOX_BYTES {
+            Some("the shard's outbox is full")
+        } else {
+            None
+        };
+        if let Some(reason) = overload_reason {
+            self.events.push(ShardEvent::SendDeferred { device, reason });
+            return Ok(());
+        }
+        (sends.accepted_sequence, sends.accepted_send_id) = (send.send_sequence, send.send_id);
+
+        let operation = Operation {
+            sender_account_id: &origin.account_id,
+            sender_device_index: origin.device_index,
+            body: &send.body,
+            period: self.retention.assign_period(),
+        };
+        let results = self.append_operation(&operation, &send.recipients[local_indexes.clone()])?;
+        let mut outbox_bytes = 0;
+        if is_forwarded {
+            send.recipients.drain(local_indexes);
+            let item = ForwardItem {
+                position: 0,
+                sender_account_id: origin.account_id,
+                sender_device_index: origin.device_index,
+                body: send.body,
+                recipients: send.recipients,
+            };
+            outbox_bytes = self.outbox.push(item, origin.incarnation, send.send_sequence);
+        }
+
+        let account = self.accounts.modify(device.account_id)?.expect("the sender's account was found above");
+        account.outbox_bytes += outbox_bytes;
+        let sends = find_sends(account, device, origin.incarnation).expect("the sender was found above");
+        let has_result = refusal.is_some() || !results.is_empty();
+        if has_result {
+            let result = sends.ensure_result(send.send_sequence);
+            (result.refusal, result.recipients) = (refusal, results.iter().map(copy_recipient_result).collect());
+        }
+        self.events.push(ShardEvent::SendAccepted { device, send_sequence: send.send_sequence });
+        if is_forwarded {
+            sends.pending_sequences.push(send.send_sequence);
+        } else {
+            self.events.push(ShardEvent::SendCompleted { device, send_sequence: send.send_sequence, has_result });
+        }
+        Ok(())
+    }
+
+    /// Appends `operation` for `recipients`, all in this shard, and returns the results that the sender must learn.
+    pub(crate) fn append_operation(
+        &mut self,
+        operation: &Operation<'_>,
+        recipients: &[Recipient],
+    ) -> Result<Vec<RecipientResult>, StorageError> {
+        let mut results = Vec::new();
+        for recipient in recipients {
+            let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) else { continue };
+            let account = self.accounts.modify(account_id)?;
+            results.extend(check_recipient(recipient, account.as_deref()));
+            let envelope_count = account.map_or(0, |account| account.append_operation(operation, recipient));
+            if envelope_count > 0 {
+                self.unstored_bytes += envelope_count * size_of::<DatedEnvelope>();
+                self.events.push(ShardEvent::MailboxesExtended { account_id });
+            }
+        }
+        Ok(results)
+    }
+
+    pub(crate) fn trim_mailbox(&mut self, trim: &Trim) -> Result<(), StorageError> {
+        if let Some(origin) = &trim.origin
+            && let Some(address) = origin.parse_device()
+            && trim.epoch == self.epoch
+            && let Some(account) = self.accounts.modify(address.account_id)?
+            && let Some(device) = account.find_device_mut(address.device_index)
+            && device.sends.incarnation == origin.incarnation
+            && trim.sequence <= device.mailbox.last_sequence()
+        {
+            device.mailbox.trim(trim.sequence);
+        }
+        Ok(())
+    }
+}
+
+/// Returns a result if the recipient's account does not exist or has a newer device list than the sender named.
+pub fn check_recipient(recipient: &Recipient, account: Option<&Account>) -> Option<RecipientResult> {
+    let device_list_version = account.map_or(0, Account::device_list_version);
+    (account.is_none() || device_list_version > recipient.device_list_version)
+        .then(|| RecipientResult { account_id: recipient.account_id.clone(), device_list_version })
+}
+
+/// Returns the send state of `device`, if it is active and `incarnation` is its current one.
+pub fn find_sends(account: &mut Account, device: DeviceAddress, incarnation: u64) -> Option<&mut SendState> {
+    let sends = &mut account.find_device_mut(device.device_index)?.sends;
+    (sends.incarnation == incarnation).then_some(sends)
+}

@@ -1,0 +1,181 @@
+//! The shard: loading, and dispatching log entries.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::wire::Response;
+use ruvo_protocol::{AccountId, DeviceAddress, HashRange, NodeId};
+use ruvo_replication::StateReader;
+use ruvo_storage::StorageError;
+
+use crate::FORMAT_VERSION;
+use crate::account::Account;
+use crate::account_cache::AccountCache;
+use crate::checkpoint::CheckpointProgress;
+use crate::format::command::Kind;
+use crate::format::{EpochEnd, ForwardAck, LogEntry, RetentionRecord, ShardRecord};
+use crate::keys::{Table, decode_value};
+use crate::mailbox::Mailbox;
+use crate::outbox::Outbox;
+use crate::record_overlay::RecordOverlay;
+use crate::watermarks::Watermarks;
+
+/// The earlier epochs that a forward batch names.
+const MAX_EARLIER_EPOCH_COUNT: usize = 4;
+
+/// One replica's state.
+///
+/// Call [`Self::apply_entry`] and [`Self::apply_epoch`] in log order, and take the events after each. A checkpoint is
+/// [`Self::begin_checkpoint`], [`Self::prepare_checkpoint_write`] and [`Self::complete_checkpoint`], with any other
+/// calls between them. After an error the state is undefined, and the process must end.
+pub struct Shard {
+    pub(crate) range: HashRange,
+    pub(crate) state: StateReader,
+    pub(crate) epoch: u64,
+    pub(crate) earlier_epochs: Vec<EpochEnd>,
+    pub(crate) accounts: AccountCache,
+    pub(crate) records: RecordOverlay,
+    pub(crate) outbox: Outbox,
+    pub(crate) watermarks: Watermarks,
+    pub(crate) retention: RetentionRecord,
+    pub(crate) events: Vec<ShardEvent>,
+    /// The mailboxes of the devices that were revoked since the last checkpoint began.
+    pub(crate) revoked_mailboxes: Vec<(DeviceAddress, Mailbox)>,
+    /// An estimate of the memory that entries have added since the last checkpoint began.
+    pub(crate) unstored_bytes: usize,
+    pub(crate) checkpoint: CheckpointProgress,
+}
+
+/// Settings that may differ between replicas.
+#[derive(Clone, Copy, Debug)]
+pub struct ShardOptions {
+    /// The number of cached accounts above which unmodified ones are evicted.
+    pub account_cache_capacity: usize,
+}
+
+/// Something that an entry did, on which the node may have to act.
+#[derive(Debug, PartialEq)]
+#[allow(missing_docs)]
+pub enum ShardEvent {
+    /// Some mailboxes of the account have a new envelope.
+    MailboxesExtended { account_id: AccountId },
+    /// The account's device list, or the incarnation of one of its devices, changed.
+    DevicesChanged { account_id: AccountId },
+    /// The send consumed its sequence.
+    SendAccepted { device: DeviceAddress, send_sequence: u64 },
+    /// The send is durable in all of its mailboxes, or was refused permanently.
+    SendCompleted { device: DeviceAddress, send_sequence: u64, has_result: bool },
+    /// A send was a retry, or came from another copy of the device.
+    SendMismatched { device: DeviceAddress },
+    /// The next send was refused for now, and consumed no sequence.
+    SendDeferred { device: DeviceAddress, reason: &'static str },
+    /// A batch is durable here. The leader sends the acknowledgement to the source.
+    ForwardApplied(ForwardAck),
+    /// The leader sends the response to the node.
+    RequestCompleted { node_id: NodeId, response: Response },
+}
+
+impl Shard {
+    /// Loads the shard that owns `range` from its last checkpoint, or creates it if `state` is empty.
+    pub fn load(range: HashRange, state: StateReader, options: ShardOptions) -> Result<Self, StorageError> {
+        let record = state.get(&Table::Shard.build_key(&[]))?.map(decode_value).transpose()?;
+        let record = record.unwrap_or(ShardRecord { format_version: FORMAT_VERSION, ..ShardRecord::default() });
+        if record.format_version != FORMAT_VERSION {
+            return Err(StorageError::UnsupportedVersion {
+                version: record.format_version,
+                supported_version: FORMAT_VERSION,
+            });
+        }
+        let mut outbox_values = Vec::new();
+        state.scan(
+            &Table::Outbox.build_number_key(0),
+            &Table::Outbox.build_number_key(u64::MAX),
+            &mut |_, value| {
+                outbox_values.push(Bytes::copy_from_slice(&value));
+                ControlFlow::Continue(())
+            },
+        )?;
+        let outbox_records = outbox_values.into_iter().map(decode_value).collect::<Result<_, _>>()?;
+        Ok(Self {
+            range,
+            epoch: record.epoch,
+            earlier_epochs: record.earlier_epochs,
+            accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
+            records: RecordOverlay::new(state.clone()),
+            outbox: Outbox::load(record.last_position, &record.progress, outbox_records),
+            watermarks: Watermarks::from_records(record.watermarks),
+            retention: record.retention.unwrap_or(RetentionRecord { period: 1, ..RetentionRecord::default() }),
+            events: Vec::new(),
+            revoked_mailboxes: Vec::new(),
+            unstored_bytes: 0,
+            checkpoint: CheckpointProgress::default(),
+            state,
+        })
+    }
+
+    /// Applies a committed entry. Every replica ignores a malformed entry or command alike.
+    pub fn apply_entry(&mut self, data: Bytes) -> Result<(), StorageError> {
+        self.unstored_bytes += data.len();
+        let entry = LogEntry::decode(data).unwrap_or_else(|error| {
+            tracing::error!(%error, "ignoring a malformed log entry");
+            LogEntry::default()
+        });
+        for command in entry.commands {
+            match command.kind {
+                Some(Kind::AcceptSend(command)) => self.accept_send(command)?,
+                Some(Kind::Trim(trim)) => self.trim_mailbox(&trim)?,
+                Some(Kind::ApplyForward(batch)) => self.apply_forward(&batch)?,
+                Some(Kind::RecordProgress(ack)) => self.record_progress(&ack)?,
+                Some(Kind::AdvanceTime(time)) => self.retention.advance_time(&time),
+                Some(Kind::Request(request)) => {
+                    let node_id = NodeId(request.reply_node_id);
+                    let response = self.execute_request(request)?;
+                    self.events.push(ShardEvent::RequestCompleted { node_id, response });
+                }
+                None => tracing::error!("ignoring a log command of an unknown kind"),
+            }
+        }
+        self.unstored_bytes += self.records.take_written_bytes();
+        Ok(())
+    }
+
+    /// Starts a new epoch, because the shard may have lost committed entries.
+    pub fn apply_epoch(&mut self, epoch: u64) {
+        self.earlier_epochs.insert(0, EpochEnd { epoch: self.epoch, last_position: self.outbox.last_position() });
+        self.earlier_epochs.truncate(MAX_EARLIER_EPOCH_COUNT);
+        self.epoch = epoch;
+        self.unstored_bytes += size_of::<EpochEnd>();
+    }
+
+    /// Exchanges the events so far with the empty `events`.
+    pub fn take_events(&mut self, events: &mut Vec<ShardEvent>) {
+        assert!(events.is_empty(), "events must be empty");
+        std::mem::swap(&mut self.events, events);
+    }
+
+    /// The current epoch; 0 until the shard first loses data.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Returns the account, which is read from the store unless it is cached.
+    pub fn load_account(&mut self, account_id: AccountId) -> Result<Option<&Account>, StorageError> {
+        self.accounts.get(account_id)
+    }
+
+    /// Shrinks the account cache toward its capacity, examining at most `max_step_count` accounts.
+    pub fn evict_accounts(&mut self, max_step_count: usize) {
+        self.accounts.evict_excess(max_step_count);
+    }
+
+    /// The operations that wait for other shards.
+    pub fn outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+
+    /// The outbox, for the calls that change only how this replica queues it.
+    pub fn outbox_mut(&mut self) -> &mut Outbox {
+        &mut self.outbox
+    }
+}

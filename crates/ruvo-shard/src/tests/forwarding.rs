@@ -1,0 +1,134 @@
+//! Exactly-once, ordered forwarding between shards.
+
+use ruvo_protocol::NodeId;
+use ruvo_protocol::wire::RecipientResult;
+
+use super::*;
+use crate::format::{ForwardAck, ForwardBatch};
+
+const SOURCE_RANGE: HashRange = HashRange { first: 0, last: u64::MAX / 2 };
+const DESTINATION_RANGE: HashRange = HashRange { first: u64::MAX / 2 + 1, last: u64::MAX };
+
+struct Fixture {
+    sender: TestAccount,
+    recipient: TestAccount,
+    source: TestShard,
+    destination: TestShard,
+}
+
+impl Fixture {
+    /// Accepts one send per body.
+    fn new(bodies: &[&'static str]) -> Self {
+        let sender = TestAccount::find_in_range(SOURCE_RANGE, 0);
+        let recipient = TestAccount::find_in_range(DESTINATION_RANGE, 0);
+        let mut source = TestShard::new(SOURCE_RANGE, &[&sender]);
+        for (send_sequence, &body) in (1..).zip(bodies) {
+            source.apply(sender.build_send(send_sequence, &[&recipient], body));
+        }
+        Self { destination: TestShard::new(DESTINATION_RANGE, &[&recipient]), sender, recipient, source }
+    }
+
+    /// Builds a batch with the one item after `sent_position`.
+    fn build_batch(&mut self, sent_position: u64) -> ForwardBatch {
+        self.source.shard.outbox_mut().align_queues(DESTINATION_RANGE);
+        self.source.shard.build_forward_batch(DESTINATION_RANGE.first, sent_position, 1, NodeId(0)).unwrap()
+    }
+
+    fn apply_batch(&mut self, batch: &ForwardBatch) -> Option<ForwardAck> {
+        match self.destination.apply(command::Kind::ApplyForward(batch.clone())).pop()? {
+            ShardEvent::ForwardApplied(ack) => Some(ack),
+            other => panic!("expected an acknowledgement, got {other:?}"),
+        }
+    }
+
+    fn forward(&mut self, sent_position: u64) -> Option<ForwardAck> {
+        let batch = self.build_batch(sent_position);
+        self.apply_batch(&batch)
+    }
+
+    fn record_progress(&mut self, ack: Option<ForwardAck>) -> Vec<u64> {
+        self.source.apply(command::Kind::RecordProgress(ack.unwrap()));
+        self.source.build_ack(&self.sender).pending_sequences
+    }
+
+    fn read_bodies(&mut self) -> Vec<Bytes> {
+        self.destination.read_bodies(&self.recipient, 0).unwrap()
+    }
+}
+
+#[test]
+fn holes_are_rejected_and_duplicates_dropped_across_restarts() {
+    let mut fixture = Fixture::new(&["one", "two"]);
+    assert_eq!(fixture.forward(1), None);
+    fixture.forward(0).unwrap();
+    for shard in [&mut fixture.source, &mut fixture.destination] {
+        shard.write_checkpoint();
+        shard.restart();
+    }
+    let (first_ack, second_ack) = (fixture.forward(0), fixture.forward(1));
+    assert_eq!(fixture.read_bodies(), ["one", "two"]);
+
+    // Without the first batch's results, the second acknowledgement completes nothing.
+    assert_eq!(fixture.record_progress(second_ack.clone()), [1, 2]);
+    assert_eq!(fixture.record_progress(first_ack), [2]);
+    assert_eq!(fixture.record_progress(second_ack), []);
+    fixture.source.write_checkpoint();
+    fixture.source.restart();
+    assert_eq!(fixture.source.shard.outbox().total_bytes(), 0);
+}
+
+#[test]
+fn a_send_completes_after_every_destination_and_reports_unknown_accounts_once() {
+    let lower_range = HashRange { last: u64::MAX / 4 * 3, ..DESTINATION_RANGE };
+    let ranges = [lower_range, HashRange { first: lower_range.last + 1, ..DESTINATION_RANGE }];
+    let recipients = ranges.map(|range| TestAccount::find_in_range(range, 0));
+    let mut fixture = Fixture::new(&[]);
+    fixture.source.apply(fixture.sender.build_send(1, &[&recipients[1], &recipients[0]], "message"));
+
+    for (range, expected_pending) in ranges.into_iter().zip([vec![1], vec![]]) {
+        fixture.source.shard.outbox_mut().align_queues(range);
+        let batch = fixture.source.shard.build_forward_batch(range.first, 0, 1, NodeId(0)).unwrap();
+        assert_eq!(batch.items[0].recipients.len(), 1);
+        fixture.destination = TestShard::new(range, &[]);
+        let ack = fixture.apply_batch(&batch);
+        fixture.record_progress(ack.clone());
+        assert_eq!(fixture.record_progress(ack), expected_pending);
+    }
+    let expected =
+        recipients.map(|account| RecipientResult { account_id: account.id().to_bytes(), device_list_version: 0 });
+    assert_eq!(fixture.source.build_ack(&fixture.sender).results[0].recipients, expected);
+}
+
+#[test]
+fn a_restored_source_reuses_positions_without_loss_or_duplicates() {
+    let mut fixture = Fixture::new(&["kept"]);
+    fixture.source.write_checkpoint();
+    fixture.source.apply(fixture.sender.build_send(2, &[&fixture.recipient], "lost by the source"));
+    let stale_batch = fixture.build_batch(1);
+    fixture.forward(0).unwrap();
+    fixture.apply_batch(&stale_batch).unwrap();
+
+    fixture.source.restart();
+    fixture.source.shard.apply_epoch(99);
+    fixture.source.apply(fixture.sender.build_send(2, &[&fixture.recipient], "new"));
+    fixture.forward(0).unwrap();
+    fixture.forward(1).unwrap();
+    assert_eq!(fixture.apply_batch(&stale_batch), None);
+    assert_eq!(fixture.read_bodies(), ["kept", "lost by the source", "new"]);
+}
+
+#[test]
+fn a_restored_destination_adopts_the_progress_of_the_source() {
+    let mut fixture = Fixture::new(&["lost by the destination", "later"]);
+    fixture.destination.write_checkpoint();
+    let ack = fixture.forward(0);
+    fixture.record_progress(ack);
+    fixture.destination.restart();
+    fixture.destination.shard.apply_epoch(99);
+
+    fixture.forward(0).unwrap();
+    assert_eq!(fixture.read_bodies(), ["later"]);
+    let old_cursor = Cursor { cluster_id: CLUSTER_ID.to_bytes(), epoch: 0, sequence: 1 };
+    let result = fixture.destination.shard.open_reader(fixture.recipient.device, CLUSTER_ID, Some(&old_cursor));
+    assert_eq!(result.unwrap().err().unwrap().resume_cursor, Some(Cursor { epoch: 99, sequence: 0, ..old_cursor }));
+}

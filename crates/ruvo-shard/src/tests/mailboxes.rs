@@ -1,0 +1,164 @@
+//! Sends within a shard, trimming, retention and checkpoints.
+
+use std::ops::ControlFlow;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ruvo_protocol::limits::MAX_BODY_BYTES;
+use ruvo_protocol::wire::{ErrorCode, ResyncReason};
+
+use super::*;
+use crate::keys::Table;
+
+fn count_stored_bytes(shard: &TestShard, table: Table) -> usize {
+    let mut total_bytes = 0;
+    let mut add_value = |_: &[u8], value: Bytes| {
+        total_bytes += value.len();
+        ControlFlow::Continue(())
+    };
+    shard.shard.state.scan(&[table as u8], &[table as u8 + 1], &mut add_value).unwrap();
+    total_bytes
+}
+
+#[test]
+fn only_the_next_send_is_accepted_and_a_permanent_refusal_consumes_its_sequence() {
+    let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    shard.apply(sender.build_send(2, &[&recipient], "early"));
+    shard.apply(sender.build_send(1, &[&recipient, &sender], "first"));
+    let events = shard.apply(sender.build_send(1, &[&recipient], "retry"));
+    assert_eq!(events, [ShardEvent::SendMismatched { device: sender.device }]);
+    shard.apply(sender.build_send(2, &[&recipient], vec![0; MAX_BODY_BYTES + 1]));
+    shard.apply(sender.build_send(3, &[&recipient], "third"));
+
+    assert_eq!(shard.read_bodies(&recipient, 0).unwrap(), ["first", "third"]);
+    assert!(shard.read_bodies(&sender, 0).unwrap().is_empty());
+    let ack = shard.build_ack(&sender);
+    assert_eq!((ack.accepted_sequence, ack.results.len(), ack.results[0].send_sequence), (3, 1, 2));
+    assert_eq!(ack.results[0].refusal.as_ref().unwrap().code(), ErrorCode::LimitExceeded);
+}
+
+#[test]
+fn an_envelope_that_is_trimmed_during_the_checkpoint_delay_is_never_stored() {
+    let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    shard.apply(sender.build_send(1, &[&recipient], "message"));
+    shard.shard.begin_checkpoint();
+    shard.apply(recipient.build_trim(1));
+    let write = shard.shard.prepare_checkpoint_write();
+    shard.commit(write);
+    assert_eq!(count_stored_bytes(&shard, Table::Chunk), 0);
+}
+
+#[test]
+fn one_wrong_clock_neither_expires_nor_keeps_envelopes() {
+    let derive_bounds = |clocks_ms: &mut [u64]| {
+        AdvanceTime::from_clocks(clocks_ms, 3, RETENTION_MS).map(|time| (time.earliest_ms, time.latest_ms))
+    };
+    assert_eq!(derive_bounds(&mut [9_000, 100, 101]), Some((101, 101)));
+    assert_eq!(derive_bounds(&mut [0, 100, 101]), Some((100, 100)));
+    assert_eq!(derive_bounds(&mut [9_000, 100]), Some((100, 9_000)));
+    assert_eq!(derive_bounds(&mut [100]), None);
+
+    let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    shard.apply(sender.build_send(1, &[&recipient], "message"));
+    shard.apply(command::Kind::AdvanceTime(AdvanceTime::from_clocks(&mut [9_000, 100], 3, RETENTION_MS).unwrap()));
+    shard.apply(build_time(200));
+    shard.apply(build_time(1_199));
+    assert_eq!(shard.read_bodies(&recipient, 0).unwrap(), ["message"]);
+    shard.apply(build_time(1_200));
+    assert_eq!(shard.read_bodies(&recipient, 0).unwrap_err().reason(), ResyncReason::Expired);
+}
+
+/// One envelope of the model: its sender, its body, and the first time entry after it.
+struct ModelEnvelope(AccountId, Bytes, Option<u64>);
+
+/// Compares every read with a list of all envelopes, while checkpoints, restarts and evictions happen at any step.
+fn check_random_history(seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (senders, recipient) = ([TestAccount::new(1), TestAccount::new(2)], TestAccount::new(3));
+    let mut shard = TestShard::new(HashRange::FULL, &[&senders[0], &senders[1], &recipient]);
+    shard.write_checkpoint();
+    let mut model: Vec<ModelEnvelope> = Vec::new();
+    let (mut send_counts, mut trimmed_sequence, mut time_ms) = ([0, 0], 0, 0);
+    let (mut log, mut stored_length, mut captured_length, mut phase) = (Vec::new(), 0, 0, 0);
+
+    for _ in 0..300 {
+        let command = match rng.random_range(0..20) {
+            0..10 => {
+                let index = rng.random_range(0..2);
+                send_counts[index] += 1;
+                let body = Bytes::from(vec![model.len() as u8; [10, 40_000][usize::from(rng.random_ratio(1, 5))]]);
+                model.push(ModelEnvelope(senders[index].id(), body.clone(), None));
+                Some(senders[index].build_send(send_counts[index], &[&recipient], body))
+            }
+            10 => {
+                let last_sequence = model.len() as u64;
+                trimmed_sequence = rng.random_range(trimmed_sequence..=last_sequence + 5).min(last_sequence);
+                Some(recipient.build_trim(trimmed_sequence))
+            }
+            11..14 => {
+                time_ms += rng.random_range(0..RETENTION_MS / 2);
+                model.iter_mut().for_each(|envelope| envelope.2 = envelope.2.or(Some(time_ms)));
+                Some(build_time(time_ms))
+            }
+            14 => {
+                shard.restart();
+                log[stored_length..].iter().cloned().for_each(|command| drop(shard.apply(command)));
+                phase = 0;
+                None
+            }
+            _ => {
+                match phase {
+                    0 => {
+                        shard.shard.begin_checkpoint();
+                        captured_length = log.len();
+                    }
+                    1 => {
+                        let write = shard.shard.prepare_checkpoint_write();
+                        shard.commit(write);
+                        stored_length = captured_length;
+                    }
+                    _ => shard.shard.complete_checkpoint(),
+                }
+                phase = (phase + 1) % 3;
+                None
+            }
+        };
+        log.extend(command.inspect(|command| drop(shard.apply(command.clone()))));
+
+        let cursor = rng.random_range(trimmed_sequence.saturating_sub(1)..=model.len() as u64);
+        let expired_count = model.partition_point(|envelope| envelope.2.is_some_and(|at| at + RETENTION_MS <= time_ms));
+        match shard.read_bodies(&recipient, cursor) {
+            Ok(bodies) => {
+                assert!(cursor >= trimmed_sequence.max(expired_count as u64), "seed {seed}: a silent gap");
+                assert!(bodies.iter().eq(model[cursor as usize..].iter().map(|envelope| &envelope.1)), "seed {seed}");
+            }
+            Err(resync) if cursor < trimmed_sequence => assert_eq!(resync.reason(), ResyncReason::Trimmed),
+            Err(resync) => {
+                assert_eq!((resync.reason(), resync.first_missing_sequence), (ResyncReason::Expired, cursor + 1));
+                assert_eq!(resync.resume_cursor.unwrap().sequence, expired_count as u64, "seed {seed}");
+                for envelope in &model[cursor as usize..expired_count] {
+                    assert!(resync.sender_account_ids.contains(&envelope.0.to_bytes()), "seed {seed}");
+                }
+            }
+        }
+    }
+
+    shard.restart();
+    log[stored_length..].iter().cloned().for_each(|command| drop(shard.apply(command)));
+    for step in 1..=2 {
+        shard.apply(build_time(time_ms + step * RETENTION_MS));
+        shard.write_checkpoint();
+    }
+    assert!(count_stored_bytes(&shard, Table::Chunk) <= 40, "seed {seed}: expired envelopes remain in the store");
+    shard.apply(recipient.build_trim(model.len() as u64));
+    shard.write_checkpoint();
+    assert_eq!(count_stored_bytes(&shard, Table::Chunk), 0, "seed {seed}");
+}
+
+#[test]
+fn reads_match_a_model_across_checkpoints_restarts_and_expiry() {
+    (0..300).for_each(check_random_history);
+}
