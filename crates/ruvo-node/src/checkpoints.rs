@@ -1,0 +1,74 @@
+//! Decides when each shard writes a checkpoint, so that the node's memory stays bounded.
+
+use std::time::Instant;
+
+use ruvo_protocol::ShardId;
+use ruvo_replication::CheckpointPosition;
+
+use crate::node::Node;
+
+/// The accounts that one shard examines for eviction in a round.
+const EVICTION_STEP_COUNT: usize = 512;
+
+pub enum CheckpointState {
+    Idle { began_at: Instant },
+    Delayed { began_at: Instant, position: CheckpointPosition },
+    Writing { began_at: Instant },
+}
+
+impl Node {
+    pub(crate) fn advance_checkpoints(&mut self) {
+        let (now, limit) = (self.now.instant, self.options.checkpoint_bytes);
+        let shards = || self.replicas.values().map(|replica| &replica.shard);
+        let modified_bytes: usize = shards().map(|shard| shard.modified_bytes()).sum();
+        let total_bytes = modified_bytes + shards().map(|shard| shard.checkpoint_bytes()).sum::<usize>();
+        // Taking only the largest shard staggers the checkpoints and makes their chunks large.
+        let largest_shard = self.replicas.iter().filter(|_| modified_bytes >= limit);
+        let largest_shard = largest_shard.max_by_key(|(_, replica)| replica.shard.modified_bytes()).map(|(&id, _)| id);
+        let is_short_of_memory = total_bytes >= limit * 5 / 2;
+
+        for (&shard_id, replica) in &mut self.replicas {
+            let shard = &mut replica.shard;
+            shard.evict_accounts(EVICTION_STEP_COUNT);
+            if let CheckpointState::Idle { began_at } = replica.checkpoint
+                && (largest_shard == Some(shard_id)
+                    || replica.is_checkpoint_required
+                    || shard.has_reclamation_backlog()
+                    || (shard.modified_bytes() > 0 && now >= began_at + self.options.max_checkpoint_interval))
+            {
+                replica.is_checkpoint_required = false;
+                shard.begin_checkpoint();
+                let position = self.replication.begin_checkpoint(shard_id);
+                replica.checkpoint = CheckpointState::Delayed { began_at: now, position };
+            }
+            if let CheckpointState::Delayed { began_at, .. } = replica.checkpoint
+                && (is_short_of_memory || now >= began_at + self.options.checkpoint_delay)
+                && let CheckpointState::Delayed { position, .. } =
+                    std::mem::replace(&mut replica.checkpoint, CheckpointState::Writing { began_at })
+            {
+                let write = shard.prepare_checkpoint_write();
+                self.replication.write_checkpoint(
+                    shard_id,
+                    position,
+                    Box::new(|state, writer| write.write(state, writer)),
+                );
+            }
+        }
+
+        let is_apply_paused = total_bytes >= limit * 3;
+        if is_apply_paused != std::mem::replace(&mut self.is_apply_paused, is_apply_paused) {
+            for &shard_id in self.replicas.keys() {
+                self.replication.set_apply_paused(shard_id, is_apply_paused);
+            }
+        }
+    }
+
+    pub(crate) fn complete_checkpoint(&mut self, shard_id: ShardId) {
+        let replica = self.get_replica(shard_id);
+        let CheckpointState::Writing { began_at } = replica.checkpoint else {
+            panic!("shard {shard_id} completed a checkpoint that it was not writing");
+        };
+        replica.shard.complete_checkpoint();
+        replica.checkpoint = CheckpointState::Idle { began_at };
+    }
+}

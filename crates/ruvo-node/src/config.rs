@@ -1,0 +1,64 @@
+//! A node's settings.
+
+use std::time::Duration;
+
+use ruvo_controller::ClusterMap;
+use ruvo_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// Everything that a node needs to know at start.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// This node.
+    pub node_id: NodeId,
+    /// The same on every node.
+    pub cluster_map: ClusterMap,
+    /// May differ between nodes.
+    pub options: NodeOptions,
+}
+
+/// Limits and intervals. The defaults suit production; simulations shrink them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeOptions {
+    /// The device connections above which logins are redirected to other replicas.
+    pub max_connection_count: usize,
+    /// The accounts in memory, over all shards, above which unmodified ones are evicted. Each takes about 1 KiB.
+    pub account_cache_capacity: usize,
+    /// The memory of recent changes, over all shards, at which a checkpoint begins. With checkpoints in progress, the
+    /// total can reach three times as much; applying then pauses.
+    pub checkpoint_bytes: usize,
+    /// The time from the beginning of a checkpoint to its write. Envelopes that are acknowledged within it never reach
+    /// the store, so it should exceed the devices' acknowledgement delay.
+    #[serde(with = "humantime_serde")]
+    pub checkpoint_delay: Duration,
+    /// The longest time for which a change stays out of the store, and trimmed or expired envelopes stay in it.
+    #[serde(with = "humantime_serde")]
+    pub max_checkpoint_interval: Duration,
+    /// The bytes that one connection reads from its mailbox at a time.
+    pub page_bytes: usize,
+    /// The connections of one shard whose sends wait to be accepted. Above it, sends of others are refused for now.
+    pub max_sending_connection_count: usize,
+    /// The free disk space below which the node's shards refuse sends, or a fifth of the disk if that is less. Below
+    /// half of it, they also refuse forwards.
+    pub min_free_disk_bytes: u64,
+    /// Raft's timeouts and limits.
+    #[serde(skip)]
+    pub replication: ruvo_replication::Options,
+}
+
+impl Default for NodeOptions {
+    fn default() -> Self {
+        Self {
+            max_connection_count: 1_000_000,
+            account_cache_capacity: 48_000,
+            checkpoint_bytes: 48 << 20,
+            checkpoint_delay: Duration::from_millis(1_500),
+            max_checkpoint_interval: Duration::from_secs(30),
+            page_bytes: 128 << 10,
+            max_sending_connection_count: 512,
+            min_free_disk_bytes: 2 << 30,
+            replication: ruvo_replication::Options::default(),
+        }
+    }
+}

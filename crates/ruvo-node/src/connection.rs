@@ -1,0 +1,305 @@
+//! Device connections: their state, the dispatch of their messages, and how they end.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use rand::RngExt;
+use ruvo_protocol::wire::client_message::Kind;
+use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, Redirect, server_message};
+use ruvo_protocol::{DeviceAddress, NodeId, Now, PROTOCOL_VERSION, ShardId};
+use ruvo_shard::format::Origin;
+use ruvo_storage::StorageError;
+
+use crate::delivery::Delivery;
+use crate::effect::{ConnectionId, Effect};
+use crate::login::PendingLogin;
+use crate::node::Node;
+use crate::sends::SendTracker;
+use crate::timers::LOGIN_TIMEOUT;
+
+/// The messages that wait for one connection's next frame. A device that provokes more is disconnected.
+const MAX_QUEUED_MESSAGE_COUNT: usize = 1_024;
+
+/// All device connections, and those with something to write.
+#[derive(Default)]
+pub struct Connections {
+    pub by_id: HashMap<ConnectionId, Box<Connection>>,
+    pub scheduled_ids: Vec<ConnectionId>,
+}
+
+pub struct Connection {
+    pub state: ConnectionState,
+    /// Messages for the next frame, other than `SendAck` and delivery, which are built from the shard's state.
+    messages: Vec<server_message::Kind>,
+    is_scheduled: bool,
+    /// The socket's buffer is full, so nothing is delivered.
+    pub is_blocked: bool,
+    pub pending_request_count: usize,
+    pub last_frame_at: Instant,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly every connection is logged in")]
+pub enum ConnectionState {
+    Challenged { nonce: [u8; 32] },
+    LoggingIn(Box<PendingLogin>),
+    LoggedIn(Session),
+}
+
+/// An authenticated device, or with device index 0, a recovery login.
+pub struct Session {
+    pub shard_id: ShardId,
+    pub device: DeviceAddress,
+    pub incarnation: u64,
+    pub device_list_version: u32,
+    pub sends: SendTracker,
+    pub delivery: Delivery,
+}
+
+/// Why a device's message was not handled.
+pub enum MessageError {
+    /// The connection is closed with this error.
+    Rejected(Error),
+    Storage(StorageError),
+}
+
+impl From<Error> for MessageError {
+    fn from(error: Error) -> Self {
+        Self::Rejected(error)
+    }
+}
+
+impl From<StorageError> for MessageError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+impl Session {
+    pub fn build_origin(&self) -> Origin {
+        build_origin(self.device, self.incarnation)
+    }
+
+    pub fn is_recovery(&self) -> bool {
+        self.device.device_index.0 == 0
+    }
+}
+
+pub fn build_origin(device: DeviceAddress, incarnation: u64) -> Origin {
+    Origin { account_id: device.account_id.to_bytes(), device_index: device.device_index.0, incarnation }
+}
+
+impl Connection {
+    fn get_shard_id(&self) -> Option<ShardId> {
+        match &self.state {
+            ConnectionState::Challenged { .. } => None,
+            ConnectionState::LoggingIn(login) => Some(login.shard_id),
+            ConnectionState::LoggedIn(session) => Some(session.shard_id),
+        }
+    }
+}
+
+impl Connections {
+    pub fn get_session(&mut self, connection_id: ConnectionId) -> Option<&mut Session> {
+        match &mut self.by_id.get_mut(&connection_id)?.state {
+            ConnectionState::LoggedIn(session) => Some(session),
+            _ => None,
+        }
+    }
+
+    /// Makes the next flush write whatever the connection has to send.
+    pub fn schedule_write(&mut self, connection_id: ConnectionId) -> Option<&mut Connection> {
+        let connection = self.by_id.get_mut(&connection_id)?;
+        if !std::mem::replace(&mut connection.is_scheduled, true) {
+            self.scheduled_ids.push(connection_id);
+        }
+        Some(connection)
+    }
+
+    pub fn queue_message(&mut self, connection_id: ConnectionId, message: server_message::Kind) {
+        if let Some(connection) = self.schedule_write(connection_id) {
+            connection.messages.push(message);
+        }
+    }
+
+    /// Returns the matching connections in a deterministic order.
+    pub fn find_all(&self, is_selected: impl Fn(&Connection) -> bool) -> Vec<ConnectionId> {
+        let mut ids: Vec<_> =
+            self.by_id.iter().filter(|(_, connection)| is_selected(connection)).map(|(&id, _)| id).collect();
+        ids.sort_unstable();
+        ids
+    }
+}
+
+impl Node {
+    /// Reports a connection that has completed TLS and the WebSocket upgrade.
+    pub fn handle_device_connected(&mut self, connection_id: ConnectionId, now: Now) {
+        self.now = now;
+        let nonce: [u8; 32] = self.rng.random();
+        let connection = Connection {
+            state: ConnectionState::Challenged { nonce },
+            messages: Vec::new(),
+            is_scheduled: false,
+            is_blocked: false,
+            pending_request_count: 0,
+            last_frame_at: now.instant,
+        };
+        self.connections.by_id.insert(connection_id, Box::new(connection));
+        self.login_deadlines.push_back((now.instant + LOGIN_TIMEOUT, connection_id));
+        let challenge = Challenge {
+            nonce: Bytes::copy_from_slice(&nonce),
+            cluster_id: self.cluster_map.cluster_id.to_bytes(),
+            min_protocol_version: PROTOCOL_VERSION,
+            max_protocol_version: PROTOCOL_VERSION,
+        };
+        self.connections.queue_message(connection_id, server_message::Kind::Challenge(challenge));
+    }
+
+    /// Handles one binary WebSocket message. Invalid input closes only this connection, with an `Error`.
+    pub fn handle_device_frame(&mut self, connection_id: ConnectionId, frame: Bytes, now: Now) {
+        self.now = now;
+        if self.failure.is_none() {
+            let result = self.dispatch_frame(connection_id, frame);
+            self.failure = self.close_on_rejection(connection_id, result).err();
+        }
+    }
+
+    /// Reports that the device or the runtime closed the connection.
+    pub fn handle_device_closed(&mut self, connection_id: ConnectionId) {
+        self.remove_connection(connection_id);
+    }
+
+    /// Reports that the socket accepts no more data. Delivery pauses until [`Self::handle_device_drained`].
+    pub fn handle_device_blocked(&mut self, connection_id: ConnectionId) {
+        if let Some(connection) = self.connections.by_id.get_mut(&connection_id) {
+            connection.is_blocked = true;
+        }
+    }
+
+    /// Reports that everything has been written to a blocked socket.
+    pub fn handle_device_drained(&mut self, connection_id: ConnectionId) {
+        if let Some(connection) = self.connections.schedule_write(connection_id) {
+            connection.is_blocked = false;
+        }
+    }
+
+    pub(crate) fn close_on_rejection(
+        &mut self,
+        connection_id: ConnectionId,
+        result: Result<(), MessageError>,
+    ) -> Result<(), StorageError> {
+        match result {
+            Ok(()) => {}
+            Err(MessageError::Rejected(error)) => self.close_with_error(connection_id, error),
+            Err(MessageError::Storage(error)) => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn close_with_error(&mut self, connection_id: ConnectionId, error: Error) {
+        tracing::debug!(?connection_id, %error, "closing a device connection");
+        self.close_connection(connection_id, server_message::Kind::Error(error));
+    }
+
+    /// Sends the device to the shard's replicas: the leader first, and this node last unless it is the leader.
+    pub(crate) fn redirect_connection(&mut self, connection_id: ConnectionId, shard_id: ShardId, avoids_self: bool) {
+        let mut replicas = self.router.list_replicas(shard_id);
+        replicas.sort_by_key(|&node_id| avoids_self && node_id == self.node_id);
+        let addresses = self.list_device_addresses(&replicas);
+        self.close_connection(connection_id, server_message::Kind::Redirect(Redirect { addresses }));
+    }
+
+    /// Ends every connection that relies on this replica's state.
+    pub(crate) fn redirect_shard_connections(&mut self, shard_id: ShardId) {
+        let replica = self.get_replica(shard_id);
+        replica.read_checks.clear();
+        let avoids_self = !replica.is_forwarding();
+        for connection_id in self.connections.find_all(|connection| connection.get_shard_id() == Some(shard_id)) {
+            self.redirect_connection(connection_id, shard_id, avoids_self);
+        }
+    }
+
+    pub(crate) fn list_device_addresses(&self, node_ids: &[NodeId]) -> Vec<String> {
+        node_ids
+            .iter()
+            .filter_map(|&id| self.cluster_map.find_node(id))
+            .map(|node| node.device_address.clone())
+            .collect()
+    }
+
+    /// Writes one frame to each scheduled connection.
+    pub(crate) fn write_scheduled_connections(&mut self) -> Result<(), StorageError> {
+        for connection_id in std::mem::take(&mut self.connections.scheduled_ids) {
+            let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { continue };
+            connection.is_scheduled = false;
+            for message in std::mem::take(&mut connection.messages) {
+                self.output.write_device_message(connection_id, message);
+            }
+            if !connection.is_blocked {
+                self.write_send_ack(connection_id)?;
+                self.write_deliveries(connection_id)?;
+            }
+            self.output.finish_device_frame(connection_id);
+        }
+        Ok(())
+    }
+
+    fn dispatch_frame(&mut self, connection_id: ConnectionId, frame: Bytes) -> Result<(), MessageError> {
+        let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        connection.last_frame_at = self.now.instant;
+        let frame = ruvo_protocol::decode_client_frame(frame)?;
+        for message in frame.messages {
+            let Some(connection) = self.connections.by_id.get(&connection_id) else { break };
+            ruvo_shard::check_limit("unread message count", connection.messages.len(), MAX_QUEUED_MESSAGE_COUNT)?;
+            let is_recovery = match &connection.state {
+                ConnectionState::LoggedIn(session) => Some(session.is_recovery()),
+                _ => None,
+            };
+            match (message.kind, is_recovery) {
+                (None, _) => return Err(Error::new(ErrorCode::Malformed, "the message has no known kind").into()),
+                (Some(Kind::Ping(_)), _) => {
+                    let pong = Pong { relay_time_ms: self.now.wall_time_ms };
+                    self.connections.queue_message(connection_id, server_message::Kind::Pong(pong));
+                }
+                (Some(Kind::Login(login)), _) => self.handle_login(connection_id, login)?,
+                (Some(Kind::Request(request)), _) => self.handle_request(connection_id, request)?,
+                (_, None) => return Err(Error::new(ErrorCode::Unauthenticated, "the message needs a login").into()),
+                (_, Some(true)) => {
+                    return Err(Error::new(ErrorCode::PermissionDenied, "a recovery login only makes requests").into());
+                }
+                (Some(Kind::Send(send)), _) => self.handle_send(connection_id, send)?,
+                (Some(Kind::Ack(ack)), _) => self.handle_ack(connection_id, ack)?,
+                (Some(Kind::Subscribe(subscribe)), _) => self.handle_subscribe(connection_id, subscribe)?,
+                (Some(Kind::CheckMailbox(check)), _) => self.handle_check_mailbox(connection_id, check.check_id),
+            }
+        }
+        Ok(())
+    }
+
+    fn close_connection(&mut self, connection_id: ConnectionId, last_message: server_message::Kind) {
+        let Some(connection) = self.remove_connection(connection_id) else { return };
+        for message in connection.messages.into_iter().chain([last_message]) {
+            self.output.write_device_message(connection_id, message);
+        }
+        self.output.finish_device_frame(connection_id);
+        self.output.effects.push_back(Effect::CloseDevice { connection_id });
+    }
+
+    fn remove_connection(&mut self, connection_id: ConnectionId) -> Option<Box<Connection>> {
+        let mut connection = self.connections.by_id.remove(&connection_id)?;
+        if let ConnectionState::LoggedIn(session) = &mut connection.state {
+            let replica = self.replicas.get_mut(&session.shard_id).expect("a session's shard is local");
+            session.sends.release_through(u64::MAX, &mut replica.send_load);
+            if let Some(devices) = replica.devices.get_mut(&session.device.account_id) {
+                devices.retain(|&mut (_, id)| id != connection_id);
+                if devices.is_empty() {
+                    replica.devices.remove(&session.device.account_id);
+                }
+            }
+            if replica.devices.is_empty() {
+                self.replication.set_commit_notification(session.shard_id, false);
+            }
+        }
+        Some(connection)
+    }
+}

@@ -1,0 +1,269 @@
+//! A connection's subscription: delivery within credit, catch-up from the store, `CaughtUp`, and trimming.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ruvo_protocol::wire::{Ack, CaughtUp, Error, ErrorCode, Subscribe, server_message};
+use ruvo_shard::format::{Trim, command};
+use ruvo_shard::{MailboxReader, Page, ReadStatus};
+use ruvo_storage::{Job, JobQueue, StorageError};
+
+use crate::connection::Session;
+use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
+use crate::node::Node;
+use crate::read_checks::ReadWaiter;
+
+/// How long a trim waits for other commands to share its entry. The device's own cursor decides where it resumes.
+const TRIM_DELAY: Duration = Duration::from_millis(50);
+/// The pages that are being read or wait to be written. This bounds the memory and the work per round of catch-up.
+const MAX_PAGE_COUNT: usize = 16;
+
+/// The delivery state of one connection.
+#[derive(Default)]
+pub struct Delivery {
+    subscription: Subscription,
+    credit_bytes: i64,
+    /// The highest sequence that the device may acknowledge.
+    delivered_sequence: u64,
+    acknowledged_sequence: u64,
+    /// The `check_id` whose read-index check is running, and the latest one that arrived after it started.
+    running_check_id: Option<u64>,
+    next_check_id: Option<u64>,
+    /// Sent once its sequence has been delivered.
+    caught_up: Option<CaughtUp>,
+    /// The connection is in the catch-up queue, or its page is being read.
+    awaits_page: bool,
+}
+
+#[derive(Default)]
+enum Subscription {
+    #[default]
+    None,
+    /// Waits for the read-index check.
+    Requested(Box<Subscribe>),
+    Active(MailboxReader),
+}
+
+/// The connections whose next envelopes are in the store. They take turns, one page each.
+#[derive(Default)]
+pub struct CatchUpQueue {
+    waiting_ids: VecDeque<ConnectionId>,
+    page_count: usize,
+    /// Read, and not yet written to their connections.
+    pages: Vec<(ConnectionId, Page)>,
+}
+
+impl CatchUpQueue {
+    pub fn add_page(&mut self, connection_id: ConnectionId, page: Page) {
+        self.pages.push((connection_id, page));
+    }
+}
+
+impl Node {
+    pub(crate) fn handle_subscribe(&mut self, connection_id: ConnectionId, subscribe: Subscribe) -> Result<(), Error> {
+        let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
+        if !matches!(session.delivery.subscription, Subscription::None) {
+            return Err(Error::new(ErrorCode::Malformed, "the connection is already subscribed"));
+        }
+        session.delivery.request_subscription(subscribe);
+        self.handle_check_mailbox(connection_id, 0);
+        Ok(())
+    }
+
+    /// Subscribes at once, since the login has just had a read-index check.
+    pub(crate) fn subscribe_at_login(
+        &mut self,
+        connection_id: ConnectionId,
+        subscribe: Subscribe,
+    ) -> Result<(), StorageError> {
+        if let Some(session) = self.connections.get_session(connection_id) {
+            session.delivery.request_subscription(subscribe);
+            session.delivery.running_check_id = Some(0);
+        }
+        self.complete_mailbox_check(connection_id)
+    }
+
+    pub(crate) fn handle_check_mailbox(&mut self, connection_id: ConnectionId, check_id: u64) {
+        let Some(Session { shard_id, delivery, .. }) = self.connections.get_session(connection_id) else { return };
+        if matches!(delivery.subscription, Subscription::None) {
+            // The device sent it before it received `ResyncRequired`.
+        } else if delivery.running_check_id.is_some() {
+            delivery.next_check_id = Some(check_id);
+        } else {
+            delivery.running_check_id = Some(check_id);
+            let shard_id = *shard_id;
+            self.request_read_check(shard_id, ReadWaiter::Mailbox(connection_id));
+        }
+    }
+
+    pub(crate) fn complete_mailbox_check(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
+        let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
+        let shard = &mut self.replicas.get_mut(&session.shard_id).expect("a session's shard is local").shard;
+        let delivery = &mut session.delivery;
+        let (check_id, next_check_id) = (delivery.running_check_id.take(), delivery.next_check_id.take());
+        if let Some(check_id) = check_id.filter(|&check_id| check_id != CANCELLED_CHECK_ID) {
+            if let Subscription::Requested(subscribe) = &delivery.subscription {
+                match shard.open_reader(session.device, self.cluster_map.cluster_id, subscribe.cursor.as_ref())? {
+                    Ok(reader) => {
+                        delivery.delivered_sequence = reader.delivered_sequence();
+                        delivery.acknowledged_sequence = reader.delivered_sequence();
+                        delivery.subscription = Subscription::Active(reader);
+                    }
+                    Err(resync) => {
+                        delivery.subscription = Subscription::None;
+                        self.counters.resync_required_count += 1;
+                        self.connections.queue_message(connection_id, server_message::Kind::ResyncRequired(resync));
+                        return Ok(());
+                    }
+                }
+            }
+            let device = shard
+                .load_account(session.device.account_id)?
+                .and_then(|it| it.find_device(session.device.device_index));
+            let sequence = device.expect("a connected device is active").mailbox.last_sequence();
+            delivery.caught_up = Some(CaughtUp { sequence, check_id });
+            self.connections.schedule_write(connection_id);
+            self.resubmit_trim(connection_id)?;
+        }
+        if let Some(check_id) = next_check_id {
+            self.handle_check_mailbox(connection_id, check_id);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_ack(&mut self, connection_id: ConnectionId, ack: Ack) -> Result<(), Error> {
+        let Some(Session { delivery, .. }) = self.connections.get_session(connection_id) else { return Ok(()) };
+        if ack.sequence > delivery.delivered_sequence && matches!(delivery.subscription, Subscription::Active(_)) {
+            let message =
+                format!("sequence {} exceeds the delivered sequence {}", ack.sequence, delivery.delivered_sequence);
+            return Err(Error::new(ErrorCode::Malformed, message));
+        }
+        let was_starved = delivery.credit_bytes <= 0;
+        delivery.credit_bytes = delivery.credit_bytes.saturating_add_unsigned(ack.credit_bytes);
+        if (delivery.acknowledged_sequence + 1..=delivery.delivered_sequence).contains(&ack.sequence) {
+            delivery.acknowledged_sequence = ack.sequence;
+            self.submit_trim(connection_id);
+        }
+        if was_starved {
+            self.connections.schedule_write(connection_id);
+        }
+        Ok(())
+    }
+
+    /// Submits the connection's acknowledged sequence, unless the shard has applied it.
+    pub(crate) fn resubmit_trim(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
+        let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
+        let shard = &mut self.replicas.get_mut(&session.shard_id).expect("a session's shard is local").shard;
+        let device =
+            shard.load_account(session.device.account_id)?.and_then(|it| it.find_device(session.device.device_index));
+        if device.is_some_and(|device| device.mailbox.trimmed_sequence() < session.delivery.acknowledged_sequence) {
+            self.submit_trim(connection_id);
+        }
+        Ok(())
+    }
+
+    /// Adds to the connection's frame the envelopes that are in memory.
+    pub(crate) fn write_deliveries(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
+        self.write_envelopes(connection_id, None)
+    }
+
+    /// Writes the pages that were read, and starts reading the next ones. It follows the live traffic of a round.
+    pub(crate) fn advance_catch_up(&mut self) -> Result<(), StorageError> {
+        for (connection_id, page) in std::mem::take(&mut self.catch_up.pages) {
+            self.catch_up.page_count -= 1;
+            let Some(session) = self.connections.get_session(connection_id) else { continue };
+            session.delivery.awaits_page = false;
+            if !self.connections.by_id[&connection_id].is_blocked {
+                self.write_envelopes(connection_id, Some(page))?;
+                self.output.finish_device_frame(connection_id);
+            }
+        }
+        while self.catch_up.page_count < MAX_PAGE_COUNT
+            && let Some(connection_id) = self.catch_up.waiting_ids.pop_front()
+        {
+            let Some(Session { shard_id, delivery, .. }) = self.connections.get_session(connection_id) else {
+                continue;
+            };
+            let Subscription::Active(reader) = &delivery.subscription else {
+                delivery.awaits_page = false;
+                continue;
+            };
+            let max_bytes = self.options.page_bytes.min(delivery.credit_bytes.max(1) as usize);
+            let read = self.replicas[shard_id].shard.prepare_page_read(reader, max_bytes);
+            let job = Job::new(JobQueue::StoreRead, || read.run());
+            let job = job.map(move |page| JobResult(JobOutput::Page { connection_id, page }));
+            self.output.effects.push_back(Effect::RunJob(job));
+            self.catch_up.page_count += 1;
+        }
+        Ok(())
+    }
+
+    fn write_envelopes(&mut self, connection_id: ConnectionId, page: Option<Page>) -> Result<(), StorageError> {
+        let Some(Session { shard_id, delivery, .. }) = self.connections.get_session(connection_id) else {
+            return Ok(());
+        };
+        let Subscription::Active(reader) = &mut delivery.subscription else { return Ok(()) };
+        let shard = &mut self.replicas.get_mut(shard_id).expect("a session's shard is local").shard;
+        // A page is written whole, so that none of it is read twice.
+        let max_bytes = self.options.page_bytes + page.as_ref().map_or(0, Page::size_bytes);
+        let mut written_bytes = 0;
+        let status = shard.read_mailbox(reader, page, |envelope| {
+            let has_room = delivery.credit_bytes > 0 && written_bytes < max_bytes;
+            if has_room {
+                delivery.credit_bytes -= envelope.credit_bytes() as i64;
+                written_bytes = self.output.write_envelope(envelope);
+            }
+            has_room
+        })?;
+        self.output.finish_deliver(delivery.delivered_sequence + 1);
+        self.counters.delivered_envelope_count += reader.delivered_sequence() - delivery.delivered_sequence;
+        delivery.delivered_sequence = reader.delivered_sequence();
+
+        if let ReadStatus::Resync(resync) = status {
+            delivery.cancel_subscription();
+            self.counters.resync_required_count += 1;
+            self.output.write_device_message(connection_id, server_message::Kind::ResyncRequired(resync));
+            return Ok(());
+        }
+        if let Some(caught_up) =
+            delivery.caught_up.take_if(|caught_up| caught_up.sequence <= delivery.delivered_sequence)
+        {
+            let caught_up = CaughtUp { sequence: delivery.delivered_sequence, ..caught_up };
+            self.output.write_device_message(connection_id, server_message::Kind::CaughtUp(caught_up));
+        }
+        match status {
+            _ if delivery.credit_bytes <= 0 => {}
+            ReadStatus::Declined => drop(self.connections.schedule_write(connection_id)),
+            ReadStatus::PageRequired if !delivery.awaits_page => {
+                delivery.awaits_page = true;
+                self.catch_up.waiting_ids.push_back(connection_id);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn submit_trim(&mut self, connection_id: ConnectionId) {
+        let Some(session) = self.connections.get_session(connection_id) else { return };
+        let epoch = self.replicas[&session.shard_id].shard.epoch();
+        let trim =
+            Trim { origin: Some(session.build_origin()), epoch, sequence: session.delivery.acknowledged_sequence };
+        self.submissions.submit(session.shard_id, command::Kind::Trim(trim), self.now.instant + TRIM_DELAY);
+    }
+}
+
+/// Replaces the ID of a running check that `ResyncRequired` cancelled. A device that uses it gets no answer.
+const CANCELLED_CHECK_ID: u64 = u64::MAX;
+
+impl Delivery {
+    fn request_subscription(&mut self, subscribe: Subscribe) {
+        self.credit_bytes = 0_i64.saturating_add_unsigned(subscribe.credit_bytes);
+        self.subscription = Subscription::Requested(Box::new(subscribe));
+    }
+
+    fn cancel_subscription(&mut self) {
+        self.subscription = Subscription::None;
+        self.running_check_id = self.running_check_id.map(|_| CANCELLED_CHECK_ID);
+        (self.next_check_id, self.caught_up) = (None, None);
+    }
+}

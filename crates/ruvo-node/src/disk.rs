@@ -1,0 +1,69 @@
+//! What a shard refuses as the disk of any of its replicas fills. Trims, progress and time entries always pass.
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_shard::format::{LogEntry, command, shard_request};
+
+use crate::node::Node;
+use crate::peer_wire::{DiskLevel, peer_message};
+
+impl Node {
+    /// Reports the space of the data directory's file system. Call it about once per second.
+    pub fn handle_disk_space(&mut self, available_bytes: u64, total_bytes: u64) {
+        let min_free_bytes = self.options.min_free_disk_bytes.min(total_bytes / 5);
+        let level = if available_bytes < min_free_bytes / 2 {
+            DiskLevel::Full
+        } else if available_bytes < min_free_bytes {
+            DiskLevel::Low
+        } else {
+            DiskLevel::Normal
+        };
+        let previous_level = self.get_node_disk_level(self.node_id);
+        if level != previous_level {
+            tracing::warn!(available_bytes, ?level, "the disk level changed");
+            self.set_disk_level(self.node_id, level);
+        }
+        // A peer forgets the level when its connection breaks, so an abnormal one is repeated.
+        if level.max(previous_level) != DiskLevel::Normal {
+            for node_id in self.list_replication_peers() {
+                self.output.send_to_peer(node_id, peer_message::Kind::DiskLevel(level.into()));
+            }
+        }
+    }
+
+    pub(crate) fn set_disk_level(&mut self, node_id: NodeId, level: DiskLevel) {
+        if level == DiskLevel::Normal {
+            self.disk_levels.remove(&node_id);
+        } else {
+            self.disk_levels.insert(node_id, level);
+        }
+    }
+
+    pub(crate) fn get_node_disk_level(&self, node_id: NodeId) -> DiskLevel {
+        self.disk_levels.get(&node_id).copied().unwrap_or(DiskLevel::Normal)
+    }
+
+    /// Returns the level of the fullest replica of a local shard.
+    pub(crate) fn get_shard_disk_level(&self, shard_id: ShardId) -> DiskLevel {
+        let levels = self.disk_levels.iter().filter(|(node_id, _)| self.replicas[&shard_id].nodes.contains(node_id));
+        levels.map(|(_, &level)| level).max().unwrap_or(DiskLevel::Normal)
+    }
+
+    /// Returns what remains of an entry if the shard's disks are full. The senders of the rest repeat it.
+    pub(crate) fn remove_unstorable_commands(&self, shard_id: ShardId, commands: Bytes) -> Option<Bytes> {
+        if self.get_shard_disk_level(shard_id) != DiskLevel::Full {
+            return Some(commands);
+        }
+        let mut entry = LogEntry::decode(commands).ok()?;
+        entry.commands.retain(|command| match &command.kind {
+            Some(command::Kind::AcceptSend(_) | command::Kind::ApplyForward(_)) => false,
+            Some(command::Kind::Request(request)) => !matches!(
+                request.kind,
+                Some(shard_request::Kind::CreateAccount(_) | shard_request::Kind::PutRecoveryRecord(_))
+            ),
+            _ => true,
+        });
+        (!entry.commands.is_empty()).then(|| entry.encode_to_vec().into())
+    }
+}

@@ -1,0 +1,34 @@
+//! What a node asks its runtime to do.
+
+use bytes::Bytes;
+use ruvo_protocol::NodeId;
+use ruvo_shard::Page;
+use ruvo_storage::Job;
+
+/// A device connection. The runtime chooses the number and never reuses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// An action of the runtime. Whatever it depends on is already durable, so it may run at once.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Effect {
+    /// Write one binary WebSocket message.
+    SendToDevice { connection_id: ConnectionId, frame: Bytes },
+    /// Raise the connection's frame limit from `MAX_LOGIN_FRAME_BYTES` to `MAX_FRAME_BYTES`.
+    DeviceLoggedIn { connection_id: ConnectionId },
+    /// Close the connection after writing its frames. The node has already forgotten it.
+    CloseDevice { connection_id: ConnectionId },
+    /// Send a frame, connecting if necessary. If it is dropped, report the peer as disconnected.
+    SendToPeer { node_id: NodeId, frame: Bytes },
+    /// Run the job on its queue, and pass its result to [`crate::Node::handle_job_result`].
+    RunJob(Job<JobResult>),
+}
+
+/// The result of a disk job, opaque to the runtime.
+pub struct JobResult(pub(crate) JobOutput);
+
+pub(crate) enum JobOutput {
+    Replication(ruvo_replication::JobResult),
+    Page { connection_id: ConnectionId, page: Page },
+}

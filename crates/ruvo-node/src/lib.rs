@@ -1,0 +1,39 @@
+//! A relay node without I/O: it turns frames, disk results and time into frames and disk jobs.
+//!
+//! The server and the simulator drive the same [`Node`]. One send takes this path:
+//!
+//! 1. `sends` admits it and submits it to its home shard's leader (`submissions`, `router`).
+//! 2. `replicas` applies the committed entry, which appends to local mailboxes and to the outbox.
+//! 3. `forwarding` submits the outbox to each destination shard, which applies it and answers.
+//! 4. `delivery` writes new envelopes to connected recipients, and `sends` acknowledges once every destination has.
+
+mod checkpoints;
+mod config;
+mod connection;
+mod delivery;
+mod disk;
+mod effect;
+mod forwarding;
+mod login;
+mod node;
+mod output;
+mod peers;
+mod read_checks;
+mod replicas;
+mod requests;
+mod router;
+mod sends;
+mod status;
+mod submissions;
+mod timers;
+
+pub use config::{NodeConfig, NodeOptions};
+pub use effect::{ConnectionId, Effect, JobResult};
+pub use node::{Node, NodeError};
+pub use output::MAX_PEER_FRAME_BYTES;
+pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};
+
+#[allow(clippy::large_enum_variant)]
+mod peer_wire {
+    include!(concat!(env!("OUT_DIR"), "/ruvo.peer.v1.rs"));
+}

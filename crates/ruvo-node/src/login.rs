@@ -1,0 +1,214 @@
+//! Login. After each read-index check, it either completes or commits the one thing that it still lacks: the account,
+//! or the incarnation.
+
+use ruvo_protocol::wire::{Error, ErrorCode, Login, SignUp, Welcome, server_message};
+use ruvo_protocol::{
+    AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text, verify_signature,
+};
+use ruvo_shard::format::{CreateAccount, RedeemToken, StartIncarnation, shard_request};
+use ruvo_shard::{build_revoked_error, build_unknown_account_error};
+use ruvo_storage::StorageError;
+
+use crate::connection::{ConnectionState, MessageError, Session, build_origin};
+use crate::delivery::Delivery;
+use crate::effect::{ConnectionId, Effect};
+use crate::node::Node;
+use crate::read_checks::ReadWaiter;
+use crate::requests::{Requester, check_prekey};
+use crate::sends::SendTracker;
+
+/// The logins that one round advances. Each verifies a signature, and a storm of them must not delay Raft.
+const LOGINS_PER_ROUND: usize = 32;
+
+pub struct PendingLogin {
+    pub shard_id: ShardId,
+    device: DeviceAddress,
+    /// What the device had to sign.
+    signed_text: Vec<u8>,
+    login: Login,
+    is_verified: bool,
+    /// The request to make once the one in flight succeeds.
+    next_request: Option<shard_request::Kind>,
+}
+
+impl PendingLogin {
+    fn verify(&mut self, public_key: &[u8; 32]) -> Result<(), Error> {
+        self.is_verified = self.is_verified || verify_signature(public_key, &self.signed_text, &self.login.signature);
+        if !self.is_verified {
+            return Err(Error::new(ErrorCode::Unauthenticated, "the login signature is invalid"));
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    pub(crate) fn handle_login(&mut self, connection_id: ConnectionId, login: Login) -> Result<(), Error> {
+        let connection_count = self.connections.by_id.len();
+        let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        let ConnectionState::Challenged { nonce } = connection.state else {
+            return Err(Error::new(ErrorCode::Malformed, "a connection has only one Login"));
+        };
+        if login.protocol_version != PROTOCOL_VERSION {
+            let message = format!("protocol_version is {}, expected {PROTOCOL_VERSION}", login.protocol_version);
+            return Err(Error::new(ErrorCode::UnsupportedVersion, message));
+        }
+        if login.incarnation == 0 && login.device_index != 0 {
+            return Err(Error::new(ErrorCode::Malformed, "incarnation must not be 0"));
+        }
+        let account_id = AccountId::try_from(&login.account_id[..])?;
+        let shard_id = self.cluster_map.find_shard(account_id.shard_hash()).shard_id;
+        let replica = self.replicas.get(&shard_id).filter(|replica| replica.unavailable_since.is_none());
+        let can_serve =
+            replica.is_some() && !self.is_shutting_down && connection_count <= self.options.max_connection_count;
+        if !can_serve || (login.redirect_count == 0 && replica.is_some_and(|replica| !replica.is_leader)) {
+            self.redirect_connection(connection_id, shard_id, true);
+            return Ok(());
+        }
+
+        connection.state = ConnectionState::LoggingIn(Box::new(PendingLogin {
+            shard_id,
+            device: DeviceAddress { account_id, device_index: DeviceIndex(login.device_index) },
+            signed_text: build_login_text(self.cluster_map.cluster_id, &nonce, account_id, login.device_index),
+            login,
+            is_verified: false,
+            next_request: None,
+        }));
+        self.request_read_check(shard_id, ReadWaiter::Login(connection_id));
+        Ok(())
+    }
+
+    /// Advances some of the logins whose read-index check is complete.
+    pub(crate) fn advance_checked_logins(&mut self) -> Result<(), StorageError> {
+        for _ in 0..LOGINS_PER_ROUND {
+            let Some(connection_id) = self.checked_logins.pop_front() else { break };
+            let result = self.advance_login(connection_id);
+            self.close_on_rejection(connection_id, result)?;
+        }
+        Ok(())
+    }
+
+    /// Continues a login whose request to a shard ended with `result`.
+    pub(crate) fn resume_login(&mut self, connection_id: ConnectionId, result: Result<(), Error>) {
+        let Some(pending) = self.get_pending_login(connection_id) else { return };
+        let shard_id = pending.shard_id;
+        match (result, pending.next_request.take()) {
+            (Err(error), _) => self.close_with_error(connection_id, error),
+            (Ok(()), Some(request)) => self.send_login_request(connection_id, request),
+            (Ok(()), None) => self.request_read_check(shard_id, ReadWaiter::Login(connection_id)),
+        }
+    }
+
+    fn get_pending_login(&mut self, connection_id: ConnectionId) -> Option<&mut PendingLogin> {
+        match &mut self.connections.by_id.get_mut(&connection_id)?.state {
+            ConnectionState::LoggingIn(pending) => Some(pending),
+            _ => None,
+        }
+    }
+
+    fn advance_login(&mut self, connection_id: ConnectionId) -> Result<(), MessageError> {
+        let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        let ConnectionState::LoggingIn(pending) = &mut connection.state else { return Ok(()) };
+        let (shard_id, device, incarnation) = (pending.shard_id, pending.device, pending.login.incarnation);
+        let shard = &mut self.replicas.get_mut(&shard_id).expect("a login's shard is local").shard;
+        let epoch = shard.epoch();
+        let Some(account) = shard.load_account(device.account_id)? else {
+            let sign_up = pending.login.sign_up.take().ok_or_else(|| build_unknown_account_error(device.account_id))?;
+            return Ok(self.start_sign_up(connection_id, sign_up)?);
+        };
+        let mut welcome = Welcome {
+            epoch,
+            relay_time_ms: self.now.wall_time_ms,
+            device_list_version: account.device_list_version(),
+            ..Welcome::default()
+        };
+
+        if device.device_index.0 == 0 {
+            let missing_key = || Error::new(ErrorCode::Unauthenticated, "the account has no recovery key");
+            pending.verify(&shard.read_recovery_key(device.account_id)?.ok_or_else(missing_key)?)?;
+        } else {
+            let Some(listed_device) = account.find_device(device.device_index) else {
+                return Err(if device.device_index.0 <= welcome.device_list_version {
+                    build_revoked_error(device).into()
+                } else {
+                    Error::new(ErrorCode::Unauthenticated, format!("device {device} is not in the device list")).into()
+                });
+            };
+            pending.verify(&listed_device.signing_key)?;
+            if (listed_device.sends.incarnation, listed_device.sends.epoch) != (incarnation, epoch) {
+                let start = StartIncarnation { replaced_incarnation: pending.login.replaced_incarnation };
+                self.send_login_request(connection_id, shard_request::Kind::StartIncarnation(start));
+                return Ok(());
+            }
+            welcome.send_state = Some(listed_device.sends.build_ack(|_| true));
+            welcome.one_time_key_count = shard.count_one_time_keys(device, incarnation)? as u32;
+        }
+
+        let subscribe = pending.login.subscribe.take();
+        connection.state = ConnectionState::LoggedIn(Session {
+            shard_id,
+            device,
+            incarnation,
+            device_list_version: welcome.device_list_version,
+            sends: SendTracker::new(welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence)),
+            delivery: Delivery::default(),
+        });
+        welcome.replica_addresses = self.list_device_addresses(&self.router.list_replicas(shard_id));
+        self.connections.queue_message(connection_id, server_message::Kind::Welcome(welcome));
+        self.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
+        self.counters.login_count += 1;
+        if device.device_index.0 != 0 {
+            self.register_device(shard_id, device, connection_id);
+            if let Some(subscribe) = subscribe {
+                self.subscribe_at_login(connection_id, subscribe)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn register_device(&mut self, shard_id: ShardId, device: DeviceAddress, connection_id: ConnectionId) {
+        if let Some(previous_id) = self.get_replica(shard_id).find_connection(device) {
+            self.close_with_error(
+                previous_id,
+                Error::new(ErrorCode::Unavailable, "the device opened another connection"),
+            );
+        }
+        let devices = &mut self.get_replica(shard_id).devices;
+        let is_first_device = devices.is_empty();
+        devices.entry(device.account_id).or_default().push((device.device_index, connection_id));
+        if is_first_device {
+            self.replication.set_commit_notification(shard_id, true);
+        }
+    }
+
+    /// Verifies everything before it commits anything, so that an invalid sign-up does not use up its token.
+    fn start_sign_up(&mut self, connection_id: ConnectionId, sign_up: SignUp) -> Result<(), Error> {
+        let SignUp { token: Some(token), first_entry: Some(first_entry), fallback_key: Some(fallback_key) } = sign_up
+        else {
+            return Err(Error::new(ErrorCode::Malformed, "sign_up needs token, first_entry and fallback_key"));
+        };
+        check_prekey(&fallback_key)?;
+        let claims = token
+            .verify(&self.cluster_map.token_public_key, self.cluster_map.cluster_id, self.now.wall_time_ms)
+            .map_err(|error| Error::new(ErrorCode::InvalidToken, error.to_string()))?;
+        let pending = self.get_pending_login(connection_id).expect("only a pending login signs up");
+        let mut list = DeviceList::new(pending.device.account_id);
+        list.append(&first_entry).map_err(|error| Error::new(ErrorCode::Malformed, error.to_string()))?;
+        let other_device = || Error::new(ErrorCode::Malformed, "device_index must be 1 in a sign-up");
+        pending.verify(&list.find_device(pending.device.device_index).ok_or_else(other_device)?.signing_key)?;
+
+        let create = CreateAccount { first_entry: Some(first_entry), fallback_key: Some(fallback_key) };
+        let mut request = shard_request::Kind::CreateAccount(create);
+        if !claims.reusable {
+            let redeem = RedeemToken { token_id: claims.token_id, expires_at_ms: claims.expires_at_ms };
+            pending.next_request = Some(std::mem::replace(&mut request, shard_request::Kind::RedeemToken(redeem)));
+        }
+        self.send_login_request(connection_id, request);
+        Ok(())
+    }
+
+    fn send_login_request(&mut self, connection_id: ConnectionId, kind: shard_request::Kind) {
+        let pending = self.get_pending_login(connection_id).expect("only a pending login makes this request");
+        let origin = build_origin(pending.device, pending.login.incarnation);
+        self.send_shard_request(connection_id, Requester::Login, Some(origin), kind);
+    }
+}

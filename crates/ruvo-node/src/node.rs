@@ -1,0 +1,234 @@
+//! The node's state, and the round that turns its inputs into effects.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use ruvo_controller::{ClusterMap, ClusterMapError};
+use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_replication::{ForceRecoveryError, OpenError, RecoveryPlan, Replication};
+use ruvo_shard::ShardEvent;
+use ruvo_storage::{Storage, StorageError};
+
+use crate::config::{NodeConfig, NodeOptions};
+use crate::connection::Connections;
+use crate::delivery::CatchUpQueue;
+use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
+use crate::output::Output;
+use crate::peer_wire::DiskLevel;
+use crate::replicas::Replica;
+use crate::requests::Requests;
+use crate::router::Router;
+use crate::status::Counters;
+use crate::submissions::Submissions;
+use crate::timers::{IDLE_SWEEP_INTERVAL, TICK_INTERVAL};
+
+/// One relay node.
+///
+/// The runtime repeats a round: any number of `handle_*` calls, then [`Self::flush`], then [`Self::poll_effect`] until
+/// it returns `None`. It starts the next round on new input or at [`Self::poll_timeout`]. Everything that one round
+/// causes shares log entries, peer frames and a WAL sync, so longer rounds cost less per operation.
+pub struct Node {
+    pub(crate) node_id: NodeId,
+    pub(crate) cluster_map: ClusterMap,
+    pub(crate) options: NodeOptions,
+    pub(crate) now: Now,
+    pub(crate) rng: ChaCha12Rng,
+    pub(crate) output: Output,
+    pub(crate) counters: Counters,
+    /// The first error outside `flush`, which the next `flush` returns.
+    pub(crate) failure: Option<StorageError>,
+    pub(crate) is_shutting_down: bool,
+    next_tick_at: Instant,
+
+    pub(crate) replication: Replication,
+    pub(crate) replicas: BTreeMap<ShardId, Replica>,
+    /// An empty buffer, kept for its capacity.
+    pub(crate) shard_events: Vec<ShardEvent>,
+    pub(crate) is_apply_paused: bool,
+    /// The nodes whose disks are not at the normal level: this one and its replication peers.
+    pub(crate) disk_levels: BTreeMap<NodeId, DiskLevel>,
+    pub(crate) router: Router,
+    pub(crate) submissions: Submissions,
+    pub(crate) requests: Requests,
+
+    pub(crate) connections: Connections,
+    pub(crate) login_deadlines: VecDeque<(Instant, ConnectionId)>,
+    /// Logins whose read-index check is complete.
+    pub(crate) checked_logins: VecDeque<ConnectionId>,
+    /// Connections that have had unaccepted sends since the last tick.
+    pub(crate) sending_connections: Vec<ConnectionId>,
+    pub(crate) catch_up: CatchUpQueue,
+    pub(crate) next_idle_sweep_at: Instant,
+}
+
+/// Why a node cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum NodeError {
+    #[error("the cluster map is invalid: {0}")]
+    ClusterMap(#[from] ClusterMapError),
+    #[error("node_id {node_id} is not in the cluster map")]
+    UnknownNode { node_id: NodeId },
+    #[error(transparent)]
+    Replication(#[from] OpenError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl Node {
+    /// Writes the initial state of a new cluster's node to the empty `storage`.
+    pub fn bootstrap(config: &NodeConfig, storage: &Storage) -> Result<(), NodeError> {
+        Ok(Replication::bootstrap(storage, config.node_id, list_groups(config)?)?)
+    }
+
+    /// Opens the node's replicas. `seed` must be secret and differ between starts: login challenges derive from it.
+    pub fn open(config: NodeConfig, storage: Storage, now: Now, seed: [u8; 32]) -> Result<Self, NodeError> {
+        let groups = list_groups(&config)?;
+        let NodeConfig { node_id, cluster_map, options } = config;
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let replication = Replication::open(node_id, groups, storage, options.replication.clone(), now, rng.random())?;
+        let mut node = Self {
+            node_id,
+            now,
+            output: Output::new(node_id),
+            counters: Counters::default(),
+            failure: None,
+            is_shutting_down: false,
+            next_tick_at: now.instant,
+            replication,
+            replicas: BTreeMap::new(),
+            shard_events: Vec::new(),
+            is_apply_paused: false,
+            disk_levels: BTreeMap::new(),
+            router: Router::new(node_id, &cluster_map.shards, now.instant),
+            submissions: Submissions::default(),
+            requests: Requests::new(rng.random()),
+            connections: Connections::default(),
+            login_deadlines: VecDeque::new(),
+            checked_logins: VecDeque::new(),
+            sending_connections: Vec::new(),
+            catch_up: CatchUpQueue::default(),
+            next_idle_sweep_at: now.instant + IDLE_SWEEP_INTERVAL,
+            cluster_map,
+            options,
+            rng,
+        };
+        node.handle_replication_events()?;
+        Ok(node)
+    }
+
+    /// Returns the nodes that share a shard with this one. The runtime keeps connections to them open.
+    pub fn list_replication_peers(&self) -> Vec<NodeId> {
+        self.replication.list_peers().collect()
+    }
+
+    /// Hands over leadership and redirects new logins. The process may exit once the status has no leaders.
+    pub fn begin_shutdown(&mut self) {
+        self.is_shutting_down = true;
+        self.replication.begin_shutdown();
+    }
+
+    /// Ends the wait of a shard that cannot recover safely, at the risk of losing acknowledged operations.
+    pub fn force_recovery(
+        &mut self,
+        shard_id: ShardId,
+        dry_run: bool,
+        now: Now,
+    ) -> Result<RecoveryPlan, ForceRecoveryError> {
+        self.replication.force_recovery(shard_id, dry_run, now)
+    }
+
+    /// Handles the result of an [`Effect::RunJob`].
+    pub fn handle_job_result(&mut self, result: Result<JobResult, StorageError>, now: Now) {
+        self.now = now;
+        match result {
+            Ok(JobResult(JobOutput::Replication(result))) => self.replication.handle_job_result(result, now),
+            Ok(JobResult(JobOutput::Page { connection_id, page })) => self.catch_up.add_page(connection_id, page),
+            Err(error) => self.failure = self.failure.take().or(Some(error)),
+        }
+    }
+
+    /// Runs the timers that are due. It may be called early.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.now = now;
+        self.replication.handle_timeout(now);
+        if now.instant >= self.next_tick_at {
+            self.next_tick_at = now.instant + TICK_INTERVAL;
+            self.run_tick();
+        }
+    }
+
+    /// Returns when the next round is due without input. It is in the past while bounded work remains.
+    pub fn poll_timeout(&self) -> Instant {
+        let has_work = !self.connections.scheduled_ids.is_empty()
+            || !self.checked_logins.is_empty()
+            || !self.output.local_messages.is_empty()
+            || self.replicas.values().any(|replica| replica.read_checks.can_start_check());
+        if has_work {
+            return self.now.instant;
+        }
+        let deadline = self.next_tick_at.min(self.replication.poll_timeout());
+        self.submissions.next_deadline().map_or(deadline, |submission_deadline| deadline.min(submission_deadline))
+    }
+
+    /// Ends a round. After an error the process must exit, without running further effects.
+    pub fn flush(&mut self, now: Now) -> Result<(), NodeError> {
+        self.now = now;
+        if let Some(error) = self.failure.take() {
+            return Err(error.into());
+        }
+        // The first pass proposes the round's input and applies its commits. The second one proposes what they caused.
+        for _ in 0..2 {
+            self.route_commands()?;
+            self.replication.flush(now);
+            self.handle_replication_events()?;
+            self.advance_checkpoints();
+        }
+        self.advance_checked_logins()?;
+        self.handle_replication_events()?;
+        self.repeat_lost_messages()?;
+        self.output.finish_peer_frames();
+        self.write_scheduled_connections()?;
+        Ok(self.advance_catch_up()?)
+    }
+
+    /// Returns the next effect of the last flush.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.output.effects.pop_front()
+    }
+
+    fn route_commands(&mut self) -> Result<(), StorageError> {
+        while let Some(message) = self.output.local_messages.pop_front() {
+            self.handle_peer_message(self.node_id, message);
+        }
+        self.repeat_lost_messages()?;
+        self.flush_submissions();
+        self.start_read_checks();
+        Ok(())
+    }
+
+    /// Sends again whatever is unanswered by a shard whose leader changed or reconnected.
+    fn repeat_lost_messages(&mut self) -> Result<(), StorageError> {
+        while let Some(shard_id) = self.router.pop_changed_shard() {
+            self.rewind_streams(shard_id);
+            self.retransmit_requests(shard_id);
+            for connection_id in self.replicas.get(&shard_id).map(Replica::list_connections).unwrap_or_default() {
+                self.abandon_unaccepted_sends(connection_id, None);
+                self.resubmit_trim(connection_id)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn list_groups(config: &NodeConfig) -> Result<Vec<(ShardId, Vec<NodeId>)>, NodeError> {
+    config.cluster_map.validate()?;
+    config.cluster_map.find_node(config.node_id).ok_or(NodeError::UnknownNode { node_id: config.node_id })?;
+    Ok(config
+        .cluster_map
+        .list_node_shards(config.node_id)
+        .map(|shard| (shard.shard_id, shard.replicas.clone()))
+        .collect())
+}

@@ -1,0 +1,131 @@
+//! Builds the frames for devices and peers, and queues the node's effects.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::{Bytes, BytesMut};
+use prost::encoding::{self, WireType};
+use ruvo_protocol::NodeId;
+use ruvo_protocol::wire::{Envelope, ServerMessage, server_message};
+
+use crate::effect::{ConnectionId, Effect};
+use crate::peer_wire::{PeerMessage, peer_message};
+
+/// The largest frame that a node sends to a peer.
+pub const MAX_PEER_FRAME_BYTES: usize = 16 << 20;
+/// A frame ends with the message that reaches this size.
+const FRAME_BYTES: usize = 1 << 20;
+/// Device frames are cut from shared buffers of this size.
+const DEVICE_BUFFER_BYTES: usize = 64 << 10;
+
+/// The tag of the repeated field of `ServerFrame` and of `PeerFrame`.
+const MESSAGES_TAG: u32 = 1;
+const SERVER_MESSAGE_DELIVER_TAG: u32 = 1;
+const DELIVER_FIRST_SEQUENCE_TAG: u32 = 1;
+const DELIVER_ENVELOPES_TAG: u32 = 2;
+
+pub struct Output {
+    node_id: NodeId,
+    pub effects: VecDeque<Effect>,
+    /// Messages from this node to itself.
+    pub local_messages: VecDeque<peer_message::Kind>,
+    peer_frames: BTreeMap<NodeId, Vec<u8>>,
+    /// The frame of the one connection that is being written.
+    device_frame: BytesMut,
+    /// The encoded envelopes of the `Deliver` that is being built.
+    envelopes: Vec<u8>,
+}
+
+impl Output {
+    pub fn new(node_id: NodeId) -> Self {
+        let (effects, local_messages, peer_frames, device_frame, envelopes) = Default::default();
+        Self { node_id, effects, local_messages, peer_frames, device_frame, envelopes }
+    }
+
+    pub fn send_to_peer(&mut self, node_id: NodeId, kind: peer_message::Kind) {
+        if node_id == self.node_id {
+            return self.local_messages.push_back(kind);
+        }
+        let message = PeerMessage { kind: Some(kind) };
+        let frame = self.peer_frames.entry(node_id).or_default();
+        frame.reserve(encoding::message::encoded_len(MESSAGES_TAG, &message));
+        encoding::message::encode(MESSAGES_TAG, &message, frame);
+        if frame.len() >= FRAME_BYTES {
+            let frame = self.peer_frames.remove(&node_id).unwrap_or_default();
+            self.effects.push_back(Effect::SendToPeer { node_id, frame: frame.into() });
+        }
+    }
+
+    /// Sends one frame per peer, ahead of the device frames of this round, since other nodes wait for it.
+    pub fn finish_peer_frames(&mut self) {
+        for (node_id, frame) in std::mem::take(&mut self.peer_frames) {
+            self.effects.push_back(Effect::SendToPeer { node_id, frame: frame.into() });
+        }
+    }
+
+    /// Adds a message to the frame of `connection_id`. Finish that frame before writing to another connection.
+    pub fn write_device_message(&mut self, connection_id: ConnectionId, kind: server_message::Kind) {
+        encoding::message::encode(MESSAGES_TAG, &ServerMessage { kind: Some(kind) }, &mut self.device_frame);
+        if self.device_frame.len() >= FRAME_BYTES {
+            self.finish_device_frame(connection_id);
+        }
+    }
+
+    /// Adds an envelope to the next `Deliver`, and returns the size of its envelopes.
+    pub fn write_envelope(&mut self, envelope: &Envelope) -> usize {
+        encoding::message::encode(DELIVER_ENVELOPES_TAG, envelope, &mut self.envelopes);
+        self.envelopes.len()
+    }
+
+    /// Adds a `Deliver` with the written envelopes, if there are any. Building the message itself would clone each.
+    pub fn finish_deliver(&mut self, first_sequence: u64) {
+        if self.envelopes.is_empty() {
+            return;
+        }
+        let deliver_size =
+            encoding::uint64::encoded_len(DELIVER_FIRST_SEQUENCE_TAG, &first_sequence) + self.envelopes.len();
+        let message_size =
+            encoding::key_len(SERVER_MESSAGE_DELIVER_TAG) + prost::length_delimiter_len(deliver_size) + deliver_size;
+        for (tag, size) in [(MESSAGES_TAG, message_size), (SERVER_MESSAGE_DELIVER_TAG, deliver_size)] {
+            encoding::encode_key(tag, WireType::LengthDelimited, &mut self.device_frame);
+            encoding::encode_varint(size as u64, &mut self.device_frame);
+        }
+        encoding::uint64::encode(DELIVER_FIRST_SEQUENCE_TAG, &first_sequence, &mut self.device_frame);
+        self.device_frame.extend_from_slice(&self.envelopes);
+        self.envelopes.clear();
+    }
+
+    pub fn finish_device_frame(&mut self, connection_id: ConnectionId) {
+        if self.device_frame.is_empty() {
+            return;
+        }
+        let frame: Bytes = self.device_frame.split().freeze();
+        self.effects.push_back(Effect::SendToDevice { connection_id, frame });
+        if self.device_frame.capacity() < DEVICE_BUFFER_BYTES / 16 {
+            self.device_frame = BytesMut::with_capacity(DEVICE_BUFFER_BYTES);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use ruvo_protocol::wire::{Deliver, ServerFrame};
+
+    use super::*;
+
+    #[test]
+    fn deliver_equals_the_generated_encoding() {
+        let envelope = Envelope { body: vec![7; 300].into(), sender_device_index: 2, ..Envelope::default() };
+        let mut output = Output::new(NodeId(0));
+        output.write_envelope(&envelope);
+        output.write_envelope(&envelope);
+        output.finish_deliver(1_000);
+        output.finish_device_frame(ConnectionId(1));
+
+        let deliver = Deliver { first_sequence: 1_000, envelopes: vec![envelope; 2] };
+        let expected =
+            ServerFrame { messages: vec![ServerMessage { kind: Some(server_message::Kind::Deliver(deliver)) }] };
+        let Some(Effect::SendToDevice { frame, .. }) = output.effects.pop_front() else { panic!("no frame") };
+        assert_eq!(frame, expected.encode_to_vec());
+    }
+}

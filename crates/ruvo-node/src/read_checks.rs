@@ -1,0 +1,80 @@
+//! Read-index checks: a waiter resumes once the replica has applied everything that was committed when it asked.
+
+use std::collections::BTreeMap;
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_shard::format::ShardRequest;
+use ruvo_storage::StorageError;
+
+use crate::effect::ConnectionId;
+use crate::node::Node;
+use crate::peer_wire::peer_message;
+
+/// The queries that wait in one shard. Further ones are dropped, and their nodes time out.
+const MAX_WAITING_QUERY_COUNT: usize = 16_384;
+/// The unanswered checks of one shard. Later waiters share the next one.
+const MAX_STARTED_CHECK_COUNT: usize = 4;
+
+pub enum ReadWaiter {
+    Login(ConnectionId),
+    Mailbox(ConnectionId),
+    Query(NodeId, Box<ShardRequest>),
+}
+
+/// The checks of one shard. All waiters of a round share one.
+#[derive(Default)]
+pub struct ReadChecks {
+    new_waiters: Vec<ReadWaiter>,
+    started: BTreeMap<u64, Vec<ReadWaiter>>,
+    last_check_id: u64,
+}
+
+impl ReadChecks {
+    pub fn can_start_check(&self) -> bool {
+        !self.new_waiters.is_empty() && self.started.len() < MAX_STARTED_CHECK_COUNT
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.new_waiters.is_empty() || self.started.values().any(|waiters| !waiters.is_empty())
+    }
+
+    /// Forgets all waiters. Their connections must be closed.
+    pub fn clear(&mut self) {
+        self.new_waiters.clear();
+        self.started.values_mut().for_each(Vec::clear);
+    }
+}
+
+impl Node {
+    pub(crate) fn request_read_check(&mut self, shard_id: ShardId, waiter: ReadWaiter) {
+        let waiters = &mut self.get_replica(shard_id).read_checks.new_waiters;
+        if !matches!(waiter, ReadWaiter::Query(..)) || waiters.len() < MAX_WAITING_QUERY_COUNT {
+            waiters.push(waiter);
+        }
+    }
+
+    pub(crate) fn start_read_checks(&mut self) {
+        for (&shard_id, replica) in &mut self.replicas {
+            let checks = &mut replica.read_checks;
+            if checks.can_start_check() {
+                checks.last_check_id += 1;
+                checks.started.insert(checks.last_check_id, std::mem::take(&mut checks.new_waiters));
+                self.replication.request_read_index(shard_id, checks.last_check_id);
+            }
+        }
+    }
+
+    pub(crate) fn complete_read_check(&mut self, shard_id: ShardId, check_id: u64) -> Result<(), StorageError> {
+        for waiter in self.get_replica(shard_id).read_checks.started.remove(&check_id).unwrap_or_default() {
+            match waiter {
+                ReadWaiter::Login(connection_id) => self.checked_logins.push_back(connection_id),
+                ReadWaiter::Mailbox(connection_id) => self.complete_mailbox_check(connection_id)?,
+                ReadWaiter::Query(node_id, request) => {
+                    let response = self.get_replica(shard_id).shard.answer_query(*request)?;
+                    self.output.send_to_peer(node_id, peer_message::Kind::Response(response));
+                }
+            }
+        }
+        Ok(())
+    }
+}

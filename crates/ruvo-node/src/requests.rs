@@ -1,0 +1,208 @@
+//! Requests of devices and logins: validates each, routes it to the shard that serves it, and returns the response.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use ruvo_protocol::limits::{
+    MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES, MAX_LINK_RECORD_BYTES, MAX_ONE_TIME_KEY_COUNT,
+    MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_RECOVERY_RECORD_BYTES,
+};
+use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
+use ruvo_protocol::{AccountId, ShardId};
+use ruvo_shard::check_limit;
+use ruvo_shard::format::shard_request::Kind;
+use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
+
+use crate::effect::ConnectionId;
+use crate::node::Node;
+use crate::peer_wire::peer_message;
+use crate::timers::STALL_TIMEOUT;
+
+/// A request without a response fails with `UNAVAILABLE` after this long.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// The node's unanswered requests, beyond which further ones fail with `OVERLOADED`.
+const MAX_PENDING_BYTES: usize = 16 << 20;
+/// The memory of an unanswered request, apart from its fields.
+const REQUEST_OVERHEAD_BYTES: usize = 512;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The unanswered requests, oldest first.
+pub struct Requests {
+    pending: BTreeMap<u64, PendingRequest>,
+    pending_bytes: usize,
+    last_request_id: u64,
+}
+
+struct PendingRequest {
+    connection_id: ConnectionId,
+    requester: Requester,
+    shard_id: ShardId,
+    request: ShardRequest,
+    started_at: Instant,
+}
+
+/// Who waits for the response.
+#[derive(Clone, Copy)]
+pub enum Requester {
+    Login,
+    Device { request_id: u64 },
+}
+
+impl Requests {
+    /// `seed` must differ between starts, since the log still has the requests of earlier processes.
+    pub fn new(seed: u64) -> Self {
+        Self { pending: BTreeMap::new(), pending_bytes: 0, last_request_id: seed >> 1 }
+    }
+}
+
+impl Node {
+    pub(crate) fn handle_request(&mut self, connection_id: ConnectionId, request: Request) -> Result<(), Error> {
+        let origin = self.connections.get_session(connection_id).map(|session| session.build_origin());
+        if origin.is_none() && !matches!(request.kind, Some(request::Kind::GetLinkRecord(_))) {
+            return Err(Error::new(ErrorCode::Unauthenticated, "the request needs a login"));
+        }
+        let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        connection.pending_request_count += 1;
+        check_limit("unanswered request count", connection.pending_request_count, MAX_PENDING_REQUEST_COUNT)?;
+        let requester = Requester::Device { request_id: request.request_id };
+        match self.validate_request(request.kind) {
+            Ok(kind) => self.send_shard_request(connection_id, requester, origin, kind),
+            Err(error) => self.answer_requester(connection_id, requester, Some(response::Kind::Error(error))),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn send_shard_request(
+        &mut self,
+        connection_id: ConnectionId,
+        requester: Requester,
+        origin: Option<Origin>,
+        kind: Kind,
+    ) {
+        if self.requests.pending_bytes >= MAX_PENDING_BYTES {
+            let error = Error::new(ErrorCode::Overloaded, "the node has too many unanswered requests");
+            let error = response::Kind::Error(error.with_retry_delay(RETRY_DELAY));
+            return self.answer_requester(connection_id, requester, Some(error));
+        }
+        self.requests.last_request_id += 1;
+        let request_id = self.requests.last_request_id;
+        let request = ShardRequest { reply_node_id: self.node_id.0, request_id, origin, kind: Some(kind) };
+        let shard_id = self.cluster_map.find_shard(request.shard_hash()).shard_id;
+        self.transmit_request(shard_id, request.clone());
+        self.requests.pending_bytes += request.encoded_len() + REQUEST_OVERHEAD_BYTES;
+        let pending = PendingRequest { connection_id, requester, shard_id, request, started_at: self.now.instant };
+        self.requests.pending.insert(request_id, pending);
+    }
+
+    pub(crate) fn handle_shard_response(&mut self, response: Response) {
+        if let Some(pending) = self.requests.pending.remove(&response.request_id) {
+            self.requests.pending_bytes -= pending.request.encoded_len() + REQUEST_OVERHEAD_BYTES;
+            self.answer_requester(pending.connection_id, pending.requester, response.kind);
+        }
+    }
+
+    pub(crate) fn retransmit_requests(&mut self, shard_id: ShardId) {
+        let pending = self.requests.pending.values().filter(|pending| pending.shard_id == shard_id);
+        for request in pending.map(|pending| pending.request.clone()).collect::<Vec<_>>() {
+            self.transmit_request(shard_id, request);
+        }
+    }
+
+    /// Searches for the leaders of stalled requests, and fails those that timed out.
+    pub(crate) fn check_requests(&mut self) {
+        let now = self.now.instant;
+        let mut timed_out = Vec::new();
+        for (&request_id, pending) in &self.requests.pending {
+            if now < pending.started_at + STALL_TIMEOUT {
+                break;
+            }
+            self.router.search_leader(pending.shard_id, now, &mut self.output);
+            if now >= pending.started_at + REQUEST_TIMEOUT {
+                let error = Error::new(ErrorCode::Unavailable, format!("shard {} did not answer", pending.shard_id));
+                timed_out.push(Response { request_id, kind: Some(response::Kind::Error(error)) });
+            }
+        }
+        timed_out.into_iter().for_each(|response| self.handle_shard_response(response));
+    }
+
+    fn transmit_request(&mut self, shard_id: ShardId, request: ShardRequest) {
+        if request.is_query() {
+            self.router.send_to_leader(
+                shard_id,
+                peer_message::Kind::Query(request),
+                self.now.instant,
+                &mut self.output,
+            );
+        } else {
+            self.submissions.submit(shard_id, command::Kind::Request(request), self.now.instant);
+        }
+    }
+
+    fn answer_requester(&mut self, connection_id: ConnectionId, requester: Requester, kind: Option<response::Kind>) {
+        match (requester, kind) {
+            (Requester::Login, Some(response::Kind::Error(error))) => self.resume_login(connection_id, Err(error)),
+            (Requester::Login, _) => self.resume_login(connection_id, Ok(())),
+            (Requester::Device { request_id }, kind) => {
+                if let Some(connection) = self.connections.by_id.get_mut(&connection_id) {
+                    connection.pending_request_count -= 1;
+                }
+                self.connections
+                    .queue_message(connection_id, server_message::Kind::Response(Response { request_id, kind }));
+            }
+        }
+    }
+
+    fn validate_request(&self, kind: Option<request::Kind>) -> Result<Kind, Error> {
+        Ok(match kind.ok_or_else(|| Error::new(ErrorCode::Malformed, "the request has no known kind"))? {
+            request::Kind::GetDeviceList(get) => {
+                AccountId::try_from(&get.account_id[..])?;
+                Kind::GetDeviceList(get)
+            }
+            request::Kind::AppendDeviceList(append) => {
+                let entry_size = append.entry.as_ref().map_or(0, Message::encoded_len);
+                check_limit("entry size", entry_size, 2 * MAX_DEVICE_LIST_CHANGE_BYTES)?;
+                append.fallback_key.iter().try_for_each(check_prekey)?;
+                Kind::AppendDeviceList(append)
+            }
+            request::Kind::PublishPrekeys(publish) => {
+                check_limit("one-time key count", publish.one_time_keys.len(), MAX_ONE_TIME_KEY_COUNT)?;
+                publish.one_time_keys.iter().chain(&publish.fallback_key).try_for_each(check_prekey)?;
+                Kind::PublishPrekeys(publish)
+            }
+            request::Kind::ClaimPrekeys(claim) => {
+                AccountId::try_from(&claim.account_id[..])?;
+                check_limit("device count", claim.device_indexes.len(), MAX_DEVICE_COUNT)?;
+                Kind::ClaimPrekeys(claim)
+            }
+            request::Kind::PutLinkRecord(put) => {
+                check_link_id(&put.link_id)?;
+                check_limit("link record size", put.record.len(), MAX_LINK_RECORD_BYTES)?;
+                let lifetime_ms = self.cluster_map.retention.max(MIN_LINK_RECORD_LIFETIME).as_millis() as u64;
+                let expires_at_ms = self.now.wall_time_ms.saturating_add(lifetime_ms);
+                Kind::StoreLinkRecord(StoreLinkRecord { put: Some(put), expires_at_ms })
+            }
+            request::Kind::GetLinkRecord(get) => {
+                check_link_id(&get.link_id)?;
+                Kind::GetLinkRecord(get)
+            }
+            request::Kind::PutRecoveryRecord(put) => {
+                check_limit("recovery record size", put.record.len(), MAX_RECOVERY_RECORD_BYTES)?;
+                Kind::PutRecoveryRecord(put)
+            }
+            request::Kind::GetRecoveryRecord(get) => Kind::GetRecoveryRecord(get),
+        })
+    }
+}
+
+pub fn check_prekey(prekey: &Prekey) -> Result<(), Error> {
+    check_limit("prekey size", prekey.key.len() + prekey.signature.len(), MAX_PREKEY_BYTES)
+}
+
+fn check_link_id(link_id: &[u8]) -> Result<(), Error> {
+    if link_id.len() != 16 {
+        return Err(Error::new(ErrorCode::Malformed, format!("link_id has {} bytes, expected 16", link_id.len())));
+    }
+    Ok(())
+}

@@ -1,0 +1,228 @@
+//! A connection's sends: admission, submission in order, retransmission and `SendAck`.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use ruvo_protocol::limits::SEND_WINDOW;
+use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, server_message};
+use ruvo_protocol::{DeviceAddress, ShardId};
+use ruvo_shard::format::command;
+use ruvo_shard::prepare_send;
+use ruvo_storage::StorageError;
+
+use crate::effect::ConnectionId;
+use crate::node::Node;
+use crate::peer_wire::DiskLevel;
+use crate::timers::STALL_TIMEOUT;
+
+/// Submitted sends without progress for this long are presumed lost, although the leader is unchanged.
+const RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// A device with waiting sends is redirected once its replica has been unavailable for this long.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(400);
+/// The submitted sends of one shard that this node waits for.
+const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
+/// A send is refused while this much waits in the outbox for one of its destinations.
+const MAX_DESTINATION_BYTES: u64 = 8 << 20;
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+const DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// The sends of one shard that this node has submitted and that are not yet accepted.
+#[derive(Default)]
+pub struct SendLoad {
+    connection_count: usize,
+    bytes: usize,
+}
+
+/// One connection's sends.
+pub struct SendTracker {
+    accepted_sequence: u64,
+    /// The sizes of the submitted sends after `accepted_sequence`.
+    unaccepted_sizes: VecDeque<u32>,
+    /// When the oldest of them was submitted or its predecessor was accepted; `None` unless the timer knows of them.
+    progressed_at: Option<Instant>,
+    /// Sends beyond the next one were in flight when `Retransmit` went out, and are dropped silently.
+    awaits_retransmission: bool,
+    needs_ack: bool,
+    unreported_result_sequences: Vec<u64>,
+}
+
+impl SendTracker {
+    pub fn new(accepted_sequence: u64) -> Self {
+        Self {
+            accepted_sequence,
+            unaccepted_sizes: VecDeque::new(),
+            progressed_at: None,
+            awaits_retransmission: false,
+            needs_ack: false,
+            unreported_result_sequences: Vec::new(),
+        }
+    }
+
+    /// Stops waiting for the submitted sends through `sequence`.
+    pub fn release_through(&mut self, sequence: u64, load: &mut SendLoad) {
+        let count = sequence.saturating_sub(self.accepted_sequence).min(self.unaccepted_sizes.len() as u64) as usize;
+        load.bytes -= self.unaccepted_sizes.drain(..count).map(|size| size as usize).sum::<usize>();
+        load.connection_count -= usize::from(count > 0 && self.unaccepted_sizes.is_empty());
+    }
+
+    fn next_sequence(&self) -> u64 {
+        self.accepted_sequence + self.unaccepted_sizes.len() as u64 + 1
+    }
+
+    fn request_retransmission(&mut self, refusal: Option<Error>) -> server_message::Kind {
+        self.awaits_retransmission = true;
+        server_message::Kind::Retransmit(Retransmit { accepted_sequence: self.accepted_sequence, refusal })
+    }
+}
+
+impl Node {
+    pub(crate) fn handle_send(&mut self, connection_id: ConnectionId, send: Send) -> Result<(), Error> {
+        if send.send_sequence.saturating_sub(send.confirmed_sequence) > SEND_WINDOW {
+            let message =
+                format!("send_sequence {} is over {SEND_WINDOW} above confirmed_sequence", send.send_sequence);
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
+        let (shard_id, device, origin) = (session.shard_id, session.device, session.build_origin());
+        let tracker = &mut session.sends;
+        if send.send_sequence <= tracker.accepted_sequence {
+            self.schedule_send_ack(shard_id, device, None);
+            return Ok(());
+        }
+        if send.send_sequence != tracker.next_sequence() {
+            if send.send_sequence > tracker.next_sequence() && !tracker.awaits_retransmission {
+                let message = tracker.request_retransmission(None);
+                self.connections.queue_message(connection_id, message);
+            }
+            return Ok(());
+        }
+
+        let is_sending = !tracker.unaccepted_sizes.is_empty();
+        let command = prepare_send(origin, send);
+        let admission = self.admit_send(shard_id, command.send.as_ref(), is_sending);
+        let tracker = &mut self.connections.get_session(connection_id).expect("the session was found above").sends;
+        if let Err(refusal) = admission {
+            let message = tracker.request_retransmission(Some(refusal));
+            self.connections.queue_message(connection_id, message);
+            self.counters.refused_send_count += 1;
+            return Ok(());
+        }
+        let size = command.encoded_len();
+        let load = &mut self.replicas.get_mut(&shard_id).expect("a session's shard is local").send_load;
+        load.connection_count += usize::from(!is_sending);
+        load.bytes += size;
+        tracker.unaccepted_sizes.push_back(size as u32);
+        tracker.awaits_retransmission = false;
+        if !is_sending && tracker.progressed_at.replace(self.now.instant).is_none() {
+            self.sending_connections.push(connection_id);
+        }
+        self.submissions.submit(shard_id, command::Kind::AcceptSend(command), self.now.instant);
+        Ok(())
+    }
+
+    pub(crate) fn handle_send_accepted(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
+        let replica = self.replicas.get_mut(&shard_id).expect("an applied shard is local");
+        let Some(session) = replica.find_connection(device).and_then(|id| self.connections.get_session(id)) else {
+            return;
+        };
+        let tracker = &mut session.sends;
+        tracker.release_through(send_sequence, &mut replica.send_load);
+        tracker.accepted_sequence = send_sequence;
+        tracker.progressed_at = tracker.progressed_at.map(|_| self.now.instant);
+        self.counters.accepted_send_count += 1;
+    }
+
+    pub(crate) fn handle_send_deferred(&mut self, shard_id: ShardId, device: DeviceAddress, reason: &str) {
+        if let Some(connection_id) = self.replicas[&shard_id].find_connection(device) {
+            self.counters.refused_send_count += 1;
+            self.abandon_unaccepted_sends(connection_id, Some(build_overload_error(reason)));
+        }
+    }
+
+    /// Makes the device's next frame include a `SendAck`, with the result of `result_sequence` if one is given.
+    pub(crate) fn schedule_send_ack(&mut self, shard_id: ShardId, device: DeviceAddress, result_sequence: Option<u64>) {
+        let Some(connection_id) = self.replicas[&shard_id].find_connection(device) else { return };
+        self.connections.schedule_write(connection_id);
+        if let Some(session) = self.connections.get_session(connection_id) {
+            session.sends.needs_ack = true;
+            session.sends.unreported_result_sequences.extend(result_sequence);
+        }
+    }
+
+    pub(crate) fn write_send_ack(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
+        let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
+        if !std::mem::take(&mut session.sends.needs_ack) {
+            return Ok(());
+        }
+        let shard = &mut self.replicas.get_mut(&session.shard_id).expect("a session's shard is local").shard;
+        let account = shard.load_account(session.device.account_id)?;
+        let device = account.and_then(|account| account.find_device(session.device.device_index));
+        let result_sequences = std::mem::take(&mut session.sends.unreported_result_sequences);
+        let ack = device
+            .expect("a connected device is active")
+            .sends
+            .build_ack(|sequence| result_sequences.contains(&sequence));
+        self.output.write_device_message(connection_id, server_message::Kind::SendAck(ack));
+        Ok(())
+    }
+
+    /// Asks the device for its unaccepted sends again, if it has any. The shard drops those that were not lost.
+    pub(crate) fn abandon_unaccepted_sends(&mut self, connection_id: ConnectionId, refusal: Option<Error>) {
+        let Some(session) = self.connections.get_session(connection_id) else { return };
+        if !session.sends.unaccepted_sizes.is_empty() {
+            let replica = self.replicas.get_mut(&session.shard_id).expect("a session's shard is local");
+            session.sends.release_through(u64::MAX, &mut replica.send_load);
+            let message = session.sends.request_retransmission(refusal);
+            self.connections.queue_message(connection_id, message);
+        }
+    }
+
+    /// Repairs the connections whose sends have stalled.
+    pub(crate) fn check_sending_connections(&mut self) {
+        let now = self.now.instant;
+        let mut connection_ids = std::mem::take(&mut self.sending_connections);
+        connection_ids.retain(|&connection_id| {
+            let Some(session) = self.connections.get_session(connection_id) else { return false };
+            if session.sends.unaccepted_sizes.is_empty() {
+                session.sends.progressed_at = None;
+                return false;
+            }
+            let (shard_id, stall) = (session.shard_id, now - session.sends.progressed_at.unwrap_or(now));
+            if self.replicas[&shard_id].unavailable_since.is_some_and(|since| now >= since + UNAVAILABLE_TIMEOUT) {
+                self.redirect_connection(connection_id, shard_id, true);
+            } else if stall >= RETRANSMIT_TIMEOUT {
+                self.abandon_unaccepted_sends(connection_id, None);
+            } else if stall >= STALL_TIMEOUT {
+                self.router.search_leader(shard_id, now, &mut self.output);
+            }
+            true
+        });
+        self.sending_connections = connection_ids;
+    }
+
+    /// Refuses a send for now, before it costs a log entry. A device that is already sending has a slot.
+    fn admit_send(&self, shard_id: ShardId, send: Option<&Send>, is_sending: bool) -> Result<(), Error> {
+        let replica = &self.replicas[&shard_id];
+        let (load, outbox) = (&replica.send_load, replica.shard.outbox());
+        let mut recipients = send.iter().flat_map(|send| &send.recipients);
+        if self.get_shard_disk_level(shard_id) != DiskLevel::Normal {
+            let error = Error::new(ErrorCode::DiskFull, format!("a disk of shard {shard_id} is almost full"));
+            Err(error.with_retry_delay(DISK_RETRY_DELAY))
+        } else if !is_sending && load.connection_count >= self.options.max_sending_connection_count {
+            Err(build_overload_error("too many devices of the shard are sending"))
+        } else if load.bytes >= if is_sending { MAX_UNACCEPTED_BYTES / 2 } else { MAX_UNACCEPTED_BYTES } {
+            Err(build_overload_error("too many sends wait for the shard's log"))
+        } else if outbox.total_bytes() >= MAX_DESTINATION_BYTES
+            && recipients.any(|recipient| outbox.get_queued_bytes(&recipient.account_id) >= MAX_DESTINATION_BYTES)
+        {
+            Err(build_overload_error("too many sends wait for a recipient's shard"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn build_overload_error(reason: &str) -> Error {
+    Error::new(ErrorCode::Overloaded, reason).with_retry_delay(OVERLOAD_RETRY_DELAY)
+}

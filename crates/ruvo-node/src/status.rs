@@ -1,0 +1,131 @@
+//! What an operator can inspect.
+
+use ruvo_protocol::{AccountId, DeviceIndex, NodeId, ShardId};
+use ruvo_replication::ReplicaStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::node::{Node, NodeError};
+use crate::peer_wire::DiskLevel;
+
+/// A node and its replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// This node.
+    pub node_id: NodeId,
+    /// Whether every replica is a current voter with a leader.
+    pub ready: bool,
+    /// The shards that the node leads.
+    pub leader_count: usize,
+    /// Device connections, logged in or not.
+    pub connection_count: usize,
+    /// Whether the node's shards refuse sends because its disk is almost full.
+    pub is_disk_low: bool,
+    /// Totals since the process started.
+    #[serde(flatten)]
+    pub counters: Counters,
+    /// Raft's and the WAL's totals since the process started.
+    pub replication: ruvo_replication::Counters,
+    /// In order of `shard_id`.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// Events on this node's connections.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// Completed logins.
+    pub login_count: u64,
+    /// Sends that consumed their sequence.
+    pub accepted_send_count: u64,
+    /// Retryable refusals of sends.
+    pub refused_send_count: u64,
+    /// Envelopes written to devices.
+    pub delivered_envelope_count: u64,
+    /// `ResyncRequired` messages.
+    pub resync_required_count: u64,
+}
+
+/// One replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// The replica's shard.
+    pub shard_id: ShardId,
+    /// Its Raft state.
+    pub replica: ReplicaStatus,
+    /// 0 until the shard first loses data.
+    pub epoch: u64,
+    /// The operations that wait for other shards.
+    pub outbox_operation_count: usize,
+    /// The accounts with a device connected to this replica.
+    pub connected_account_count: usize,
+    /// The memory of changes that are not yet in the store.
+    pub unstored_bytes: usize,
+}
+
+/// An account, as one replica of its home shard has applied it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AccountStatus {
+    /// The home shard.
+    pub shard_id: ShardId,
+    /// The number of entries in the device list.
+    pub device_list_version: u32,
+    /// One per active device.
+    pub mailboxes: Vec<MailboxStatus>,
+}
+
+/// One device's mailbox and sends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MailboxStatus {
+    /// The device within its account.
+    pub device_index: DeviceIndex,
+    /// The highest sequence that the device acknowledged.
+    pub trimmed_sequence: u64,
+    /// The sequence of the last envelope.
+    pub last_sequence: u64,
+    /// The sequence of the device's last accepted send.
+    pub accepted_send_sequence: u64,
+    /// Its accepted sends that wait for other shards.
+    pub pending_send_count: usize,
+}
+
+impl Node {
+    /// Returns the node's status.
+    pub fn status(&self) -> NodeStatus {
+        let shards = self.replicas.iter().map(|(&shard_id, replica)| ShardStatus {
+            shard_id,
+            replica: self.replication.replica_status(shard_id),
+            epoch: replica.shard.epoch(),
+            outbox_operation_count: replica.shard.outbox().operation_count(),
+            connected_account_count: replica.devices.len(),
+            unstored_bytes: replica.shard.modified_bytes() + replica.shard.checkpoint_bytes(),
+        });
+        NodeStatus {
+            node_id: self.node_id,
+            ready: self.replicas.values().all(|replica| replica.unavailable_since.is_none()),
+            leader_count: self.replicas.values().filter(|replica| replica.is_leader).count(),
+            connection_count: self.connections.by_id.len(),
+            is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,
+            counters: self.counters,
+            replication: self.replication.counters(),
+            shards: shards.collect(),
+        }
+    }
+
+    /// Returns the account, unless it does not exist or its home shard has no replica on this node.
+    pub fn inspect_account(&mut self, account_id: AccountId) -> Result<Option<AccountStatus>, NodeError> {
+        let shard_id = self.cluster_map.find_shard(account_id.shard_hash()).shard_id;
+        let Some(replica) = self.replicas.get_mut(&shard_id) else { return Ok(None) };
+        let Some(account) = replica.shard.load_account(account_id)? else { return Ok(None) };
+        let mailboxes = account.devices().iter().map(|device| MailboxStatus {
+            device_index: device.index,
+            trimmed_sequence: device.mailbox.trimmed_sequence(),
+            last_sequence: device.mailbox.last_sequence(),
+            accepted_send_sequence: device.sends.accepted_sequence,
+            pending_send_count: device.sends.pending_sequences.len(),
+        });
+        Ok(Some(AccountStatus {
+            shard_id,
+            device_list_version: account.device_list_version(),
+            mailboxes: mailboxes.collect(),
+        }))
+    }
+}

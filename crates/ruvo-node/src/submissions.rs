@@ -1,0 +1,123 @@
+//! Batches commands per shard, and hands each batch to the shard's leader as one log entry.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::ShardId;
+use ruvo_replication::ProposeError;
+use ruvo_shard::format::{Command, command};
+
+use crate::node::Node;
+use crate::peer_wire::{Submit, peer_message};
+
+/// The tag of `LogEntry.commands`.
+const COMMANDS_TAG: u32 = 1;
+/// Commands are merged into entries of up to this size. A larger command is an entry by itself.
+const ENTRY_BYTES: usize = 512 << 10;
+/// The commands that wait for one shard's log. Further ones are dropped, and their senders repeat them.
+const MAX_QUEUE_BYTES: usize = 32 << 20;
+/// The time after which a batch that Raft refused is proposed again.
+const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+/// The commands that have not yet been proposed or sent to a leader.
+#[derive(Default)]
+pub struct Submissions {
+    queues: BTreeMap<ShardId, Queue>,
+}
+
+struct Queue {
+    /// Batches that Raft refused, which precede `batches`.
+    refused_batches: VecDeque<Bytes>,
+    /// Encoded log entries.
+    batches: VecDeque<Vec<u8>>,
+    total_bytes: usize,
+    deadline: Instant,
+}
+
+impl Submissions {
+    /// Queues a command that may wait until `deadline` for others to share its entry.
+    pub fn submit(&mut self, shard_id: ShardId, kind: command::Kind, deadline: Instant) {
+        let command = Command { kind: Some(kind) };
+        let command_size = command.encoded_len();
+        let size = prost::encoding::key_len(COMMANDS_TAG) + prost::length_delimiter_len(command_size) + command_size;
+        if let Some(batch) = self.reserve(shard_id, size, deadline) {
+            prost::encoding::message::encode(COMMANDS_TAG, &command, batch);
+        }
+    }
+
+    /// Queues the encoded commands of another node.
+    pub fn submit_encoded(&mut self, shard_id: ShardId, commands: &[u8], now: Instant) {
+        if let Some(batch) = self.reserve(shard_id, commands.len(), now) {
+            batch.extend_from_slice(commands);
+        }
+    }
+
+    /// The time at which the next queue is due.
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.queues.values().map(|queue| queue.deadline).min()
+    }
+
+    fn reserve(&mut self, shard_id: ShardId, size: usize, deadline: Instant) -> Option<&mut Vec<u8>> {
+        let queue = self.queues.entry(shard_id).or_insert_with(|| Queue {
+            refused_batches: VecDeque::new(),
+            batches: VecDeque::new(),
+            total_bytes: 0,
+            deadline,
+        });
+        if size == 0 || queue.total_bytes >= MAX_QUEUE_BYTES {
+            return None;
+        }
+        queue.deadline = queue.deadline.min(deadline);
+        queue.total_bytes += size;
+        if queue.batches.back().is_none_or(|batch| batch.len() + size > ENTRY_BYTES) {
+            queue.batches.push_back(Vec::new());
+        }
+        let batch = queue.batches.back_mut()?;
+        batch.reserve(size);
+        Some(batch)
+    }
+}
+
+impl Queue {
+    fn pop_batch(&mut self) -> Option<Bytes> {
+        let batch = self.refused_batches.pop_front().or_else(|| {
+            let mut batch = self.batches.pop_front()?;
+            // Mailboxes keep slices of the entry, and would keep its spare capacity too.
+            batch.shrink_to_fit();
+            Some(batch.into())
+        })?;
+        self.total_bytes -= batch.len();
+        Some(batch)
+    }
+}
+
+impl Node {
+    /// Proposes or sends each queue that is due.
+    pub(crate) fn flush_submissions(&mut self) {
+        let mut queues = std::mem::take(&mut self.submissions.queues);
+        queues.retain(|&shard_id, queue| queue.deadline > self.now.instant || !self.flush_queue(shard_id, queue));
+        self.submissions.queues = queues;
+    }
+
+    /// Returns whether the queue is now empty.
+    fn flush_queue(&mut self, shard_id: ShardId, queue: &mut Queue) -> bool {
+        let is_leader = self.replicas.get(&shard_id).is_some_and(|replica| replica.is_leader);
+        while let Some(commands) = queue.pop_batch() {
+            if !is_leader {
+                let submit = peer_message::Kind::Submit(Submit { shard_id: shard_id.0, commands });
+                self.router.send_to_leader(shard_id, submit, self.now.instant, &mut self.output);
+                continue;
+            }
+            let Some(commands) = self.remove_unstorable_commands(shard_id, commands) else { continue };
+            if let Err(ProposeError::Overloaded) = self.replication.propose(shard_id, commands.clone()) {
+                queue.total_bytes += commands.len();
+                queue.refused_batches.push_front(commands);
+                queue.deadline = self.now.instant + PROPOSAL_RETRY_DELAY;
+                return false;
+            }
+        }
+        true
+    }
+}

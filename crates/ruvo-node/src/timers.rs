@@ -1,0 +1,84 @@
+//! Periodic work: timeouts, and the time entries that drive retention.
+
+use std::time::Duration;
+
+use ruvo_protocol::wire::{Error, ErrorCode};
+use ruvo_shard::format::{AdvanceTime, command};
+
+use crate::connection::ConnectionState;
+use crate::node::Node;
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// After this long without an answer from a shard, the node asks the shard's replicas who leads it.
+pub const STALL_TIMEOUT: Duration = Duration::from_millis(150);
+pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
+pub const IDLE_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+/// All devices are redirected from a replica that has been unavailable for this long. An election takes less.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The time entries per retention period. An envelope expires up to two of their intervals late.
+const TIME_ENTRY_COUNT: u32 = 100;
+const MIN_TIME_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Added to the start of an envelope's age, since the peers' clocks are known with some delay.
+const CLOCK_MARGIN_MS: u64 = 500;
+
+impl Node {
+    pub(crate) fn run_tick(&mut self) {
+        self.check_sending_connections();
+        self.check_streams();
+        self.check_requests();
+        self.redirect_from_unavailable_replicas();
+        self.submit_time_entries();
+        self.close_expired_connections();
+    }
+
+    fn redirect_from_unavailable_replicas(&mut self) {
+        let now = self.now.instant;
+        let unavailable = self.replicas.iter().filter(|(_, replica)| {
+            replica.unavailable_since.is_some_and(|since| now >= since + UNAVAILABLE_TIMEOUT)
+                && (!replica.devices.is_empty() || replica.read_checks.has_waiters())
+        });
+        for shard_id in unavailable.map(|(&shard_id, _)| shard_id).collect::<Vec<_>>() {
+            self.redirect_shard_connections(shard_id);
+        }
+    }
+
+    fn submit_time_entries(&mut self) {
+        let (now, retention) = (self.now, self.cluster_map.retention);
+        for (&shard_id, replica) in &mut self.replicas {
+            if !replica.is_forwarding() || now.instant < replica.next_time_entry_at {
+                continue;
+            }
+            let read_clock = |&node_id| match node_id == self.node_id {
+                true => Some(now.wall_time_ms),
+                false => self.replication.peer_wall_time_ms(node_id, now),
+            };
+            let mut clocks_ms: Vec<u64> = replica.nodes.iter().filter_map(read_clock).collect();
+            let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
+            if let Some(mut time) = AdvanceTime::from_clocks(&mut clocks_ms, replica.nodes.len(), retention_ms) {
+                time.latest_ms = time.latest_ms.saturating_add(CLOCK_MARGIN_MS);
+                self.submissions.submit(shard_id, command::Kind::AdvanceTime(time), now.instant);
+                replica.next_time_entry_at = now.instant + MIN_TIME_ENTRY_INTERVAL.max(retention / TIME_ENTRY_COUNT);
+            }
+        }
+    }
+
+    fn close_expired_connections(&mut self) {
+        let now = self.now.instant;
+        while let Some((_, connection_id)) = self.login_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            let connection = self.connections.by_id.get(&connection_id);
+            if connection.is_some_and(|connection| !matches!(connection.state, ConnectionState::LoggedIn(_))) {
+                let message = format!("the login did not complete within {LOGIN_TIMEOUT:?}");
+                self.close_with_error(connection_id, Error::new(ErrorCode::Unavailable, message));
+            }
+        }
+        if now >= self.next_idle_sweep_at {
+            self.next_idle_sweep_at = now + IDLE_SWEEP_INTERVAL;
+            for connection_id in self.connections.find_all(|connection| now >= connection.last_frame_at + IDLE_TIMEOUT)
+            {
+                let message = format!("the connection was silent for {IDLE_TIMEOUT:?}");
+                self.close_with_error(connection_id, Error::new(ErrorCode::Unavailable, message));
+            }
+        }
+    }
+}
