@@ -25,6 +25,8 @@ struct Peer {
     is_due: bool,
     /// When the last message arrived, and the peer's wall clock in it.
     last_contact: Option<(Instant, u64)>,
+    /// When its connection closed, until that has been checked again.
+    disconnection: Option<Instant>,
 }
 
 impl Peers {
@@ -81,10 +83,19 @@ impl Peers {
         self.peers.get_mut(&node).map(|peer| peer.last_contact = Some((now.instant, wall_time_ms))).is_some()
     }
 
-    pub fn forget_contact(&mut self, node: NodeId) {
+    pub fn record_disconnection(&mut self, node: NodeId, now: Now) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.last_contact = None;
+            (peer.last_contact, peer.disconnection) = (None, Some(now.instant));
         }
+    }
+
+    /// Returns the peers whose last messages arrived just after their disconnection, and so made them seem alive.
+    pub fn take_late_disconnections(&mut self, now: Now, tick_interval: Duration) -> Vec<NodeId> {
+        let late_nodes = self.peers.iter_mut().filter_map(|(&node, peer)| {
+            let disconnection = peer.disconnection.take_if(|instant| now.instant >= *instant + 2 * tick_interval)?;
+            peer.last_contact.take_if(|(instant, _)| *instant < disconnection + tick_interval / 2).map(|_| node)
+        });
+        late_nodes.collect()
     }
 
     /// Extrapolates the wall clock of `node` from a message that is at most `max_age` old.

@@ -109,8 +109,8 @@ impl Replication {
     }
 
     /// Starts elections for the shards that `node` leads. They fail harmlessly if a majority still reaches it.
-    pub fn handle_peer_disconnected(&mut self, node: NodeId, _now: Now) {
-        self.context.peers.forget_contact(node);
+    pub fn handle_peer_disconnected(&mut self, node: NodeId, now: Now) {
+        self.context.peers.record_disconnection(node, now);
         self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
     }
 
@@ -147,6 +147,9 @@ impl Replication {
         self.context.wall_time_ms = now.wall_time_ms;
         self.context.peers.mark_all_due();
         self.update_all_replicas(Replica::tick);
+        for node in self.context.peers.take_late_disconnections(now, self.context.options.tick_interval) {
+            self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
+        }
 
         if let Some(position) = self.replicas.values().map(Replica::find_oldest_record).min() {
             let job = self.context.wal_writer.start_release(position);

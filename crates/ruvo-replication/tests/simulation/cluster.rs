@@ -1,0 +1,344 @@
+//! Machines, a network and a clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use bytes::{BufMut, Bytes};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_replication::{JobResult, OpenError, Options, ReplicaStatus, Replication};
+use ruvo_storage::{Job, JobQueue, SimulatedDisk};
+
+use crate::checker::{Checker, History};
+use crate::process::{Effect, Process};
+
+pub struct Cluster {
+    pub machines: Vec<Machine>,
+    pub groups: Vec<Vec<NodeId>>,
+    pub options: Options,
+    pub network: Network,
+    pub checker: Checker,
+    pub random: ChaCha8Rng,
+    pub time_ms: u64,
+    /// The sender, the receiver and the bytes of each message, while it is `Some`.
+    pub recorded_messages: Option<Vec<(NodeId, usize, Bytes)>>,
+    start: Instant,
+    /// By time and then in the order of insertion.
+    inputs: BTreeMap<(u64, u64), (usize, Input)>,
+    last_id: u64,
+}
+
+pub struct Machine {
+    pub disk: SimulatedDisk,
+    pub process: Option<Process>,
+    pub paused_until_ms: u64,
+    pub max_job_ms: u64,
+    /// A disk failure has been injected, and has not ended the process yet.
+    pub will_exit: bool,
+    /// What arrived during the pause.
+    deferred_inputs: Vec<Input>,
+    start_count: u64,
+}
+
+#[derive(Default)]
+pub struct Network {
+    /// Each is a sender and a receiver.
+    pub cut_links: BTreeSet<(usize, usize)>,
+    pub loss_probability: f64,
+    pub duplicate_probability: f64,
+    /// With 0, messages arrive in order.
+    pub max_jitter_ms: u64,
+    /// A delayed message arrives up to 5 s late, which may be after a restart.
+    pub delay_probability: f64,
+}
+
+enum Input {
+    Message(NodeId, Bytes),
+    Connection { peer: NodeId, is_connected: bool },
+    Job { start_count: u64, job: Job<JobResult> },
+    JobResult { start_count: u64, result: JobResult },
+}
+
+impl Machine {
+    /// Makes the disk fail, which ends the process, after `operation_count` more modifications.
+    pub fn fail_after(&mut self, operation_count: u64) {
+        self.disk.fail_after(operation_count);
+        self.will_exit = true;
+    }
+}
+
+impl Cluster {
+    /// Bootstraps and starts `node_count` nodes. Shard N prefers node N, and has replicas on the nodes after it.
+    pub fn new(seed: u64, node_count: usize, shard_count: usize, replica_count: usize, options: Options) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let create_machine = |_| Machine {
+            disk: SimulatedDisk::new(random.random()),
+            process: None,
+            paused_until_ms: 0,
+            max_job_ms: 2,
+            will_exit: false,
+            deferred_inputs: Vec::new(),
+            start_count: 0,
+        };
+        let create_group =
+            |first| (first..first + replica_count).map(|node| NodeId((node % node_count) as u32)).collect();
+        let mut cluster = Self {
+            machines: (0..node_count).map(create_machine).collect(),
+            groups: (0..shard_count).map(create_group).collect(),
+            options,
+            network: Network::default(),
+            checker: Checker::default(),
+            random,
+            time_ms: 0,
+            recorded_messages: None,
+            start: Instant::now(),
+            inputs: BTreeMap::new(),
+            last_id: 0,
+        };
+        for node in 0..node_count {
+            let storage = cluster.machines[node].disk.open().unwrap();
+            Replication::bootstrap(&storage, NodeId(node as u32), cluster.list_groups(node)).unwrap();
+            cluster.start_node(node);
+        }
+        cluster
+    }
+
+    pub fn now(&self) -> Now {
+        Now {
+            instant: self.start + Duration::from_millis(self.time_ms),
+            wall_time_ms: 1_800_000_000_000 + self.time_ms,
+        }
+    }
+
+    pub fn list_groups(&self, node: usize) -> Vec<(ShardId, Vec<NodeId>)> {
+        let groups = (0..).map(ShardId).zip(self.groups.iter().cloned());
+        groups.filter(|(_, members)| members.contains(&NodeId(node as u32))).collect()
+    }
+
+    /// Starts a process unless one runs. It fails to start if it finds corruption.
+    pub fn start_node(&mut self, node: usize) {
+        if self.machines[node].process.is_some() {
+            return;
+        }
+        let (groups, now, seed) = (self.list_groups(node), self.now(), self.random.random());
+        let machine = &mut self.machines[node];
+        machine.start_count += 1;
+        let result = machine.disk.open().map_err(OpenError::from).and_then(|storage| {
+            let replication =
+                Replication::open(NodeId(node as u32), groups, storage.clone(), self.options.clone(), now, seed)?;
+            Ok(Process::new(replication, storage))
+        });
+        match result {
+            Ok(process) => {
+                machine.process = Some(process);
+                self.notify_peers(node, true);
+                self.flush_node(node);
+            }
+            Err(error) => self.handle_failure(node, &error),
+        }
+    }
+
+    /// Kills the process. Its peers notice only if `closes_connections`.
+    pub fn stop_node(&mut self, node: usize, closes_connections: bool) {
+        let machine = &mut self.machines[node];
+        machine.disk.crash_process();
+        (machine.paused_until_ms, machine.will_exit) = (0, false);
+        if machine.process.take().is_some() && closes_connections {
+            self.notify_peers(node, false);
+        }
+    }
+
+    pub fn isolate_node(&mut self, node: usize) {
+        self.network.cut_links.extend((0..self.machines.len()).flat_map(|peer| [(node, peer), (peer, node)]));
+    }
+
+    /// Tells the other nodes that their connection to `node` has opened or closed.
+    pub fn notify_peers(&mut self, node: usize, is_connected: bool) {
+        for peer in (0..self.machines.len()).filter(|&peer| peer != node) {
+            self.schedule_input(self.time_ms + 1, peer, Input::Connection { peer: NodeId(node as u32), is_connected });
+        }
+    }
+
+    /// Calls `update` as one round of inputs, unless the node is stopped or paused.
+    pub fn update_node<T>(&mut self, node: usize, update: impl FnOnce(&mut Process, Now) -> T) -> Option<T> {
+        let (now, machine) = (self.now(), &mut self.machines[node]);
+        let result = update(machine.process.as_mut().filter(|_| machine.paused_until_ms <= self.time_ms)?, now);
+        self.flush_node(node);
+        Some(result)
+    }
+
+    /// Proposes a unique entry on each replica of `shard` that considers itself the leader.
+    pub fn propose(&mut self, shard: ShardId, length: usize) {
+        for node in self.list_leaders(shard) {
+            self.last_id += 1;
+            let mut data = self.last_id.to_be_bytes().to_vec();
+            data.put_bytes(self.last_id as u8, length);
+            self.update_node(node, |process, _| process.replication.propose(shard, data.into()));
+        }
+    }
+
+    pub fn request_read(&mut self, node: usize, shard: ShardId) {
+        self.last_id += 1;
+        let (request_id, counts) = (self.last_id, self.checker.count_values(shard));
+        self.update_node(node, |process, _| {
+            process.pending_reads.insert(request_id, counts);
+            process.replication.request_read_index(shard, request_id);
+        });
+    }
+
+    pub fn get_status(&self, node: usize, shard: ShardId) -> Option<ReplicaStatus> {
+        Some(self.machines[node].process.as_ref()?.replication.replica_status(shard))
+    }
+
+    pub fn get_process(&self, node: usize) -> &Process {
+        self.machines[node].process.as_ref().expect("the node is running")
+    }
+
+    pub fn list_members(&self, shard: ShardId) -> Vec<usize> {
+        self.groups[shard.0 as usize].iter().map(|node| node.0 as usize).collect()
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.groups.len() as u32).map(ShardId)
+    }
+
+    pub fn list_leaders(&self, shard: ShardId) -> Vec<usize> {
+        let mut members = self.list_members(shard);
+        members.retain(|&node| self.get_status(node, shard).is_some_and(|status| status.is_leader));
+        members
+    }
+
+    /// Returns the history of `shard` if every replica is current and has applied the same whole log.
+    pub fn find_converged_history(&self, shard: ShardId) -> Option<&History> {
+        let mut histories = self.list_members(shard).into_iter().map(|node| {
+            self.get_status(node, shard).filter(|status| {
+                status.is_current && status.leader.is_some() && status.applied_index == status.last_index
+            })?;
+            Some(&self.get_process(node).shards[&shard].history)
+        });
+        let history = histories.next()??;
+        histories.all(|other| other == Some(history)).then_some(history)
+    }
+
+    pub fn is_converged(&self) -> bool {
+        self.list_shards().all(|shard| self.find_converged_history(shard).is_some())
+    }
+
+    /// Returns the milliseconds until `condition` held.
+    #[track_caller]
+    pub fn run_until(&mut self, timeout_ms: u64, mut condition: impl FnMut(&mut Self) -> bool) -> u64 {
+        let start_ms = self.time_ms;
+        while !condition(self) {
+            assert!(self.time_ms - start_ms < timeout_ms, "timeout after {timeout_ms} ms:\n{}", self.format_replicas());
+            self.run_for(5);
+        }
+        self.time_ms - start_ms
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.time_ms += 1;
+            let mut active_nodes = BTreeSet::new();
+            for node in 0..self.machines.len() {
+                if self.machines[node].paused_until_ms <= self.time_ms {
+                    for input in std::mem::take(&mut self.machines[node].deferred_inputs) {
+                        active_nodes.insert(node);
+                        self.handle_input(node, input);
+                    }
+                }
+            }
+            while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= self.time_ms) {
+                let (node, input) = entry.remove();
+                active_nodes.insert(node);
+                self.handle_input(node, input);
+            }
+            for node in 0..self.machines.len() {
+                let process = self.machines[node].process.as_ref();
+                let is_due = process.is_some_and(|process| process.replication.poll_timeout() <= self.now().instant);
+                if is_due || active_nodes.contains(&node) {
+                    self.update_node(node, |process, now| process.replication.handle_timeout(now));
+                }
+            }
+        }
+    }
+
+    fn handle_input(&mut self, node: usize, input: Input) {
+        let (now, machine) = (self.now(), &mut self.machines[node]);
+        let Some(process) = &mut machine.process else { return };
+        if machine.paused_until_ms > self.time_ms {
+            return machine.deferred_inputs.push(input);
+        }
+        let replication = &mut process.replication;
+        match input {
+            Input::Message(from, message) => replication.handle_peer_message(from, message, now).unwrap(),
+            Input::Connection { peer, is_connected: true } => replication.handle_peer_connected(peer, now),
+            Input::Connection { peer, is_connected: false } => replication.handle_peer_disconnected(peer, now),
+            Input::Job { start_count, .. } | Input::JobResult { start_count, .. }
+                if start_count != machine.start_count => {}
+            Input::Job { start_count, job } => match job.run() {
+                Ok(result) => self.schedule_input(self.time_ms + 1, node, Input::JobResult { start_count, result }),
+                Err(error) => self.handle_failure(node, &error.into()),
+            },
+            Input::JobResult { result, .. } => replication.handle_job_result(result, now),
+        }
+    }
+
+    fn flush_node(&mut self, node: usize) {
+        let now = self.now();
+        let Some(process) = &mut self.machines[node].process else { return };
+        process.replication.flush(now);
+        let effects = match process.handle_events(&mut self.checker) {
+            Ok(effects) => effects,
+            Err(error) => return self.handle_failure(node, &error.into()),
+        };
+        for effect in effects {
+            match effect {
+                Effect::Send(peer, message) => self.send_message(node, peer.0 as usize, message),
+                Effect::Run(job) => self.schedule_job(node, job),
+            }
+        }
+    }
+
+    fn handle_failure(&mut self, node: usize, error: &OpenError) {
+        let message = error.to_string();
+        assert!(!message.contains("the log of shard"), "node {node}: {message}");
+        self.stop_node(node, true);
+    }
+
+    fn send_message(&mut self, from: usize, to: usize, message: Bytes) {
+        if let Some(messages) = &mut self.recorded_messages {
+            messages.push((NodeId(from as u32), to, message.clone()));
+        }
+        if self.network.cut_links.contains(&(from, to)) || self.random.random_bool(self.network.loss_probability) {
+            return;
+        }
+        for _ in 0..=u32::from(self.random.random_bool(self.network.duplicate_probability)) {
+            let is_delayed = self.random.random_bool(self.network.delay_probability);
+            let delay_ms = self.random.random_range(0..=if is_delayed { 5000 } else { self.network.max_jitter_ms });
+            self.schedule_input(self.time_ms + 1 + delay_ms, to, Input::Message(NodeId(from as u32), message.clone()));
+        }
+    }
+
+    fn schedule_job(&mut self, node: usize, job: Job<JobResult>) {
+        let Machine { process: Some(process), max_job_ms, start_count, .. } = &mut self.machines[node] else { return };
+        let queue_end_ms = process.queue_end_ms.entry(job.queue).or_default();
+        let start_ms = if job.queue == JobQueue::StoreRead { self.time_ms } else { self.time_ms.max(*queue_end_ms) };
+        *queue_end_ms = start_ms + self.random.random_range(1..=*max_job_ms);
+        let (end_ms, start_count) = (*queue_end_ms, *start_count);
+        self.schedule_input(end_ms, node, Input::Job { start_count, job });
+    }
+
+    fn schedule_input(&mut self, time_ms: u64, node: usize, input: Input) {
+        self.last_id += 1;
+        self.inputs.insert((time_ms, self.last_id), (node, input));
+    }
+
+    fn format_replicas(&self) -> String {
+        let replicas =
+            self.list_shards().flat_map(|shard| self.list_members(shard).into_iter().map(move |node| (shard, node)));
+        replicas
+            .map(|(shard, node)| format!("shard {shard} node {node}: {:?}\n", self.get_status(node, shard)))
+            .collect()
+    }
+}

@@ -1,0 +1,62 @@
+//! Input that no correct peer or operator produces.
+
+use bytes::Bytes;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use ruvo_protocol::NodeId;
+use ruvo_replication::{OpenError, Options, PeerMessageError, Replication};
+use ruvo_storage::SimulatedDisk;
+
+use crate::scenarios::{SHARD, start_cluster};
+
+#[test]
+fn bootstrap_refuses_invalid_groups_and_used_disks() {
+    let storage = SimulatedDisk::new(1).open().unwrap();
+    let bootstrap = |members: &[u32]| {
+        Replication::bootstrap(&storage, NodeId(0), [(SHARD, members.iter().copied().map(NodeId).collect())])
+    };
+    assert!(matches!(bootstrap(&[1, 2]), Err(OpenError::InvalidGroup { .. })));
+    assert!(matches!(bootstrap(&[0, 0]), Err(OpenError::InvalidGroup { .. })));
+    assert!(bootstrap(&[0]).is_ok());
+    assert!(matches!(bootstrap(&[0]), Err(OpenError::AlreadyBootstrapped)));
+}
+
+#[test]
+fn messages_from_other_nodes_are_refused() {
+    let mut cluster = start_cluster(1, Options::default());
+    for node in [0, 7] {
+        let result = cluster
+            .update_node(0, |process, now| process.replication.handle_peer_message(NodeId(node), Bytes::new(), now));
+        assert!(matches!(result, Some(Err(PeerMessageError::UnknownPeer { .. }))));
+    }
+}
+
+/// The state machine is not checked, since an authenticated peer can make it apply anything.
+#[test]
+fn mutated_messages_cause_no_panic() {
+    for seed in 0..50 {
+        let mut cluster = start_cluster(seed, Options::default());
+        cluster.recorded_messages = Some(Vec::new());
+        cluster.stop_node(0, true);
+        cluster.machines[0].disk.wipe();
+        cluster.run_for(300);
+        cluster.start_node(0);
+        cluster.run_until(5000, |cluster| {
+            cluster.propose(SHARD, 0);
+            cluster.list_leaders(SHARD) == [0]
+        });
+        let (messages, now) = (cluster.recorded_messages.take().unwrap(), cluster.now());
+        for _ in 0..5000 {
+            let (from, to, message) = messages.choose(&mut cluster.random).unwrap();
+            let mut message = message.to_vec();
+            for _ in 0..cluster.random.random_range(1..4) {
+                let offset = cluster.random.random_range(0..message.len());
+                message[offset] = message[offset].wrapping_add_signed(cluster.random.random_range(-3..=3));
+            }
+            let replication = &mut cluster.machines[*to].process.as_mut().unwrap().replication;
+            let _ = replication.handle_peer_message(*from, message.into(), now);
+            replication.flush(now);
+            while replication.poll_event().is_some() {}
+        }
+    }
+}

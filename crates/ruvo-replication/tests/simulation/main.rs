@@ -1,0 +1,12 @@
+//! Runs the production replication code on simulated disks, under a seeded clock and network.
+//!
+//! `RUVO_SEEDS=0..20000 cargo test -p ruvo-replication random_faults` runs more seeds than the default.
+
+#![allow(clippy::unwrap_used)]
+
+mod checker;
+mod cluster;
+mod invalid_input;
+mod process;
+mod random_faults;
+mod scenarios;

@@ -1,0 +1,283 @@
+//! Random faults under load, then a check of liveness.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{ControlFlow, Range};
+use std::panic;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use ruvo_protocol::ShardId;
+use ruvo_replication::{Options, ReplicaCondition};
+use ruvo_storage::DiskImage;
+
+use crate::checker::History;
+use crate::cluster::{Cluster, Network};
+
+const DEFAULT_SEEDS: Range<u64> = 0..64;
+const FAULT_PHASE_MS: u64 = 30_000;
+/// A replica's condition is durable this long after it changed, even on the slowest disk.
+const SETTLE_MS: u64 = 2500;
+
+#[test]
+fn random_faults_lose_nothing_and_end_in_convergence() {
+    let seeds = std::env::var("RUVO_SEEDS").map_or(DEFAULT_SEEDS, |text| {
+        let (start, end) = text.split_once("..").expect("RUVO_SEEDS has the form START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let failed_seeds: Vec<_> =
+        seeds.into_par_iter().filter(|&seed| panic::catch_unwind(|| run_seed(seed)).is_err()).collect();
+    assert!(
+        failed_seeds.is_empty(),
+        "{} seeds failed: {:?}",
+        failed_seeds.len(),
+        &failed_seeds[..failed_seeds.len().min(20)]
+    );
+}
+
+#[test]
+fn equal_seeds_give_equal_runs() {
+    assert_eq!(run_seed(1), run_seed(1));
+}
+
+/// Odd seeds may lose a majority of the disks. Even seeds never do, so they must never change an epoch.
+fn run_seed(seed: u64) -> Vec<History> {
+    let mut random = ChaCha8Rng::seed_from_u64(!seed);
+    let &(node_count, replica_count) =
+        [(3, 3), (3, 3), (3, 3), (4, 3), (5, 5), (2, 2), (1, 1)].choose(&mut random).unwrap();
+    let mut choose_size = |sizes: &[u64]| *sizes.choose(&mut random).unwrap();
+    let options = Options {
+        max_cached_bytes: choose_size(&[0, 4 << 10, 1 << 20]),
+        max_uncommitted_bytes: choose_size(&[2 << 10, 1 << 20]),
+        max_unwritten_bytes: choose_size(&[4 << 10, 1 << 20]),
+        max_applied_bytes_per_flush: choose_size(&[1, 1 << 20]),
+        max_append_bytes: choose_size(&[1, 1 << 10, 1 << 20]),
+        checkpoint_distance_bytes: choose_size(&[8 << 10, 32 << 10]),
+        max_retained_wal_bytes: choose_size(&[4 << 10, 64 << 10, 1 << 20]),
+        max_retained_entry_count: choose_size(&[20, 1 << 20]) as usize,
+        snapshot_chunk_bytes: choose_size(&[1 << 10, 16 << 10]),
+        snapshot_bytes_per_second: choose_size(&[16 << 10, 1 << 20]),
+        max_incoming_snapshot_count: choose_size(&[1, 3]) as usize,
+        ..Options::default()
+    };
+    let mut cluster = Cluster::new(seed, node_count, random.random_range(1..=4), replica_count, options);
+    cluster.checker.permits_epoch_change = seed % 2 == 1;
+    let fault_probability = *[0.005, 0.02, 0.08].choose(&mut random).unwrap();
+    let mut run = Run { cluster, random, images: vec![Vec::new(); node_count], damages: BTreeMap::new() };
+    while run.cluster.time_ms < FAULT_PHASE_MS {
+        run.generate_load();
+        run.update_damages();
+        if run.random.random_bool(fault_probability) {
+            run.inject_fault();
+        }
+        let node = run.random.random_range(0..node_count);
+        if run.random.random_bool(0.05) {
+            run.cluster.start_node(node);
+        }
+        run.cluster.run_for(run.random.random_range(0..20));
+    }
+    run.check_liveness()
+}
+
+struct Run {
+    cluster: Cluster,
+    random: ChaCha8Rng,
+    images: Vec<Vec<DiskImage>>,
+    /// The nodes that have not recovered yet, and when that was last seen.
+    damages: BTreeMap<usize, (Damage, u64)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Damage {
+    Reboot,
+    DetectedLoss,
+    /// An old disk after a reboot, which the node cannot tell from a current one.
+    UndetectedLoss,
+}
+
+impl Run {
+    fn generate_load(&mut self) {
+        let shard = ShardId(self.random.random_range(0..self.cluster.groups.len() as u32));
+        let node = *self.cluster.list_members(shard).choose(&mut self.random).unwrap();
+        let is_enabled = self.random.random_bool(0.2);
+        match self.random.random_range(0..100) {
+            // The third shard is mostly idle.
+            0..70 if shard.0 == 2 => {}
+            0..72 => self.cluster.propose(shard, self.random.random_range(0..400)),
+            72..85 => self.cluster.request_read(node, shard),
+            85..93 => _ = self.cluster.update_node(node, |process, _| process.advance_checkpoint(shard)),
+            93..96 => {
+                _ = self.cluster.update_node(node, |process, _| process.replication.set_apply_paused(shard, is_enabled))
+            }
+            96..99 => {
+                self.cluster
+                    .update_node(node, |process, _| process.replication.set_commit_notification(shard, !is_enabled));
+            }
+            _ => self.images[node].push(self.cluster.machines[node].disk.save_image()),
+        }
+    }
+
+    fn inject_fault(&mut self) {
+        let Self { cluster, random, .. } = self;
+        let node_count = cluster.machines.len();
+        let (node, peer) = (random.random_range(0..node_count), random.random_range(0..node_count));
+        match random.random_range(0..24) {
+            0 | 1 => cluster.stop_node(node, random.random()),
+            2 | 3 => cluster.machines[node].fail_after(random.random_range(0..20)),
+            4 => cluster.machines[node].paused_until_ms = cluster.time_ms + random.random_range(0..3000),
+            5 => cluster.isolate_node(node),
+            6 => _ = cluster.network.cut_links.insert((node, peer)),
+            7..=10 => cluster.network.cut_links.clear(),
+            11 => cluster.notify_peers(node, false),
+            12 => cluster.machines[node].max_job_ms = *[1, 2, 20, 300].choose(random).unwrap(),
+            13 | 14 => {
+                cluster.network.loss_probability = *[0.0, 0.02, 0.3].choose(random).unwrap();
+                cluster.network.duplicate_probability = *[0.0, 0.2].choose(random).unwrap();
+                cluster.network.max_jitter_ms = *[0, 3, 80].choose(random).unwrap();
+                cluster.network.delay_probability = *[0.0, 0.05].choose(random).unwrap();
+            }
+            15 | 16 => self.cut_power(node),
+            17 => (0..node_count).for_each(|node| self.cut_power(node)),
+            18..=21 => self.damage_disk(node),
+            22 if cluster.checker.permits_epoch_change => self.force_recoveries(node),
+            _ if random.random_bool(0.3) => {
+                cluster.update_node(node, |process, _| process.replication.begin_shutdown());
+                cluster.machines[node].fail_after(30);
+            }
+            _ => {}
+        }
+    }
+
+    fn cut_power(&mut self, node: usize) {
+        if self.cluster.checker.permits_epoch_change || !self.has_other_damage(node, Damage::DetectedLoss) {
+            self.cluster.stop_node(node, false);
+            self.cluster.machines[node].disk.lose_power();
+            self.record_damage(node, Damage::Reboot);
+        }
+    }
+
+    fn damage_disk(&mut self, node: usize) {
+        let permits_loss = self.cluster.checker.permits_epoch_change;
+        let is_tolerated = self.cluster.groups[0].len() > 1 && !self.has_other_damage(node, Damage::Reboot);
+        // Only a node that has started since its last reboot has a sync counter.
+        if self.cluster.machines[node].process.is_none() || !(permits_loss || is_tolerated) {
+            return;
+        }
+        self.cluster.stop_node(node, self.random.random());
+        let disk = self.cluster.machines[node].disk.clone();
+        let image = self.images[node].choose(&mut self.random).cloned().unwrap_or_default();
+        let mut damage = Damage::DetectedLoss;
+        match self.random.random_range(0..5) {
+            0 => disk.wipe(),
+            1 => disk.truncate_random_file(),
+            2 if permits_loss => disk.flip_random_bit(),
+            // Nothing can detect a whole quorum of these.
+            3 if self.cluster.groups[0].len() > 1 && !self.has_other_damage(node, Damage::UndetectedLoss) => {
+                disk.restore_image(&image);
+                disk.reboot();
+                damage = Damage::UndetectedLoss;
+            }
+            _ => disk.restore_image(&image),
+        }
+        self.record_damage(node, damage);
+        self.cluster.start_node(node);
+    }
+
+    fn force_recoveries(&mut self, node: usize) {
+        for (shard, _) in self.cluster.list_groups(node) {
+            self.cluster.update_node(node, |process, now| process.replication.force_recovery(shard, false, now));
+        }
+    }
+
+    fn has_other_damage(&self, node: usize, min_damage: Damage) -> bool {
+        self.damages.iter().any(|(&other, &(damage, _))| other != node && damage >= min_damage)
+    }
+
+    fn record_damage(&mut self, node: usize, damage: Damage) {
+        let previous_damage = self.damages.get(&node).map_or(damage, |&(previous_damage, _)| previous_damage);
+        self.damages.insert(node, (damage.max(previous_damage), self.cluster.time_ms));
+    }
+
+    fn update_damages(&mut self) {
+        let cluster = &self.cluster;
+        self.damages.retain(|&node, (_, last_seen_ms)| {
+            let is_intact = |&(shard, _): &(ShardId, _)| {
+                cluster.get_status(node, shard).is_some_and(|status| status.condition == ReplicaCondition::Intact)
+            };
+            if cluster.machines[node].paused_until_ms > cluster.time_ms
+                || !cluster.list_groups(node).iter().all(is_intact)
+            {
+                *last_seen_ms = cluster.time_ms;
+            }
+            cluster.time_ms < *last_seen_ms + SETTLE_MS
+        });
+    }
+
+    /// Ends the faults. Every replica must become current, commit again, finish its reads and delete its garbage.
+    fn check_liveness(mut self) -> Vec<History> {
+        let cluster = &mut self.cluster;
+        cluster.network = Network::default();
+        for node in 0..cluster.machines.len() {
+            if cluster.machines[node].will_exit {
+                cluster.stop_node(node, true);
+            }
+            let shards = cluster.list_groups(node);
+            let machine = &mut cluster.machines[node];
+            machine.max_job_ms = 2;
+            if let Some(process) = &mut machine.process {
+                shards.iter().for_each(|&(shard, _)| process.replication.set_apply_paused(shard, false));
+            }
+        }
+        // Delayed messages arrive.
+        cluster.run_for(5000);
+        cluster.run_until(60_000, |cluster| {
+            (0..cluster.machines.len()).for_each(|node| cluster.start_node(node));
+            cluster.list_shards().for_each(|shard| restart_if_empty(cluster, shard));
+            let has_preferred_leader = |shard| cluster.list_leaders(shard) == cluster.list_members(shard)[..1];
+            cluster.is_converged()
+                && cluster.list_shards().all(has_preferred_leader)
+                && cluster
+                    .machines
+                    .iter()
+                    .flat_map(|machine| &machine.process)
+                    .all(|process| process.pending_reads.is_empty())
+        });
+
+        let mut histories = Vec::new();
+        for shard in cluster.list_shards() {
+            let history = cluster.find_converged_history(shard).unwrap().clone();
+            assert_eq!(history.values.len(), cluster.checker.count_values(shard)[&history.epoch], "entries were lost");
+            cluster.propose(shard, 0);
+            cluster.run_until(2000, |cluster| {
+                cluster.find_converged_history(shard).is_some_and(|latest| latest.values.len() > history.values.len())
+            });
+            histories.push(history);
+        }
+        cluster.run_until(10_000, |cluster| (0..cluster.machines.len()).all(|node| !has_garbage(cluster, node)));
+        histories
+    }
+}
+
+/// Acts as the operator of a shard whose disks are all empty.
+fn restart_if_empty(cluster: &mut Cluster, shard: ShardId) {
+    let members = cluster.list_members(shard);
+    if members.iter().all(|&node| cluster.get_status(node, shard).is_some_and(|status| status.last_index == 0)) {
+        assert!(cluster.checker.permits_epoch_change, "shard {shard} lost every entry");
+        for node in members {
+            cluster.update_node(node, |process, now| process.replication.force_recovery(shard, false, now));
+        }
+    }
+}
+
+/// Whether a shard has keys under two state prefixes.
+fn has_garbage(cluster: &Cluster, node: usize) -> bool {
+    let mut prefixes = BTreeSet::new();
+    let Some(process) = &cluster.machines[node].process else { return false };
+    // A damaged key ends the scan early.
+    let _ = process.storage.store.scan(b"s", b"t", &mut |key, _| {
+        prefixes.insert((key[1..5].to_vec(), key[5..9].to_vec()));
+        ControlFlow::Continue(())
+    });
+    prefixes.iter().map(|(shard, _)| shard).collect::<BTreeSet<_>>().len() < prefixes.len()
+}

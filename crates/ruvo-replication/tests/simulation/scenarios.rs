@@ -1,0 +1,273 @@
+//! Single faults with default timeouts, in virtual time.
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_replication::{
+    BackupError, ForceRecoveryError, Options, ProposeError, ReplicaCondition, restore_backup, write_backup,
+};
+use ruvo_storage::{SimulatedDisk, WalPosition};
+
+use crate::cluster::Cluster;
+
+pub const SHARD: ShardId = ShardId(0);
+
+/// Starts three nodes and three shards, and commits 20 entries to [`SHARD`], which node 0 leads.
+pub fn start_cluster(seed: u64, options: Options) -> Cluster {
+    let mut cluster = Cluster::new(seed, 3, 3, 3, options);
+    cluster.run_until(100, |cluster| cluster.is_converged());
+    run_load(&mut cluster, 20);
+    cluster.run_until(500, |cluster| cluster.is_converged());
+    cluster
+}
+
+/// Proposes one entry every 10 ms.
+fn run_load(cluster: &mut Cluster, entry_count: usize) {
+    for _ in 0..entry_count {
+        cluster.propose(SHARD, 500);
+        cluster.run_for(10);
+    }
+}
+
+fn count_committed(cluster: &Cluster) -> usize {
+    cluster.checker.count_values(SHARD).into_values().max().unwrap()
+}
+
+/// Returns the milliseconds until an entry that is proposed from now on is committed.
+fn measure_stall(cluster: &mut Cluster) -> u64 {
+    let initial_count = count_committed(cluster);
+    cluster.run_until(10_000, |cluster| {
+        cluster.propose(SHARD, 0);
+        count_committed(cluster) > initial_count
+    })
+}
+
+fn write_checkpoints(cluster: &mut Cluster) {
+    for (node, shard) in (0..3).flat_map(|node| (0..3).map(move |shard| (node, ShardId(shard)))) {
+        cluster.update_node(node, |process, _| (0..2).for_each(|_| process.advance_checkpoint(shard)));
+    }
+    cluster.run_for(300);
+}
+
+/// Starts every node, and returns the epoch and the number of entries on which they converge.
+fn restart_and_converge(cluster: &mut Cluster) -> (u64, usize) {
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    let history = cluster.find_converged_history(SHARD).unwrap();
+    (history.epoch, history.values.len())
+}
+
+fn wipe_node(cluster: &mut Cluster, node: usize) {
+    cluster.stop_node(node, true);
+    cluster.machines[node].disk.wipe();
+}
+
+#[test]
+fn failover_meets_its_deadlines() {
+    let measure_max_stall = |inject_fault: fn(&mut Cluster)| {
+        let stalls = (0..100).map(|seed| {
+            let mut cluster = start_cluster(seed, Options::default());
+            cluster.network.max_jitter_ms = 3;
+            cluster.run_for(seed);
+            inject_fault(&mut cluster);
+            measure_stall(&mut cluster)
+        });
+        stalls.max().unwrap()
+    };
+    let crash_ms = measure_max_stall(|cluster| cluster.stop_node(0, true));
+    let partition_ms = measure_max_stall(|cluster| cluster.isolate_node(0));
+    let shutdown_ms =
+        measure_max_stall(|cluster| _ = cluster.update_node(0, |process, _| process.replication.begin_shutdown()));
+    println!("longest stalls: crash {crash_ms} ms, partition {partition_ms} ms, shutdown {shutdown_ms} ms");
+    assert!(crash_ms <= 500 && partition_ms <= 1700 && shutdown_ms <= 100);
+}
+
+#[test]
+fn stalls_and_slow_disks_cause_no_election() {
+    let mut cluster = start_cluster(1, Options::default());
+    let term = cluster.get_status(0, SHARD).unwrap().term;
+    cluster.machines.iter_mut().for_each(|machine| machine.max_job_ms = 3000);
+    for round in 0..30 {
+        cluster.machines[round % 3].paused_until_ms = cluster.time_ms + 800;
+        run_load(&mut cluster, 90);
+        cluster.notify_peers(round % 3, round % 3 == 0);
+    }
+    let resume_ms = cluster.time_ms + 20_000;
+    cluster.machines.iter_mut().for_each(|machine| machine.paused_until_ms = resume_ms);
+    cluster.run_for(25_000);
+    assert_eq!(cluster.get_status(0, SHARD).unwrap().term, term);
+}
+
+#[test]
+fn idle_nodes_send_one_message_a_tick_and_do_not_sync() {
+    let mut cluster = start_cluster(1, Options::default());
+    let before = cluster.get_process(0).replication.counters();
+    cluster.run_for(10_000);
+    let after = cluster.get_process(0).replication.counters();
+    assert_eq!(after.peer_message_count - before.peer_message_count, 2 * 100);
+    assert_eq!(after.wal_append_count, before.wal_append_count);
+
+    let estimate_clock =
+        |cluster: &Cluster| cluster.get_process(0).replication.peer_wall_time_ms(NodeId(1), cluster.now());
+    assert_eq!(estimate_clock(&cluster), Some(cluster.now().wall_time_ms - 1));
+    cluster.isolate_node(1);
+    cluster.run_for(1200);
+    assert_eq!(estimate_clock(&cluster), None);
+}
+
+#[test]
+fn only_a_follower_that_asks_is_notified_of_commits() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.update_node(1, |process, _| process.replication.set_commit_notification(SHARD, true));
+    cluster.run_for(310 - cluster.time_ms % 100);
+    run_load(&mut cluster, 2);
+    let applied_counts = [0, 1, 2].map(|node| cluster.get_process(node).shards[&SHARD].history.values.len());
+    assert_eq!(applied_counts, [22, 22, 21]);
+}
+
+#[test]
+fn a_restarted_leader_catches_up_from_the_wal_and_leads_again() {
+    let mut cluster = start_cluster(1, Options { max_cached_bytes: 16 << 10, ..Options::default() });
+    cluster.stop_node(0, true);
+    run_load(&mut cluster, 1000);
+    write_checkpoints(&mut cluster);
+    restart_and_converge(&mut cluster);
+    assert_eq!(cluster.get_process(0).replication.counters().installed_snapshot_count, 0);
+    assert!(cluster.get_process(1).replication.counters().wal_read_bytes > 400_000);
+    cluster.run_until(3000, |cluster| cluster.list_leaders(SHARD) == [0]);
+}
+
+#[test]
+fn idle_and_leaderless_shards_do_not_retain_the_wal() {
+    let options =
+        Options { checkpoint_distance_bytes: 32 << 10, max_retained_wal_bytes: 64 << 10, ..Options::default() };
+    let mut cluster = Cluster::new(1, 4, 4, 3, options);
+    cluster.run_until(100, |cluster| cluster.is_converged());
+    // Shard 1 has replicas on nodes 1 to 3, so its entry cannot be committed.
+    [2, 3].into_iter().for_each(|node| cluster.stop_node(node, true));
+    cluster.propose(ShardId(1), 100);
+    run_load(&mut cluster, 2000);
+    assert!(cluster.get_process(1).storage.wal.count_bytes_from(WalPosition::default()) < 128 << 10);
+
+    cluster.stop_node(1, true);
+    cluster.start_node(1);
+    let status = cluster.get_status(1, ShardId(1)).unwrap();
+    assert_eq!(status.last_index, status.commit_index + 1);
+    cluster.start_node(3);
+    restart_and_converge(&mut cluster);
+    assert_eq!(cluster.find_converged_history(ShardId(1)).unwrap().values.len(), 1);
+}
+
+#[test]
+fn a_leader_without_a_quorum_refuses_proposals_beyond_its_limit() {
+    let mut cluster = start_cluster(1, Options { max_uncommitted_bytes: 1000, ..Options::default() });
+    cluster.isolate_node(0);
+    run_load(&mut cluster, 2);
+    let propose =
+        |cluster: &mut Cluster| cluster.update_node(0, |process, _| process.replication.propose(SHARD, "x".into()));
+    assert_eq!(propose(&mut cluster), Some(Err(ProposeError::Overloaded)));
+    cluster.run_for(2100);
+    assert_eq!(propose(&mut cluster), Some(Err(ProposeError::NotLeader)));
+}
+
+#[test]
+fn power_loss_on_every_node_keeps_the_epoch() {
+    let mut cluster = start_cluster(1, Options::default());
+    for node in 0..3 {
+        cluster.stop_node(node, false);
+        cluster.machines[node].disk.lose_power();
+    }
+    assert_eq!(restart_and_converge(&mut cluster), (0, 20));
+}
+
+#[test]
+fn an_empty_replica_does_not_help_a_stale_one_to_lead() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 5);
+    cluster.stop_node(0, true);
+    wipe_node(&mut cluster, 1);
+    [1, 2].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(10_000);
+    let status = cluster.get_status(1, SHARD).unwrap();
+    assert_eq!((status.condition, status.waiting_for), (ReplicaCondition::Lost, Some(NodeId(0))));
+    assert!(cluster.list_leaders(SHARD).is_empty());
+    assert_eq!(restart_and_converge(&mut cluster), (0, 25));
+}
+
+#[test]
+fn two_lost_disks_start_a_new_epoch() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 5);
+    [0, 1].into_iter().for_each(|node| wipe_node(&mut cluster, node));
+    assert!(matches!(restart_and_converge(&mut cluster), (1.., 20)));
+}
+
+#[test]
+fn a_forced_recovery_replaces_the_history_of_a_node_that_returns() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let force_recovery = |cluster: &mut Cluster, dry_run| {
+        cluster.update_node(1, |process, now| process.replication.force_recovery(SHARD, dry_run, now)).unwrap()
+    };
+    assert_eq!(force_recovery(&mut cluster, false), Err(ForceRecoveryError::NotWaiting { shard: SHARD }));
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 5);
+    write_checkpoints(&mut cluster);
+    cluster.stop_node(0, true);
+    wipe_node(&mut cluster, 1);
+    cluster.start_node(1);
+    assert!(matches!(force_recovery(&mut cluster, false), Err(ForceRecoveryError::NoQuorum { running_count: 1, .. })));
+
+    cluster.start_node(2);
+    cluster.run_for(500);
+    let plan = force_recovery(&mut cluster, true).unwrap();
+    assert_eq!((plan.source, &plan.abandoned_nodes[..]), (NodeId(2), &[NodeId(0)][..]));
+    cluster.run_for(3000);
+    assert!(cluster.list_leaders(SHARD).is_empty());
+    assert_eq!(force_recovery(&mut cluster, false), Ok(plan));
+    cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).unwrap().is_current);
+    run_load(&mut cluster, 1);
+    assert!(matches!(restart_and_converge(&mut cluster), (1.., 21)));
+}
+
+#[test]
+fn an_empty_cluster_waits_until_a_backup_is_restored() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    write_checkpoints(&mut cluster);
+    let snapshot = cluster.get_process(0).storage.store.snapshot();
+    run_load(&mut cluster, 5);
+    write_checkpoints(&mut cluster);
+    let mut backup = Vec::new();
+    assert_eq!(write_backup(&*snapshot, cluster.list_shards(), &mut backup).unwrap()[0].key_count, 20);
+
+    (0..3).for_each(|node| wipe_node(&mut cluster, node));
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(10_000);
+    assert!(cluster.list_leaders(SHARD).is_empty());
+
+    wipe_node(&mut cluster, 2);
+    restore_backup(&cluster.machines[2].disk.open().unwrap(), &mut &backup[..], |_| true).unwrap();
+    assert!(matches!(restart_and_converge(&mut cluster), (1.., 20)));
+}
+
+#[test]
+fn a_damaged_backup_is_refused() {
+    let mut cluster = start_cluster(1, Options::default());
+    write_checkpoints(&mut cluster);
+    let storage = &cluster.get_process(0).storage;
+    let mut backup = Vec::new();
+    write_backup(&*storage.store.snapshot(), cluster.list_shards(), &mut backup).unwrap();
+    assert!(matches!(restore_backup(storage, &mut &backup[..], |_| true), Err(BackupError::DiskNotEmpty { .. })));
+
+    let disk = SimulatedDisk::new(1);
+    for offset in 0..backup.len() {
+        let mut flipped_backup = backup.clone();
+        flipped_backup[offset] ^= 1;
+        for mut input in [&backup[..offset], &flipped_backup[..]] {
+            let result = restore_backup(&disk.open().unwrap(), &mut input, |_| true);
+            assert!(matches!(result, Err(BackupError::Invalid { .. })), "offset {offset}: {result:?}");
+        }
+    }
+}
