@@ -24,8 +24,11 @@ leader dropped a batch, which happens only when its queue is full, and then a pa
 The design gave each batch both shards' epochs. The destination's is unnecessary: a batch carries the source's logged
 progress, and a watermark can be below that only if the destination lost data, so it always adopts it.
 
-"A new source epoch starts a new watermark" would deliver again everything that the restored outbox still holds. A batch
-also names where the source's earlier epochs ended, and the new watermark inherits the positions that the epochs share.
+A new source epoch starts a new watermark, so operations that were in flight when the source lost data can reach a
+mailbox twice; the device drops them by their dots. I first tried to avoid that: a batch named where the earlier epoch
+ended, and the new watermark inherited the positions up to there. That was wrong. A replica that survives a lossy recovery
+may have an uncommitted tail that the lost replicas had overwritten, so one position can name two different operations
+before the epoch ends, and the destination would have dropped the second one silently. A duplicate is the safe failure.
 
 ## Reads
 

@@ -73,7 +73,6 @@ impl Shard {
         let shard = ShardRecord {
             format_version: FORMAT_VERSION,
             epoch: self.epoch,
-            earlier_epochs: self.earlier_epochs.clone(),
             last_position: self.outbox.last_position(),
             progress,
             watermarks: self.watermarks.to_records(),

@@ -42,13 +42,15 @@ impl Shard {
             last_position: items.last()?.position,
             source_node_id: source_node_id.0,
         };
-        Some(ForwardBatch { header: Some(header), progress, earlier_epochs: self.earlier_epochs.clone(), items })
+        Some(ForwardBatch { header: Some(header), progress, items })
     }
 
     pub(crate) fn apply_forward(&mut self, batch: &ForwardBatch) -> Result<(), StorageError> {
         let Some(header) = batch.header else { return Ok(()) };
         let Some((source_range, destination_range)) = header.parse_ranges() else { return Ok(()) };
-        if !self.range.contains_range(destination_range) || !self.watermarks.admit_batch(source_range, &header, batch) {
+        if !self.range.contains_range(destination_range)
+            || !self.watermarks.admit_batch(source_range, &header, batch.progress)
+        {
             return Ok(());
         }
         let mut results = Vec::new();

@@ -14,15 +14,12 @@ use crate::account::Account;
 use crate::account_cache::AccountCache;
 use crate::checkpoint::CheckpointProgress;
 use crate::format::command::Kind;
-use crate::format::{EpochEnd, ForwardAck, LogEntry, RetentionRecord, ShardRecord};
+use crate::format::{ForwardAck, LogEntry, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
 use crate::mailbox::Mailbox;
 use crate::outbox::Outbox;
 use crate::record_overlay::RecordOverlay;
 use crate::watermarks::Watermarks;
-
-/// The earlier epochs that a forward batch names.
-const MAX_EARLIER_EPOCH_COUNT: usize = 4;
 
 /// One replica's state.
 ///
@@ -33,7 +30,6 @@ pub struct Shard {
     pub(crate) range: HashRange,
     pub(crate) state: StateReader,
     pub(crate) epoch: u64,
-    pub(crate) earlier_epochs: Vec<EpochEnd>,
     pub(crate) accounts: AccountCache,
     pub(crate) records: RecordOverlay,
     pub(crate) outbox: Outbox,
@@ -100,7 +96,6 @@ impl Shard {
         Ok(Self {
             range,
             epoch: record.epoch,
-            earlier_epochs: record.earlier_epochs,
             accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
             records: RecordOverlay::new(state.clone()),
             outbox: Outbox::load(record.last_position, &record.progress, outbox_records),
@@ -142,10 +137,8 @@ impl Shard {
 
     /// Starts a new epoch, because the shard may have lost committed entries.
     pub fn apply_epoch(&mut self, epoch: u64) {
-        self.earlier_epochs.insert(0, EpochEnd { epoch: self.epoch, last_position: self.outbox.last_position() });
-        self.earlier_epochs.truncate(MAX_EARLIER_EPOCH_COUNT);
         self.epoch = epoch;
-        self.unstored_bytes += size_of::<EpochEnd>();
+        self.unstored_bytes += size_of_val(&epoch);
     }
 
     /// Exchanges the events so far with the empty `events`.

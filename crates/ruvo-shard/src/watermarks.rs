@@ -2,7 +2,7 @@
 
 use ruvo_protocol::HashRange;
 
-use crate::format::{BatchHeader, EpochWatermark, ForwardBatch, WatermarkRecord};
+use crate::format::{BatchHeader, EpochWatermark, WatermarkRecord};
 use crate::partition::Partition;
 
 /// The highest position applied, by source hash and source epoch.
@@ -20,15 +20,16 @@ impl Watermarks {
             .collect()
     }
 
-    /// Whether `batch` may be applied: it leaves no hole, and its epoch has not ended.
-    pub fn admit_batch(&mut self, source_range: HashRange, header: &BatchHeader, batch: &ForwardBatch) -> bool {
+    /// Whether the batch with `header` and the source's `progress` leaves no hole.
+    pub fn admit_batch(&mut self, source_range: HashRange, header: &BatchHeader, progress: u64) -> bool {
         self.align(source_range).iter_mut().all(|epochs| {
-            let index = epochs.iter().position(|watermark| watermark.epoch == header.source_epoch);
-            let index = index.unwrap_or_else(|| start_epoch(epochs, header.source_epoch, batch));
-            let watermark = &mut epochs[index];
-            // The watermark is below the source's progress only if this shard lost data, and then its epoch changed.
-            watermark.position = watermark.position.max(batch.progress);
-            !watermark.ended && header.previous_position <= watermark.position
+            let watermark = match epochs.iter().position(|watermark| watermark.epoch == header.source_epoch) {
+                Some(index) => &mut epochs[index],
+                None => epochs.push_mut(EpochWatermark { epoch: header.source_epoch, position: 0 }),
+            };
+            // The watermark is below the source's progress only after one of the two shards lost data.
+            watermark.position = watermark.position.max(progress);
+            header.previous_position <= watermark.position
         })
     }
 
@@ -52,18 +53,4 @@ impl Watermarks {
         let indexes = self.0.align(range, |epochs, _, _| epochs.clone());
         &mut self.0.values_mut()[indexes]
     }
-}
-
-/// Adds the watermark of a new source epoch and returns its index. A restored source reuses the positions that it lost,
-/// so the watermark inherits only those that the epochs share.
-fn start_epoch(epochs: &mut Vec<EpochWatermark>, epoch: u64, batch: &ForwardBatch) -> usize {
-    let mut position = 0;
-    for watermark in epochs.iter_mut() {
-        if let Some(end) = batch.earlier_epochs.iter().find(|end| end.epoch == watermark.epoch) {
-            position = position.max(watermark.position.min(end.last_position));
-            watermark.ended = true;
-        }
-    }
-    epochs.push(EpochWatermark { epoch, position, ended: false });
-    epochs.len() - 1
 }

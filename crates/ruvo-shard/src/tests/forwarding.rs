@@ -100,21 +100,20 @@ fn a_send_completes_after_every_destination_and_reports_unknown_accounts_once() 
 }
 
 #[test]
-fn a_restored_source_reuses_positions_without_loss_or_duplicates() {
-    let mut fixture = Fixture::new(&["kept"]);
+fn a_restored_source_reuses_positions_without_loss() {
+    let mut fixture = Fixture::new(&["acknowledged"]);
+    let ack = fixture.forward(0);
+    fixture.record_progress(ack);
     fixture.source.write_checkpoint();
     fixture.source.apply(fixture.sender.build_send(2, &[&fixture.recipient], "lost by the source"));
-    let stale_batch = fixture.build_batch(1);
-    fixture.forward(0).unwrap();
-    fixture.apply_batch(&stale_batch).unwrap();
+    let stale_ack = fixture.forward(1);
 
     fixture.source.restart();
     fixture.source.shard.apply_epoch(99);
     fixture.source.apply(fixture.sender.build_send(2, &[&fixture.recipient], "new"));
+    assert_eq!(fixture.record_progress(stale_ack), [2]);
     fixture.forward(0).unwrap();
-    fixture.forward(1).unwrap();
-    assert_eq!(fixture.apply_batch(&stale_batch), None);
-    assert_eq!(fixture.read_bodies(), ["kept", "lost by the source", "new"]);
+    assert_eq!(fixture.read_bodies(), ["acknowledged", "lost by the source", "new"]);
 }
 
 #[test]
