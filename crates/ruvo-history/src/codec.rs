@@ -4,7 +4,9 @@ use bytes::Bytes;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, IdError};
 
 use crate::wire::payload::Action as WireAction;
-use crate::{Action, Dot, Identity, Lane, OperationError, Payload, Placement, Removal, Role, Stream, wire};
+use crate::{
+    Action, Dot, Identity, Lane, MembershipId, OperationError, Payload, Placement, Removal, Role, Stream, wire,
+};
 
 /// Parses a message field that must be present.
 pub(crate) fn require<M, T>(message: Option<M>, field: &'static str) -> Result<T, OperationError>
@@ -40,6 +42,15 @@ fn decode_all<M, T: TryFrom<M, Error = OperationError>>(messages: Vec<M>) -> Res
 
 fn encode_all<T: Copy + Into<M>, M>(values: &[T]) -> Vec<M> {
     values.iter().map(|&value| value.into()).collect()
+}
+
+fn decode_membership_ids(ids: &[Bytes], field: &'static str) -> Result<Vec<MembershipId>, OperationError> {
+    let ids = ids.iter().map(|id| id[..].try_into().map(MembershipId)).collect::<Result<_, _>>();
+    ids.map_err(|_| OperationError::InvalidField { field, expected: "32 bytes" })
+}
+
+fn encode_membership_ids(ids: &[MembershipId]) -> Vec<Bytes> {
+    ids.iter().map(|id| Bytes::copy_from_slice(&id.0)).collect()
 }
 
 fn decode_lane(number: i32) -> Result<Lane, OperationError> {
@@ -103,7 +114,11 @@ impl From<&Removal> for wire::Removal {
             Role::Member => wire::Role::Member,
             Role::Admin => wire::Role::Admin,
         };
-        Self { account_id: removal.account_id.to_bytes(), role: role.into(), grants: encode_all(&removal.grants) }
+        Self {
+            account_id: removal.account_id.to_bytes(),
+            role: role.into(),
+            grants: encode_membership_ids(&removal.grants),
+        }
     }
 }
 
@@ -116,7 +131,11 @@ impl TryFrom<wire::Removal> for Removal {
             Ok(wire::Role::Admin) => Role::Admin,
             Err(_) => return Err(OperationError::InvalidField { field: "role", expected: "0 or 1" }),
         };
-        Ok(Self { account_id: message.account_id[..].try_into()?, role, grants: decode_all(message.grants)? })
+        Ok(Self {
+            account_id: message.account_id[..].try_into()?,
+            role,
+            grants: decode_membership_ids(&message.grants, "grants")?,
+        })
     }
 }
 
@@ -170,8 +189,8 @@ impl From<&Payload> for wire::Payload {
             id: payload.identity.id.to_bytes(),
             lane: payload.lane as i32,
             direct_peer: payload.direct_peer.map(AccountId::to_bytes).unwrap_or_default(),
-            audience: payload.audience.iter().map(|heads| wire::View { heads: encode_all(heads) }).collect(),
-            authorization: encode_all(&payload.authorization),
+            audience: payload.audience.iter().map(|heads| wire::View { heads: encode_membership_ids(heads) }).collect(),
+            authorization: encode_membership_ids(&payload.authorization),
             content_hash: payload.content_hash.map(|hash| hash.to_vec().into()).unwrap_or_default(),
             action: encode_action(&payload.action),
         }
@@ -187,8 +206,12 @@ impl TryFrom<wire::Payload> for Payload {
             identity: wire::Reference { author: message.author, id: message.id }.try_into()?,
             lane: decode_lane(message.lane)?,
             direct_peer: decode_optional_account(&message.direct_peer)?,
-            audience: message.audience.into_iter().map(|view| decode_all(view.heads)).collect::<Result<_, _>>()?,
-            authorization: decode_all(message.authorization)?,
+            audience: message
+                .audience
+                .iter()
+                .map(|view| decode_membership_ids(&view.heads, "heads"))
+                .collect::<Result<_, _>>()?,
+            authorization: decode_membership_ids(&message.authorization, "authorization")?,
             content_hash: message.content_hash[..].try_into().ok(),
             action: message.action.map_or(Ok(Action::NoOp), decode_action)?,
         })

@@ -25,9 +25,10 @@ impl ConversationId {
         Self(id)
     }
 
-    /// Returns the ID of the group that the operation `creation` creates.
-    pub fn derive_group(creation: Identity) -> Self {
-        let mut id = compute_short_hash([&b"ruvo group v1"[..], &creation.author.0, &creation.id.0]);
+    /// Returns the ID of the group that the operation `creation` creates with `members`.
+    pub fn derive_group(creation: Identity, members: &[AccountId]) -> Self {
+        let parts = [&b"ruvo group v1"[..], &creation.author.0, &creation.id.0];
+        let mut id = compute_short_hash(parts.into_iter().chain(members.iter().map(|member| &member.0[..])));
         id[15] |= 1;
         Self(id)
     }
@@ -54,6 +55,16 @@ pub struct Identity {
     pub author: AccountId,
     /// The ID that the author chose.
     pub id: OperationId,
+}
+
+/// Names a membership operation by its hash, so that its author cannot replace it once other operations build on it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MembershipId(pub [u8; 32]);
+
+impl std::fmt::Debug for MembershipId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
 }
 
 /// A class of operations with its own counters, so that it leaves no holes in the other classes.

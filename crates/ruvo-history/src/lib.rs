@@ -46,7 +46,7 @@ pub use history::{
     Change, Changes, Conflict, ConversationSummary, Created, Digest, Draft, History, LocalDevice, Member, Message,
     Sealed, StateScope, SyncCursor, SyncFilter, SyncPage, SyncRequest,
 };
-pub use ids::{ConversationId, Dot, Identity, Lane, OperationId, Position, Stream};
+pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Position, Stream};
 pub use membership::MembershipCache;
 pub use memory_store::MemoryStore;
 pub use operation::{Action, AuthenticOperation, Header, Operation, Payload, Placement, Removal, Role, View};

@@ -16,7 +16,7 @@ use foldhash::{HashMap, HashMapExt};
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
-use crate::{Action, Dot, Header, Identity, Lane, Payload, Role, View};
+use crate::{Action, Dot, Header, Lane, MembershipId, Payload, Role, View};
 
 /// The views besides the current one whose evaluation is kept.
 const MAX_CACHED_VIEW_COUNT: usize = 8;
@@ -26,7 +26,7 @@ const MAX_CACHED_VIEW_COUNT: usize = 8;
 pub(crate) struct Membership {
     /// The operations that are not buffered, each after its parents.
     nodes: Vec<Node>,
-    node_indexes: HashMap<Identity, usize>,
+    node_indexes: HashMap<MembershipId, usize>,
     grants: BTreeMap<AccountId, Vec<Grant>>,
     current: Arc<Evaluation>,
     heads: View,
@@ -36,7 +36,8 @@ pub(crate) struct Membership {
 
 #[derive(Debug)]
 struct Node {
-    /// Not empty. All have the same payload.
+    id: MembershipId,
+    /// Not empty.
     copies: Vec<Arc<Header>>,
     /// The indexes of the operations in its view and its authorization.
     parents: Vec<usize>,
@@ -69,11 +70,11 @@ pub(crate) enum Authority {
 }
 
 impl Membership {
-    /// Evaluates `headers`, among which those with one identity have one payload.
+    /// Evaluates a group's membership operations.
     pub fn build<'a>(headers: impl IntoIterator<Item = &'a Arc<Header>>) -> Self {
         let mut membership = Self::default();
-        for copies in sort_topologically(headers) {
-            membership.push_node(copies);
+        for (id, copies) in sort_topologically(headers) {
+            membership.push_node(id, copies);
         }
         membership.link_removals();
         membership.current = Arc::new(membership.evaluate(vec![true; membership.nodes.len()]));
@@ -92,9 +93,9 @@ impl Membership {
         &self.members
     }
 
-    /// Whether the membership operation `identity` is stored and not buffered.
-    pub fn contains(&self, identity: &Identity) -> bool {
-        self.node_indexes.contains_key(identity)
+    /// Whether the membership operation `id` is stored and not buffered.
+    pub fn contains(&self, id: &MembershipId) -> bool {
+        self.node_indexes.contains_key(id)
     }
 
     /// Whether `account_id` currently has `role`.
@@ -108,15 +109,15 @@ impl Membership {
     }
 
     /// The operations through which `account_id` currently has `role`.
-    pub fn list_authorization(&self, account_id: AccountId, role: Role) -> Vec<Identity> {
-        self.list_live_grants(account_id, role, &self.current).map(|grant| self.get_identity(grant)).collect()
+    pub fn list_authorization(&self, account_id: AccountId, role: Role) -> Vec<MembershipId> {
+        self.list_live_grants(account_id, role, &self.current).map(|grant| self.get_id(grant)).collect()
     }
 
     /// The operations whose grant of `role` to `account_id` is not ended. It includes voided ones, which a later
     /// cutoff may restore.
-    pub fn list_unended_grants(&self, account_id: AccountId, role: Role) -> Vec<Identity> {
+    pub fn list_unended_grants(&self, account_id: AccountId, role: Role) -> Vec<MembershipId> {
         let grants = self.list_grants(account_id, role).filter(|grant| grant.removal_indexes.is_empty());
-        grants.map(|grant| self.get_identity(grant)).collect()
+        grants.map(|grant| self.get_id(grant)).collect()
     }
 
     /// Decides on an operation that is not a membership operation.
@@ -124,7 +125,7 @@ impl Membership {
         let payload = &header.payload;
         if payload.direct_peer.is_some() || payload.lane == Lane::Private {
             Authority::Granted
-        } else if !payload.authorization.iter().all(|identity| self.contains(identity)) {
+        } else if !payload.authorization.iter().all(|id| self.contains(id)) {
             Authority::Unknown
         } else if self.is_authorized(header, Role::Member, &self.current) {
             Authority::Granted
@@ -150,25 +151,22 @@ impl Membership {
     }
 
     /// Whether `account_id` may receive a control operation: as a member, or as a former member if the operation's
-    /// author did not know of its last removal.
+    /// author did not know of what ended its membership.
     pub fn may_read_control(&self, payload: &Payload, account_id: AccountId) -> bool {
-        if self.has_role(account_id, Role::Member) {
-            return true;
+        let is_member_in = |view: &View| self.is_in_audience(std::slice::from_ref(view), account_id) == Some(true);
+        let mut view = payload.audience.first().cloned().unwrap_or_default();
+        self.has_role(account_id, Role::Member) || is_member_in(&view) || {
+            view.extend(self.list_grants(account_id, Role::Member).map(|grant| self.get_id(grant)));
+            is_member_in(&view)
         }
-        let Some(evaluation) = self.evaluate_view(payload.audience.first().map_or(&[], Vec::as_slice)) else {
-            return false;
-        };
-        let is_unseen =
-            |grant: &Grant| self.current.is_effective[grant.node_index] && !evaluation.is_included[grant.node_index];
-        self.is_member_in(account_id, &evaluation) || self.list_grants(account_id, Role::Member).any(is_unseen)
     }
 
-    fn push_node(&mut self, copies: Vec<Arc<Header>>) {
+    fn push_node(&mut self, id: MembershipId, copies: Vec<Arc<Header>>) {
         let node_index = self.nodes.len();
         let payload = &copies[0].payload;
         let author = payload.identity.author;
         let is_valid = list_required_roles(payload).iter().all(|&role| {
-            self.list_grants(author, role).any(|grant| payload.authorization.contains(&self.get_identity(grant)))
+            self.list_grants(author, role).any(|grant| payload.authorization.contains(&self.get_id(grant)))
         });
         if is_valid {
             for (account_id, role) in list_new_roles(payload) {
@@ -179,9 +177,9 @@ impl Membership {
                 }
             }
         }
-        let parents = payload.list_membership_references().map(|identity| self.node_indexes[identity]).collect();
-        self.node_indexes.insert(payload.identity, node_index);
-        self.nodes.push(Node { copies, parents, is_valid });
+        let parents = payload.list_membership_references().map(|id| self.node_indexes[id]).collect();
+        self.node_indexes.insert(id, node_index);
+        self.nodes.push(Node { id, copies, parents, is_valid });
     }
 
     fn link_removals(&mut self) {
@@ -189,8 +187,8 @@ impl Membership {
             let Action::ChangeMembers { removals, .. } = &node.payload().action else { continue };
             for removal in removals {
                 for grant in self.grants.get_mut(&removal.account_id).into_iter().flatten() {
-                    let identity = self.nodes[grant.node_index].payload().identity;
-                    if grant.role == removal.role && removal.grants.contains(&identity) {
+                    let id = self.nodes[grant.node_index].id;
+                    if grant.role == removal.role && removal.grants.contains(&id) {
                         grant.removal_indexes.push(node_index);
                     }
                 }
@@ -208,7 +206,7 @@ impl Membership {
                 matches!(&node.payload().action, Action::ChangeMembers { removals, .. } if !removals.is_empty());
             let is_head = !is_ancestor[index] && (self.current.is_effective[index] || (node.is_valid && is_removal));
             if is_head {
-                heads.push(node.payload().identity);
+                heads.push(node.id);
             }
             if is_head || is_ancestor[index] {
                 node.parents.iter().for_each(|&parent| is_ancestor[parent] = true);
@@ -218,7 +216,7 @@ impl Membership {
         heads
     }
 
-    fn evaluate_view(&self, view: &[Identity]) -> Option<Arc<Evaluation>> {
+    fn evaluate_view(&self, view: &[MembershipId]) -> Option<Arc<Evaluation>> {
         if view == self.heads {
             return Some(self.current.clone());
         }
@@ -255,22 +253,34 @@ impl Membership {
     fn is_authorized(&self, header: &Header, role: Role, evaluation: &Evaluation) -> bool {
         let author = header.payload.identity.author;
         self.list_grants(author, role).any(|grant| {
-            if !evaluation.is_effective[grant.node_index]
-                || !header.payload.authorization.contains(&self.get_identity(grant))
+            if !evaluation.is_effective[grant.node_index] || !header.payload.authorization.contains(&self.get_id(grant))
             {
                 return false;
             }
-            let removals = self.list_deciding_removals(author, grant, evaluation);
+            let removals =
+                self.list_deciding_removals(author, grant, evaluation, header.payload.is_membership_operation());
             removals.is_empty() || removals.iter().any(|removal| self.is_spared(header, removal))
         })
     }
 
-    /// The sealed removals whose cutoffs apply to `grant`. An account's own count only if no other account removed it,
-    /// because it could otherwise lift its removal by leaving with an unlimited cutoff.
-    fn list_deciding_removals(&self, account_id: AccountId, grant: &Grant, evaluation: &Evaluation) -> Vec<&Header> {
+    /// The removals whose cutoffs apply to `grant`. An account's own count only if no other account removed it, because
+    /// it could otherwise lift its removal by leaving with an unlimited cutoff.
+    ///
+    /// A pending removal of another account counts for membership operations, so that sealing it does not change the
+    /// recipients of the pending operations after it.
+    fn list_deciding_removals(
+        &self,
+        account_id: AccountId,
+        grant: &Grant,
+        evaluation: &Evaluation,
+        is_for_membership: bool,
+    ) -> Vec<&Header> {
         let indexes = grant.removal_indexes.iter().filter(|&&index| evaluation.is_included[index]);
-        let sealed = indexes.flat_map(|&index| self.nodes[index].list_sealed_copies());
-        let (own, others): (Vec<_>, Vec<_>) = sealed.partition(|removal| removal.payload.identity.author == account_id);
+        let removals = indexes.flat_map(|&index| &self.nodes[index].copies).map(Arc::as_ref);
+        let (mut own, mut others): (Vec<_>, Vec<_>) =
+            removals.partition(|removal| removal.payload.identity.author == account_id);
+        own.retain(|removal| !removal.is_pending());
+        others.retain(|removal| is_for_membership || !removal.is_pending());
         if others.is_empty() { own } else { others }
     }
 
@@ -309,8 +319,8 @@ impl Membership {
         self.grants.get(&account_id).into_iter().flatten().filter(move |grant| grant.role == role)
     }
 
-    fn get_identity(&self, grant: &Grant) -> Identity {
-        self.nodes[grant.node_index].payload().identity
+    fn get_id(&self, grant: &Grant) -> MembershipId {
+        self.nodes[grant.node_index].id
     }
 }
 
@@ -351,27 +361,27 @@ pub(crate) fn list_new_roles(payload: &Payload) -> impl Iterator<Item = (Account
     members.chain(admins.iter().map(|&account_id| (account_id, Role::Admin)))
 }
 
-/// Groups `headers` by identity, and returns the groups whose ancestors are all present, each after its parents.
-fn sort_topologically<'a>(headers: impl IntoIterator<Item = &'a Arc<Header>>) -> Vec<Vec<Arc<Header>>> {
-    let mut groups = BTreeMap::<Identity, (usize, Vec<Arc<Header>>)>::new();
+/// Groups `headers` by membership ID, and returns the groups whose ancestors are all present, each after its parents.
+fn sort_topologically<'a>(headers: impl IntoIterator<Item = &'a Arc<Header>>) -> Vec<(MembershipId, Vec<Arc<Header>>)> {
+    let mut groups = BTreeMap::<MembershipId, (usize, Vec<Arc<Header>>)>::new();
     for header in headers {
-        groups.entry(header.payload.identity).or_default().1.push(header.clone());
+        groups.entry(header.compute_membership_id()).or_default().1.push(header.clone());
     }
-    let mut children = HashMap::<Identity, Vec<Identity>>::new();
+    let mut children = HashMap::<MembershipId, Vec<MembershipId>>::new();
     let mut ready = Vec::new();
-    for (&identity, (unsorted_parent_count, copies)) in &mut groups {
+    for (&id, (unsorted_parent_count, copies)) in &mut groups {
         for &parent in copies[0].payload.list_membership_references() {
-            children.entry(parent).or_default().push(identity);
+            children.entry(parent).or_default().push(id);
             *unsorted_parent_count += 1;
         }
         if *unsorted_parent_count == 0 {
-            ready.push(identity);
+            ready.push(id);
         }
     }
     let mut sorted = Vec::with_capacity(groups.len());
-    while let Some(identity) = ready.pop() {
-        sorted.extend(groups.remove(&identity).map(|group| group.1));
-        for child in children.remove(&identity).unwrap_or_default() {
+    while let Some(id) = ready.pop() {
+        sorted.extend(groups.remove(&id).map(|group| (id, group.1)));
+        for child in children.remove(&id).unwrap_or_default() {
             let (unsorted_parent_count, _) = groups.get_mut(&child).expect("a child is sorted after its parents");
             *unsorted_parent_count -= 1;
             if *unsorted_parent_count == 0 {

@@ -34,7 +34,7 @@ impl Subject {
             }
             (Action::SetState { key, .. }, _) => Self::Register(conversation_id, lane, key.clone()),
             (_, Lane::Message) => Self::from_message(conversation_id, identity),
-            (_, Lane::Control) if conversation_id.is_group() => Self::Members(conversation_id),
+            _ if payload.is_membership_operation() => Self::Members(conversation_id),
             _ => Self::Standalone(derive_id_key(identity.id), conversation_id, identity),
         }
     }
@@ -78,14 +78,17 @@ pub(crate) struct Winners {
 
 impl Winners {
     /// Drops the records that are outranked at their dot, and then all but the lowest payload of each identity.
-    /// Deletes take no part, because an erasure cannot be undone.
+    /// Irrevocable operations always win.
     pub fn select(records: &[Record]) -> Self {
-        let mut is_winner: Vec<_> = records.iter().map(|record| !record.resolution.is_outranked).collect();
+        let mut is_winner: Vec<_> = records
+            .iter()
+            .map(|record| !record.resolution.is_outranked || record.header.payload.is_irrevocable())
+            .collect();
         let mut contested = BTreeSet::new();
         if records.len() > 1 {
             let get_header = |index: usize| &*records[index].header;
             let mut indexes: Vec<_> = (0..records.len())
-                .filter(|&index| is_winner[index] && !matches!(get_header(index).payload.action, Action::Delete { .. }))
+                .filter(|&index| is_winner[index] && !get_header(index).payload.is_irrevocable())
                 .collect();
             indexes.sort_by_key(|&index| get_header(index).payload.identity);
             for group in indexes.chunk_by(|&a, &b| get_header(a).payload.identity == get_header(b).payload.identity) {
@@ -115,7 +118,7 @@ pub(crate) fn resolve(subject: &Subject, records: &mut [Record], winners: &Winne
     for (index, record) in records.iter_mut().enumerate() {
         let Record { header, resolution, .. } = record;
         let is_winner = winners.is_winner[index];
-        let is_complete = header.payload.list_membership_references().all(|identity| membership.contains(identity));
+        let is_complete = header.payload.list_membership_references().all(|id| membership.contains(id));
         resolution.status = Status::Inactive;
         resolution.digest_term = 0;
         resolution.lacks_membership = is_winner && !is_complete;

@@ -9,8 +9,8 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, verify_signature};
 
 use crate::error::check_field;
 use crate::{
-    Content, ConversationId, Dot, Identity, Lane, MAX_OPERATION_BYTES, OperationError, OperationId, Position, Stream,
-    VersionVector, compute_hash, wire,
+    Content, ConversationId, Dot, Identity, Lane, MAX_OPERATION_BYTES, MembershipId, OperationError, OperationId,
+    Position, Stream, VersionVector, compute_hash, wire,
 };
 
 const SIGNATURE_CONTEXT: &[u8] = b"ruvo operation v1";
@@ -54,7 +54,7 @@ pub struct Payload {
     /// In a group, the recipients are the accounts that are members in all of these views.
     pub audience: Vec<View>,
     /// In a group, the membership operations that gave the author the roles that the action needs.
-    pub authorization: Vec<Identity>,
+    pub authorization: Vec<MembershipId>,
     /// [`Content::compute_hash`] of a message's or an edit's content.
     pub content_hash: Option<[u8; 32]>,
     /// What the operation does.
@@ -62,7 +62,7 @@ pub struct Payload {
 }
 
 /// A state of a group's membership: the listed membership operations and all of their ancestors.
-pub type View = Vec<Identity>;
+pub type View = Vec<MembershipId>;
 
 /// What an operation does.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -116,7 +116,7 @@ pub struct Removal {
     /// The role.
     pub role: Role,
     /// The operations whose grants end.
-    pub grants: Vec<Identity>,
+    pub grants: Vec<MembershipId>,
 }
 
 /// What a membership operation grants.
@@ -289,6 +289,14 @@ impl Header {
         compute_hash([&self.encoded_payload[..]])
     }
 
+    /// The name of a membership operation. A group's ID determines its creation, so all encodings of that share a name.
+    pub fn compute_membership_id(&self) -> MembershipId {
+        MembershipId(match self.payload.action {
+            Action::CreateGroup { .. } => compute_hash([&self.payload.conversation_id.0[..]]),
+            _ => self.compute_payload_hash(),
+        })
+    }
+
     fn build_signed_text(&self) -> Vec<u8> {
         [SIGNATURE_CONTEXT, &self.encoded].concat()
     }
@@ -319,8 +327,19 @@ impl Action {
 }
 
 impl Payload {
+    /// Whether this is a group's creation, a change of its members, or a no-op of its control lane.
+    pub fn is_membership_operation(&self) -> bool {
+        self.lane == Lane::Control && self.conversation_id.is_group() && !matches!(self.action, Action::SetState { .. })
+    }
+
+    /// Whether the operation keeps its effect after an equivocation or a refusal. An erasure cannot be undone, read
+    /// markers only accumulate, and other accounts' operations build on membership operations.
+    pub(crate) fn is_irrevocable(&self) -> bool {
+        matches!(self.action, Action::Delete { .. } | Action::MarkRead(_)) || self.is_membership_operation()
+    }
+
     /// The membership operations that the operation names, possibly with repetitions.
-    pub(crate) fn list_membership_references(&self) -> impl Iterator<Item = &Identity> {
+    pub(crate) fn list_membership_references(&self) -> impl Iterator<Item = &MembershipId> {
         self.audience.iter().flatten().chain(&self.authorization)
     }
 
@@ -343,7 +362,7 @@ impl Payload {
         let has_references = !self.audience.is_empty() || !self.authorization.is_empty();
         let derived_id = match (self.direct_peer, &self.action) {
             (Some(peer), _) => Some(ConversationId::derive_direct(self.identity.author, peer)),
-            (None, Action::CreateGroup { .. }) => Some(ConversationId::derive_group(self.identity)),
+            (None, Action::CreateGroup { members }) => Some(ConversationId::derive_group(self.identity, members)),
             (None, _) => None,
         };
         let is_valid_id = derived_id.map_or(self.conversation_id.is_group(), |id| id == self.conversation_id);

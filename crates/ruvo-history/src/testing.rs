@@ -1,13 +1,18 @@
 //! Devices without a relay or encryption, for tests and examples. Their methods panic on an error.
 
+mod simulation;
+
+use bytes::Bytes;
 use ed25519_dalek::{Signer, SigningKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+pub use simulation::Simulation;
 
 use crate::{
-    Change, Changes, ConversationId, Created, Direction, Draft, History, HistoryError, HistoryStore, LocalDevice,
-    MembershipCache, MemoryStore, Message, Operation, OperationHandle, Sealed, SyncFilter, SyncRequest, compute_hash,
+    Change, Changes, ConversationId, ConversationSummary, Created, Digest, Direction, Draft, History, HistoryError,
+    HistoryStore, LocalDevice, Member, MembershipCache, MemoryStore, Message, Operation, OperationHandle, Sealed,
+    StateScope, SyncFilter, SyncRequest, VersionVector, compute_hash,
 };
 
 /// The size of a page in [`TestDevice::read_missing`]. It is small, so that most answers have several pages.
@@ -21,6 +26,28 @@ pub struct TestDevice<S = MemoryStore> {
     pub store: S,
     membership_cache: MembershipCache,
     rng: StdRng,
+}
+
+/// Everything that a device shows of one conversation. Devices of one account with the same operations have equal ones.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    /// The totals.
+    pub summary: ConversationSummary,
+    /// The messages, with the default in place of their handles.
+    pub messages: Vec<Message>,
+    /// The members.
+    pub members: Vec<Member>,
+    /// The conversation's and the account's register [`Self::STATE_KEY`].
+    pub states: [Option<Bytes>; 2],
+    /// The applied set.
+    pub version_vector: VersionVector,
+    /// The digest.
+    pub digest: Digest,
+}
+
+impl Snapshot {
+    /// The register that a snapshot includes.
+    pub const STATE_KEY: &str = "title";
 }
 
 impl TestDevice {
@@ -141,6 +168,28 @@ impl<S: HistoryStore> TestDevice<S> {
             self.receive(&operations);
         }
         operation_count
+    }
+
+    /// Returns the state of every conversation, and checks the unread counts against the messages.
+    pub fn take_snapshots(&mut self) -> Vec<Snapshot> {
+        let account_id = self.account_id();
+        let mut history = self.open_history();
+        let summaries = history.list_conversations().expect("the store works");
+        let take_snapshot = |summary: ConversationSummary| {
+            let mut messages = history.read_messages(summary.id, Direction::Forward, None, usize::MAX)?;
+            messages.iter_mut().for_each(|message| message.handle = OperationHandle::default());
+            assert_eq!(summary.unread_count, messages.iter().filter(|message| message.is_unread).count() as u64);
+            let get_state = |scope| history.get_state(summary.id, scope, Snapshot::STATE_KEY);
+            Ok(Snapshot {
+                messages,
+                states: [get_state(StateScope::Conversation)?, get_state(StateScope::Account)?],
+                members: history.list_members(summary.id)?,
+                version_vector: history.get_version_vector(summary.id, account_id)?,
+                digest: history.compute_digest(summary.id)?,
+                summary,
+            })
+        };
+        summaries.into_iter().map(take_snapshot).collect::<Result<_, HistoryError>>().expect("the store works")
     }
 
     /// Returns all messages, oldest first.

@@ -66,9 +66,6 @@ impl History<'_> {
             state.direct_peer = if peer == local_account_id { payload.identity.author } else { peer }.to_bytes();
         }
         state.last_timestamp = state.last_timestamp.max(header.placement.timestamp);
-        if payload.action == Action::Message {
-            state.last_message_timestamp = state.last_message_timestamp.max(header.placement.timestamp);
-        }
         if !header.is_pending() {
             let first_counter = header.find_previous_counter(local_account_id) + 1;
             self.edit_stream(payload.conversation_id, dot.stream)?.known.insert(first_counter..=dot.counter);
@@ -117,7 +114,6 @@ impl History<'_> {
         for (index, record) in records.iter().enumerate() {
             let is_outranked = index > 0;
             if record.resolution.is_outranked != is_outranked {
-                self.load_membership(conversation_id)?;
                 self.store.put_resolution(record.handle, Resolution { is_outranked, ..record.resolution })?;
                 subjects.insert(Subject::from_payload(&record.header.payload));
             }
@@ -151,7 +147,7 @@ impl History<'_> {
 
         let winners = Winners::select(&records);
         let new_membership = match subject {
-            Subject::Members(_) => Some(self.replace_membership(conversation_id, &records, &winners)?),
+            Subject::Members(_) => Some(self.replace_membership(conversation_id, &records)?),
             _ => None,
         };
         let is_deleted = resolve(subject, &mut records, &winners, new_membership.as_ref().unwrap_or(&old_membership));

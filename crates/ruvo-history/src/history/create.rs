@@ -131,13 +131,17 @@ struct Builder<'a, 'history, R> {
 
 impl History<'_> {
     /// Checks `draft` and adds its operations as pending. They take effect on this device at once.
-    pub fn create(&mut self, draft: Draft, wall_time_ms: u64, rng: &mut impl Rng) -> Result<Created, HistoryError> {
+    pub fn create(&mut self, mut draft: Draft, wall_time_ms: u64, rng: &mut impl Rng) -> Result<Created, HistoryError> {
         let identity = Identity { author: self.local_account_id(), id: OperationId::generate(wall_time_ms, rng) };
         let (conversation_id, direct_peer) = match draft {
             Draft::OpenDirect { peer } => (ConversationId::derive_direct(identity.author, peer), Some(peer)),
-            Draft::CreateGroup { .. } => (ConversationId::derive_group(identity), None),
+            Draft::CreateGroup { ref mut members } => {
+                *members =
+                    BTreeSet::from_iter(members.drain(..).filter(|&id| id != identity.author)).into_iter().collect();
+                (ConversationId::derive_group(identity, members), None)
+            }
             Draft::Change { conversation_id, .. } => {
-                (conversation_id, self.get_conversation(conversation_id)?.direct_peer)
+                (conversation_id, self.require_conversation(conversation_id)?.decode_direct_peer()?)
             }
         };
         let created = Created { conversation_id, operation_id: identity.id, handles: Vec::new() };
@@ -162,10 +166,8 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     fn create_group(&mut self, members: Vec<AccountId>) -> Result<(), HistoryError> {
-        let mut members = BTreeSet::from_iter(members);
-        members.remove(&self.history.local_account_id());
         check_limit("member_count", members.len() + 1, MAX_MEMBER_COUNT)?;
-        let action = Action::CreateGroup { members: members.into_iter().collect() };
+        let action = Action::CreateGroup { members };
         self.add_operation(self.build_payload(Lane::Control, action), None, Vec::new())
     }
 

@@ -71,16 +71,23 @@ impl History<'_> {
 
     /// Undoes the own operation `handle`, which the relay refused permanently, and fills its dot with a pending no-op.
     ///
-    /// The no-op keeps the identity, so that operations that reference it do not wait forever.
-    pub fn replace_with_no_op(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
+    /// The no-op keeps the identity, so that its edits do not wait forever. Seal and upload it under the same handle.
+    ///
+    /// Returns `false` for a delete, a read marker or a membership operation, which cannot be undone. There is then
+    /// nothing to upload: the recipients get the operation by sync, once a later one shows them the gap.
+    pub fn replace_with_no_op(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
         let record = self.load_record(handle)?;
+        if record.header.payload.is_irrevocable() {
+            return Ok(false);
+        }
         if record.has_content {
             self.store.erase_content(handle)?;
             self.changes.has_erased_content = true;
         }
         let payload = Payload { action: Action::NoOp, content_hash: None, ..record.header.payload.clone() };
         let placement = Placement { timestamp: 0, cutoff: Vec::new(), ..record.header.placement.clone() };
-        Ok(self.replace_header(&record, Header::new(payload, placement))?)
+        self.replace_header(&record, Header::new(payload, placement))?;
+        Ok(true)
     }
 
     /// Moves the unacknowledged own operation `handle` to the current incarnation, where it is pending again.

@@ -27,7 +27,7 @@ pub struct ConversationSummary {
     pub buffered_count: u64,
     /// Whether the stored operations show that one is missing.
     pub has_gap: bool,
-    /// The greatest hybrid timestamp of a sealed message, or 0.
+    /// The [`Position::timestamp`] of the last message, or 0.
     pub last_timestamp: u64,
 }
 
@@ -75,21 +75,18 @@ impl History<'_> {
     /// Returns all conversations that have an operation, by ascending ID.
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>, HistoryError> {
         let conversations = self.store.list_conversations()?;
-        conversations.into_iter().map(|(id, state)| Ok(summarize(id, &decode_state(state)?)?)).collect()
+        conversations.into_iter().map(|(id, state)| Ok(self.summarize(id, &decode_state(state)?)?)).collect()
     }
 
     /// Returns one conversation, or fails with [`HistoryError::UnknownConversation`].
     pub fn get_conversation(&mut self, conversation_id: ConversationId) -> Result<ConversationSummary, HistoryError> {
-        let conversation = self.load_conversation(conversation_id)?;
-        if !conversation.exists {
-            return Err(HistoryError::UnknownConversation { conversation_id });
-        }
-        Ok(summarize(conversation_id, &conversation.state)?)
+        let state = self.require_conversation(conversation_id)?.clone();
+        Ok(self.summarize(conversation_id, &state)?)
     }
 
     /// Returns the current members, by ascending account ID.
     pub fn list_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>, HistoryError> {
-        let direct_peer = self.get_conversation(conversation_id)?.direct_peer;
+        let direct_peer = self.require_conversation(conversation_id)?.decode_direct_peer()?;
         let membership = self.load_membership(conversation_id)?;
         let account_ids = match direct_peer {
             Some(peer) => BTreeSet::from([peer, self.local_account_id()]).into_iter().collect(),
@@ -107,7 +104,7 @@ impl History<'_> {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Message>, HistoryError> {
-        self.get_conversation(conversation_id)?;
+        self.require_conversation(conversation_id)?;
         let records = self.store.list_displayed(conversation_id, direction, after, limit)?;
         records.iter().map(|record| Ok(self.build_message(record)?)).collect()
     }
@@ -157,6 +154,22 @@ impl History<'_> {
         Ok(Operation { header: record.header, content })
     }
 
+    fn summarize(
+        &self,
+        id: ConversationId,
+        state: &wire::ConversationState,
+    ) -> Result<ConversationSummary, StoreError> {
+        let last_message = self.store.list_displayed(id, Direction::Backward, None, 1)?.pop();
+        Ok(ConversationSummary {
+            id,
+            direct_peer: state.decode_direct_peer()?,
+            unread_count: state.unread_count,
+            buffered_count: state.buffered_count,
+            has_gap: state.waiting_count > 0 || state.incomplete_stream_count > 0,
+            last_timestamp: last_message.map_or(0, |record| record.header.position().timestamp),
+        })
+    }
+
     fn build_message(&mut self, record: &Record) -> Result<Message, StoreError> {
         let Record { handle, ref header, resolution, .. } = *record;
         let revision = match resolution.status {
@@ -180,15 +193,4 @@ impl History<'_> {
     fn find_latest(&self, subject: &Subject) -> Result<Option<Record>, StoreError> {
         Ok(self.load_subject(subject)?.into_iter().find(|record| record.resolution.status == Status::Latest))
     }
-}
-
-fn summarize(id: ConversationId, state: &wire::ConversationState) -> Result<ConversationSummary, StoreError> {
-    Ok(ConversationSummary {
-        id,
-        direct_peer: state.decode_direct_peer()?,
-        unread_count: state.unread_count,
-        buffered_count: state.buffered_count,
-        has_gap: state.waiting_count > 0 || state.incomplete_stream_count > 0,
-        last_timestamp: state.last_message_timestamp,
-    })
 }

@@ -11,9 +11,9 @@ use ruvo_protocol::AccountId;
 use super::History;
 use crate::codec::decode_optional_account;
 use crate::membership::Membership;
-use crate::merge::{Subject, Winners};
+use crate::merge::Subject;
 use crate::version_vector::{decode_ranges, encode_ranges};
-use crate::{ConversationId, Counters, Record, StoreError, Stream, compute_short_hash, wire};
+use crate::{ConversationId, Counters, HistoryError, Record, StoreError, Stream, compute_short_hash, wire};
 
 /// The state that the current transaction has used.
 #[derive(Default)]
@@ -58,6 +58,18 @@ impl History<'_> {
                 entry.insert(Conversation { state, exists, membership: None, is_dirty: false })
             }
         })
+    }
+
+    /// Returns the state of a conversation that has an operation.
+    pub(super) fn require_conversation(
+        &mut self,
+        id: ConversationId,
+    ) -> Result<&wire::ConversationState, HistoryError> {
+        let conversation = self.load_conversation(id)?;
+        conversation
+            .exists
+            .then_some(&conversation.state)
+            .ok_or(HistoryError::UnknownConversation { conversation_id: id })
     }
 
     /// Returns a conversation's state for modification, and creates it if necessary.
@@ -111,7 +123,7 @@ impl History<'_> {
             membership
         } else {
             let records = self.load_subject(&Subject::Members(id))?;
-            let membership = build_membership(&records, &Winners::select(&records));
+            let membership = build_membership(&records);
             self.membership_cache.insert(id, membership_hash, membership.clone());
             membership
         };
@@ -124,10 +136,9 @@ impl History<'_> {
         &mut self,
         id: ConversationId,
         records: &[Record],
-        winners: &Winners,
     ) -> Result<Arc<Membership>, StoreError> {
-        let membership = build_membership(records, winners);
-        let hashes: Vec<_> = winners.filter(records).map(|record| record.header.compute_hash()).collect();
+        let membership = build_membership(records);
+        let hashes: Vec<_> = records.iter().map(|record| record.header.compute_hash()).collect();
         let membership_hash = Bytes::from_owner(compute_short_hash([&id.0[..], hashes.as_flattened()]));
         self.edit_conversation(id)?.membership_hash = membership_hash.clone();
         self.load_conversation(id)?.membership = Some(membership.clone());
@@ -241,6 +252,6 @@ pub(super) fn decode_state<M: Message + Default>(bytes: Bytes) -> Result<M, Stor
     M::decode(bytes).map_err(StoreError::new)
 }
 
-fn build_membership(records: &[Record], winners: &Winners) -> Arc<Membership> {
-    Arc::new(Membership::build(winners.filter(records).map(|record| &record.header)))
+fn build_membership(records: &[Record]) -> Arc<Membership> {
+    Arc::new(Membership::build(records.iter().map(|record| &record.header)))
 }

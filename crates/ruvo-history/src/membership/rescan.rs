@@ -4,38 +4,35 @@ use std::collections::BTreeMap;
 
 use ruvo_protocol::AccountId;
 
-use super::{Grant, Membership};
+use super::{Grant, Membership, Node};
 use crate::{Dot, Header, Role, Stream};
 
 /// The operations to evaluate again, besides those that lack a membership operation.
 #[derive(Debug)]
 pub(crate) enum Rescan {
-    /// A membership operation was replaced or reissued, which may alter any view.
+    /// A present or former admin reissued a membership operation, which may alter any view.
     Everything,
     /// For each affected account, cutoffs. An operation that all of them cover is unaffected.
     Accounts(BTreeMap<AccountId, Vec<Vec<Dot>>>),
 }
 
 impl Rescan {
-    /// Compares the membership before and after a change.
+    /// Compares the membership before and after a change. `new` has all operations of `old`.
     pub fn compare(old: &Membership, new: &Membership) -> Self {
-        let are_nodes_kept = old.nodes.iter().all(|old_node| {
-            new.node_indexes.get(&old_node.payload().identity).is_some_and(|&index| {
-                let new_node = &new.nodes[index];
-                let was_pending = old_node.list_sealed_copies().next().is_none();
-                old_node.copies[0].encoded_payload == new_node.copies[0].encoded_payload
-                    && (was_pending || are_equal(old_node.list_sealed_copies(), new_node.list_sealed_copies()))
-            })
-        });
-        if !are_nodes_kept {
+        let is_reissued = |old_node: &Node| {
+            let new_node = &new.nodes[new.node_indexes[&old_node.id]];
+            let was_sealed = old_node.list_sealed_copies().next().is_some();
+            was_sealed && !are_equal(old_node.list_sealed_copies(), new_node.list_sealed_copies())
+        };
+        let is_by_admin = |node: &&Node| old.list_grants(node.payload().identity.author, Role::Admin).next().is_some();
+        if old.nodes.iter().filter(is_by_admin).any(is_reissued) {
             return Self::Everything;
         }
         let mut accounts = BTreeMap::<_, Vec<_>>::new();
         for &account_id in old.grants.keys() {
             for old_grant in old.list_grants(account_id, Role::Member) {
-                let identity = old.get_identity(old_grant);
-                let new_grant =
-                    new.list_grants(account_id, Role::Member).find(|&grant| new.get_identity(grant) == identity);
+                let id = old.get_id(old_grant);
+                let new_grant = new.list_grants(account_id, Role::Member).find(|&grant| new.get_id(grant) == id);
                 let old_removals = find_removals(old, account_id, old_grant);
                 match (old_removals, new_grant.and_then(|grant| find_removals(new, account_id, grant))) {
                     (None, None) => {}
@@ -71,7 +68,7 @@ impl Rescan {
 /// Returns the removals that limit `grant`, or `None` if it authorizes nothing.
 fn find_removals<'a>(membership: &'a Membership, account_id: AccountId, grant: &Grant) -> Option<Vec<&'a Header>> {
     membership.current.is_effective[grant.node_index]
-        .then(|| membership.list_deciding_removals(account_id, grant, &membership.current))
+        .then(|| membership.list_deciding_removals(account_id, grant, &membership.current, false))
 }
 
 fn are_equal<'a>(first: impl Iterator<Item = &'a Header>, second: impl Iterator<Item = &'a Header>) -> bool {

@@ -1,0 +1,150 @@
+//! Operations that an honest device does not create.
+
+use std::sync::Arc;
+
+use ed25519_dalek::Signer;
+use ruvo_history::{Action, Conflict, Header, Lane, MembershipId, OperationError, Payload, Placement, Removal, Role};
+
+use super::*;
+
+/// Returns `operation` with changes, signed by its author.
+fn alter(operation: &Operation, change: impl FnOnce(&mut Payload, &mut Placement)) -> Operation {
+    let (mut payload, mut placement) = (operation.header.payload.clone(), operation.header.placement.clone());
+    change(&mut payload, &mut placement);
+    let content = operation.content.clone().filter(|_| payload.content_hash.is_some());
+    let header = Header::new(payload, placement);
+    let signing_key = TestDevice::derive_signing_key(header.device());
+    Operation { header: Arc::new(header.sign(|text| signing_key.sign(text).to_bytes())), content }
+}
+
+#[test]
+fn edit_and_delete_of_another_account_have_no_effect() {
+    let ([mut a1, _, mut b1], id) = create_direct_conversation();
+    let message = a1.send_text(id, "original", 10);
+    let target = message.header.payload.identity;
+    let edit = alter(&b1.send_text(id, "forged", 20), |payload, _| {
+        payload.action = Action::Edit { target, supersedes: vec![] }
+    });
+    let delete = alter(&b1.send_text(id, "", 30), |payload, _| {
+        (payload.action, payload.content_hash) = (Action::Delete { target }, None);
+    });
+    let same_id = alter(&b1.send_text(id, "same ID", 40), |payload, _| payload.identity.id = target.id);
+
+    check_every_order(1, &[message, edit, delete, same_id], |device| {
+        assert_texts(device, id, &["original", "same ID"]);
+        assert!(!get_summary(device, id).has_gap);
+    });
+}
+
+#[test]
+fn membership_change_and_message_without_authority_have_no_effect() {
+    let ([mut admin, mut member, outsider], id) = create_group(2);
+    let members = admin.open_history().list_members(id).unwrap();
+    let message = member.send_text(id, "m", 10);
+    let departure = member.publish(id, Change::RemoveMembers(vec![member.account_id()]), 20).remove(0);
+    let takeover = alter(&departure, |payload, _| {
+        let removal =
+            Removal { account_id: admin.account_id(), role: Role::Member, grants: payload.authorization.clone() };
+        let (add_members, add_admins) = (vec![outsider.account_id()], vec![member.account_id()]);
+        payload.action = Action::ChangeMembers { add_members, add_admins, removals: vec![removal] };
+    });
+    let intrusion = alter(&message, |payload, _| {
+        payload.identity.author = outsider.account_id();
+        payload.authorization.push(takeover.header.compute_membership_id());
+    });
+    admin.receive([&takeover, &intrusion]);
+
+    assert_eq!(admin.open_history().list_members(id).unwrap(), members);
+    assert_texts(&mut admin, id, &[]);
+}
+
+#[test]
+fn lower_hash_wins_an_equivocation_which_is_reported() {
+    let ([mut a1, mut a2, mut b1], id) = create_direct_conversation();
+    let [first, second] = ["first", "second"].map(|text| b1.send_text(id, text, 10));
+    let same_dot = alter(&second, |_, placement| *placement = first.header.placement.clone());
+    let same_identity = alter(&second, |payload, _| payload.identity = first.header.payload.identity);
+    let select_text = |is_first_lower| if is_first_lower { ["first"] } else { ["second"] };
+
+    assert_eq!(a1.receive([&first, &same_dot]).conflicts, [Conflict::Dot(id, first.header.dot())]);
+    let expected = select_text(first.header.compute_hash() < same_dot.header.compute_hash());
+    check_every_order(1, &[first.clone(), same_dot], |device| assert_texts(device, id, &expected));
+
+    a2.receive([&first]);
+    assert_eq!(a2.receive([&same_identity]).conflicts, [Conflict::Identity(id, first.header.payload.identity)]);
+    let expected = select_text(first.header.compute_payload_hash() < same_identity.header.compute_payload_hash());
+    check_every_order(1, &[first, same_identity], |device| assert_texts(device, id, &expected));
+}
+
+#[test]
+fn member_cannot_undo_its_removal_by_replacing_an_ancestor_of_it() {
+    let ([mut admin, mut member], id) = create_group(2);
+    let change =
+        Change::SetState { scope: ruvo_history::StateScope::Conversation, key: String::new(), value: "".into() };
+    let ancestor = alter(&member.publish(id, change, 10)[0], |payload, _| payload.action = Action::NoOp);
+    admin.receive([&ancestor]);
+    admin.publish(id, Change::RemoveMembers(vec![member.account_id()]), 20);
+
+    for byte in 0..32 {
+        admin.receive([&alter(&ancestor, |payload, _| payload.audience[0].push(MembershipId([byte; 32])))]);
+    }
+    assert_eq!(admin.open_history().list_members(id).unwrap().len(), 1);
+}
+
+#[test]
+fn only_a_third_account_must_supply_a_valid_signature() {
+    let ([mut author, receiver, third], id) = create_group(3);
+    let message = author.send_text(id, "m", 10);
+    let header = Header::new(message.header.payload.clone(), message.header.placement.clone()).sign(|_| [0; 64]);
+    let unsigned = Operation { header: Arc::new(header), content: message.content.clone() };
+    let authenticate = |operation: &Operation, supplier: &TestDevice| {
+        let find_key = |device| Some(TestDevice::derive_signing_key(device).verifying_key().to_bytes());
+        operation.clone().authenticate(receiver.account_id(), supplier.account_id(), find_key)
+    };
+
+    assert!(authenticate(&message, &third).is_ok());
+    assert!(authenticate(&unsigned, &author).is_ok() && authenticate(&unsigned, &receiver).is_ok());
+    assert!(matches!(authenticate(&unsigned, &third), Err(OperationError::InvalidSignature { .. })));
+}
+
+#[test]
+fn malformed_operation_is_rejected_with_the_name_of_its_field() {
+    let ([mut a1, ..], id) = create_direct_conversation();
+    let message = a1.send_text(id, "m", 10);
+    let cases = [
+        ("counter", alter(&message, |_, placement| placement.counter = 0)),
+        ("timestamp", alter(&message, |_, placement| placement.timestamp = u64::MAX)),
+        ("previous_counter", alter(&message, |_, placement| placement.previous_counter = u64::MAX)),
+        ("action", alter(&message, |payload, _| payload.lane = Lane::Control)),
+        ("conversation_id", alter(&message, |payload, _| payload.identity.author = TestDevice::derive_account_id(3))),
+        ("conversation_id", alter(&message, |payload, _| payload.direct_peer = None)),
+        ("content_hash", Operation { content: Some(Content::from_text("other").encode([0; 16])), ..message.clone() }),
+    ];
+    for (expected, operation) in cases {
+        let result = Operation::decode(operation.encode());
+        assert!(matches!(result, Err(OperationError::InvalidField { field, .. }) if field == expected), "{result:?}");
+    }
+}
+
+#[test]
+fn no_single_byte_change_makes_the_engine_panic() {
+    let ([mut admin, mut member], id) = create_group(2);
+    let message = member.send_text(id, "m", 10);
+    admin.receive([&message]);
+    let operations = [
+        member.publish(id, build_edit(&message, "edited"), 20),
+        admin.publish(id, Change::MarkRead, 30),
+        admin.publish(id, Change::RemoveMembers(vec![member.account_id()]), 40),
+    ];
+    let account_id = admin.account_id();
+    for encoded in operations.concat().iter().map(Operation::encode) {
+        for (index, mask) in (0..encoded.len()).flat_map(|index| [(index, 1), (index, 0x7f)]) {
+            let mut bytes = encoded.to_vec();
+            bytes[index] ^= mask;
+            let operation = Operation::decode(bytes.into())
+                .and_then(|decoded| decoded.authenticate(account_id, account_id, |_| None));
+            admin.open_history().apply(operation).unwrap();
+        }
+    }
+    admin.take_snapshots();
+}

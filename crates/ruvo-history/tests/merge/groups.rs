@@ -1,0 +1,177 @@
+//! Membership, audiences and voiding.
+
+use ruvo_history::{HistoryError, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT};
+use ruvo_protocol::AccountId;
+
+use super::*;
+
+/// Returns the numbers of the accounts that are members.
+fn list_members(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<u32> {
+    let members = device.open_history().list_members(conversation_id).unwrap();
+    let is_member =
+        |number: &u32| members.iter().any(|member| member.account_id == TestDevice::derive_account_id(*number));
+    (0..10).filter(is_member).collect()
+}
+
+fn derive_account_ids(numbers: impl IntoIterator<Item = u32>) -> Vec<AccountId> {
+    numbers.into_iter().map(TestDevice::derive_account_id).collect()
+}
+
+/// Returns everything that `device` stores of the group.
+fn export_operations(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<Operation> {
+    let (account_id, filter) = (device.account_id(), ruvo_history::SyncFilter::All);
+    device.read_missing(&ruvo_history::SyncRequest { conversation_id, account_id, known: &Default::default(), filter })
+}
+
+#[test]
+fn only_admins_change_members_and_any_member_may_leave() {
+    let ([_, mut member, _], conversation_id) = create_group(3);
+    let mut create = |change| member.create(Draft::Change { conversation_id, change }, 10);
+    assert!(matches!(create(Change::AddMembers(derive_account_ids([5]))), Err(HistoryError::NotAdmin { .. })));
+    assert!(matches!(create(Change::RemoveMembers(derive_account_ids([2]))), Err(HistoryError::NotAdmin { .. })));
+    create(Change::RemoveMembers(derive_account_ids([1]))).unwrap();
+    assert!(matches!(create(Change::Send(Content::from_text("m"))), Err(HistoryError::NotMember { .. })));
+}
+
+#[test]
+fn removal_voids_what_it_did_not_observe_except_deletes() {
+    let ([mut admin, mut removed], id) = create_group(2);
+    let [edited, deleted] = ["edited", "deleted"].map(|text| removed.send_text(id, text, 10));
+    admin.receive([&edited, &deleted]);
+    admin.publish(id, Change::RemoveMembers(vec![removed.account_id()]), 30);
+    removed.send_text(id, "concurrent", 20);
+    removed.publish(id, build_edit(&edited, "too late"), 20);
+    removed.sync_from(&mut admin);
+    removed.publish(id, build_delete(&deleted), 40);
+
+    check_every_order(0, &export_operations(&mut removed, id), |device| assert_texts(device, id, &["edited", "-"]));
+}
+
+#[test]
+fn admins_that_remove_each_other_are_both_removed_and_their_concurrent_adds_are_void() {
+    let ([mut first, mut second, mut observer, mut added], id) = create_group(3);
+    second.receive(&first.publish(id, Change::AddAdmins(vec![second.account_id()]), 10));
+    first.publish(id, Change::RemoveMembers(vec![second.account_id()]), 20);
+    second.publish(id, Change::AddMembers(vec![added.account_id()]), 20);
+    second.publish(id, Change::RemoveMembers(vec![first.account_id()]), 30);
+    added.sync_from(&mut second);
+    observer.receive([&added.send_text(id, "void", 40)]);
+    observer.sync_from(&mut second);
+    assert_texts(&mut observer, id, &["void"]);
+    observer.sync_from(&mut first);
+
+    check_every_order(2, &export_operations(&mut observer, id), |device| {
+        assert_eq!(list_members(device, id), [2]);
+        assert_texts(device, id, &[]);
+    });
+}
+
+#[test]
+fn cutoffs_of_concurrent_removals_merge_by_union() {
+    let ([mut first, mut second, mut removed], id) = create_group(3);
+    second.receive(&first.publish(id, Change::AddAdmins(vec![second.account_id()]), 10));
+    let messages = ["observed by one", "observed by none"].map(|text| removed.send_text(id, text, 20));
+    second.receive(&messages[..1]);
+    first.publish(id, Change::RemoveMembers(vec![removed.account_id()]), 30);
+    first.receive(&second.publish(id, Change::RemoveMembers(vec![removed.account_id()]), 30));
+    first.receive(&messages);
+
+    check_every_order(0, &export_operations(&mut first, id), |device| assert_texts(device, id, &["observed by one"]));
+}
+
+#[test]
+fn leaving_keeps_pending_messages_but_does_not_lift_a_removal() {
+    let ([mut admin, mut member], conversation_id) = create_group(2);
+    let changes = [Change::Send(Content::from_text("goodbye")), Change::RemoveMembers(vec![member.account_id()])];
+    let handles =
+        changes.map(|change| member.create(Draft::Change { conversation_id, change }, 10).unwrap().handles[0]);
+    let operations = handles.map(|handle| member.seal(handle, 20).operation);
+    assert_texts(&mut member, conversation_id, &["goodbye"]);
+
+    admin.publish(conversation_id, Change::RemoveMembers(vec![member.account_id()]), 5);
+    admin.receive(&operations);
+    assert_texts(&mut admin, conversation_id, &[]);
+}
+
+#[test]
+fn removal_by_a_later_admin_keeps_the_messages_from_before_it_joined() {
+    let ([mut creator, mut member, mut later_admin], id) = create_group(2);
+    creator.receive([&member.send_text(id, "earlier", 10)]);
+    creator.publish(id, Change::AddMembers(vec![later_admin.account_id()]), 20);
+    creator.publish(id, Change::AddAdmins(vec![later_admin.account_id()]), 20);
+    later_admin.sync_from(&mut creator);
+    creator.receive(&later_admin.publish(id, Change::RemoveMembers(vec![member.account_id()]), 30));
+    creator.receive([&member.send_text(id, "later", 40)]);
+
+    check_every_order(0, &export_operations(&mut creator, id), |device| assert_texts(device, id, &["earlier"]));
+}
+
+#[test]
+fn time_outside_the_group_is_neither_readable_nor_a_gap() {
+    let ([mut admin, mut member], id) = create_group(1);
+    let [add, remove] = [Change::AddMembers, Change::RemoveMembers].map(|change| change(vec![member.account_id()]));
+    let before = admin.send_text(id, "before", 10);
+    admin.publish(id, add.clone(), 20);
+    let [first, second] = ["first", "second"].map(|text| admin.send_text(id, text, 30));
+    admin.publish(id, build_edit(&before, "still before"), 40);
+    admin.publish(id, remove, 50);
+    admin.send_text(id, "outside", 60);
+    admin.publish(id, build_edit(&first, "edited outside"), 70);
+    admin.publish(id, build_delete(&second), 80);
+    member.sync_from(&mut admin);
+    assert_texts(&mut member, id, &["first", "-"]);
+
+    admin.publish(id, add, 90);
+    admin.send_text(id, "back", 100);
+    member.sync_from(&mut admin);
+    assert_texts(&mut member, id, &["first", "-", "back"]);
+    assert!(!get_summary(&mut member, id).has_gap);
+}
+
+#[test]
+fn concurrently_added_members_learn_of_each_other_through_a_gap() {
+    let ([mut first, mut second, mut first_added, mut second_added], id) = create_group(2);
+    second.receive(&first.publish(id, Change::AddAdmins(vec![second.account_id()]), 10));
+    first.publish(id, Change::AddMembers(vec![first_added.account_id()]), 20);
+    second.publish(id, Change::AddMembers(vec![second_added.account_id()]), 20);
+    first_added.sync_from(&mut first);
+    second_added.sync_from(&mut second);
+    first.sync_from(&mut second);
+    first_added.receive([&first.send_text(id, "to all", 30)]);
+
+    assert_texts(&mut first_added, id, &["to all"]);
+    assert_eq!(first_added.open_history().list_gap_accounts(id).unwrap(), [first.account_id()]);
+    first_added.sync_from(&mut first);
+    assert_eq!(list_members(&mut first_added, id), [0, 1, 2, 3]);
+    assert!(!get_summary(&mut first_added, id).has_gap);
+}
+
+#[test]
+fn message_size_does_not_grow_with_the_group() {
+    let ([mut admin, mut member], conversation_id) = create_group(2);
+    let small_size = admin.send_text(conversation_id, "m", 10).encoded_size();
+    admin.publish(conversation_id, Change::AddMembers(derive_account_ids(2..2_500)), 20);
+    admin.send_text(conversation_id, "m", 30);
+    admin.publish(conversation_id, Change::AddMembers(derive_account_ids(2_500..MAX_MEMBER_COUNT as u32)), 40);
+    let largest = admin.send_text(conversation_id, &"m".repeat(MAX_CONTENT_BYTES), 50);
+    let large_size = admin.send_text(conversation_id, "m", 60).encoded_size();
+
+    assert!(largest.encoded_size() < MAX_CONTENT_BYTES + 500 && large_size <= small_size + 2);
+    member.sync_from(&mut admin);
+    assert_eq!(get_summary(&mut member, conversation_id).unread_count, 4);
+    assert!(!get_summary(&mut member, conversation_id).has_gap);
+    let change = Change::AddMembers(derive_account_ids([u32::MAX]));
+    let result = admin.create(Draft::Change { conversation_id, change }, 70);
+    assert!(matches!(result, Err(HistoryError::LimitExceeded { name: "member_count", .. })));
+}
+
+#[test]
+fn many_concurrent_departures_are_merged_into_one_head() {
+    let (mut devices, id) = create_group::<50>(50);
+    let (admin, members) = devices.split_first_mut().unwrap();
+    for member in members {
+        admin.receive(&member.publish(id, Change::RemoveMembers(vec![member.account_id()]), 10));
+    }
+    assert_eq!(admin.send_text(id, "m", 20).header.payload.audience[0].len(), 1);
+    assert_eq!(list_members(admin, id), [0]);
+}

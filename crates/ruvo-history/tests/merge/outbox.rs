@@ -1,0 +1,98 @@
+//! Pending operations, refusals and reissues.
+
+use ruvo_history::{Digest, OperationHandle};
+
+use super::*;
+
+fn create_pending(device: &mut TestDevice, conversation_id: ConversationId, change: Change) -> OperationHandle {
+    device.create(Draft::Change { conversation_id, change }, 0).unwrap().handles[0]
+}
+
+fn compute_digest(device: &mut TestDevice, conversation_id: ConversationId) -> Digest {
+    device.open_history().compute_digest(conversation_id).unwrap()
+}
+
+#[test]
+fn pending_operations_take_effect_but_change_the_digest_only_when_sealed() {
+    let ([mut a1, _, mut b1], id) = create_direct_conversation();
+    let [edited, deleted] = ["1", "2"].map(|text| a1.send_text(id, text, 10));
+    a1.receive([&b1.send_text(id, "3", 20)]);
+    let digest = compute_digest(&mut a1, id);
+
+    let changes = [
+        build_edit(&edited, "edited"),
+        build_delete(&deleted),
+        Change::MarkRead,
+        Change::Send(Content::from_text("4")),
+    ];
+    let handles = changes.map(|change| create_pending(&mut a1, id, change));
+    assert_texts(&mut a1, id, &["edited", "-", "3", "4"]);
+    assert_eq!(get_summary(&mut a1, id).unread_count, 0);
+    let mut digests = vec![digest];
+    assert_eq!(compute_digest(&mut a1, id), digest);
+
+    for handle in handles {
+        let sealed = a1.seal(handle, 30);
+        assert_eq!(a1.seal(handle, 40).operation, sealed.operation);
+        assert!(!digests.contains(&compute_digest(&mut a1, id)));
+        digests.push(compute_digest(&mut a1, id));
+    }
+}
+
+#[test]
+fn message_deleted_while_pending_is_uploaded_without_its_text() {
+    let ([mut a1, _, mut b1], id) = create_direct_conversation();
+    let message = create_pending(&mut a1, id, Change::Send(Content::from_text("secret")));
+    let message_id = a1.read_messages(id)[0].id;
+    let delete = create_pending(&mut a1, id, Change::Delete { message_id });
+    let operations = [message, delete].map(|handle| a1.seal(handle, 10).operation);
+    b1.receive(&operations);
+
+    assert_eq!(operations[0].content, None);
+    assert_texts(&mut b1, id, &["-"]);
+}
+
+#[test]
+fn refused_message_leaves_no_gap_and_its_edit_does_not_wait() {
+    let ([mut a1, _, mut b1], id) = create_direct_conversation();
+    let handle = create_pending(&mut a1, id, Change::Send(Content::from_text("refused")));
+    let refused = a1.seal(handle, 10).operation;
+    let edit = a1.publish(id, build_edit(&refused, "edited"), 20).remove(0);
+    a1.open_history().replace_with_no_op(handle).unwrap();
+    b1.receive([&edit, &a1.seal(handle, 30).operation, &a1.send_text(id, "next", 40)]);
+
+    for device in [&mut a1, &mut b1] {
+        assert_texts(device, id, &["next"]);
+        assert!(!get_summary(device, id).has_gap);
+    }
+}
+
+#[test]
+fn restored_backup_reissues_without_duplicating_or_hiding_messages() {
+    let ([mut original, _, mut b1], id) = create_direct_conversation();
+    let backed_up = create_pending(&mut original, id, Change::Send(Content::from_text("backed up")));
+    let mut restored = TestDevice::with_store(1, 1, original.store.clone());
+    b1.receive([&original.seal(backed_up, 10).operation, &original.send_text(id, "after the backup", 20)]);
+
+    let reused_dot = create_pending(&mut restored, id, Change::Send(Content::from_text("after the restore")));
+    restored.seal(backed_up, 30);
+    restored.seal(reused_dot, 30);
+    restored.local_device.incarnation = 2;
+    [backed_up, reused_dot].into_iter().for_each(|handle| restored.open_history().reissue(handle).unwrap());
+    let changes = b1.receive(&[backed_up, reused_dot].map(|handle| restored.seal(handle, 40).operation));
+    assert_eq!(changes.conflicts, []);
+    assert_eq!(restored.sync_from(&mut b1), 2);
+
+    for device in [&mut restored, &mut b1] {
+        assert_texts(device, id, &["backed up", "after the backup", "after the restore"]);
+        assert!(!get_summary(device, id).has_gap);
+    }
+}
+
+#[test]
+fn timestamp_far_in_the_future_does_not_move_later_messages_there() {
+    let ([mut a1, _, mut b1], id) = create_direct_conversation();
+    a1.receive([&b1.send_text(id, "future", u64::MAX)]);
+    let reply = a1.send_text(id, "reply", 1_000);
+    assert_eq!(reply.header.position().time_ms(), Some(1_000 + 600_000));
+}
