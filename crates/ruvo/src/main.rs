@@ -1,6 +1,7 @@
 //! The `ruvo` command: arguments and output only.
 
 mod admin;
+mod bench;
 mod cluster;
 mod output;
 
@@ -31,6 +32,11 @@ enum Command {
     Cluster(cluster::ClusterCommand),
     /// Create, inspect and repair a cluster, and issue its tokens and certificates.
     Admin(admin::AdminArguments),
+    /// Measure a cluster under a workload, and check its promises.
+    Bench(bench::BenchArguments),
+    /// One generator process of `ruvo bench`.
+    #[command(name = ruvo_bench::WORKER_SUBCOMMAND, hide = true)]
+    BenchWorker,
 }
 
 fn main() -> ExitCode {
@@ -47,6 +53,8 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command, output: Output) -> Result<ExitCode, Failure> {
     match command {
+        Command::Bench(arguments) => bench::run_command(arguments, output).map(|()| ExitCode::SUCCESS),
+        Command::BenchWorker => Ok(ruvo_bench::run_worker().map(|()| ExitCode::SUCCESS)?),
         Command::Cluster(command) => cluster::run_command(command, output).map(|()| ExitCode::SUCCESS),
         Command::Admin(arguments) => admin::run_command(arguments, output).map(|()| ExitCode::SUCCESS),
     }

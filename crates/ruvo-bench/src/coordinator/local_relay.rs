@@ -1,0 +1,176 @@
+//! The temporary cluster of a run: its processes, their resource use and their unexpected exits.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use rustix::fs::{Advice, fadvise};
+use ruvo_cluster::{ClusterOptions, LocalCluster};
+use walkdir::WalkDir;
+
+use super::usage::{Usage, UsageMonitor};
+use crate::options::{BenchOptions, CpuList};
+use crate::workload::{FaultAction, Workload};
+
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that exits by itself is restarted, so that the run can still be checked, until there were this many exits.
+const MAX_UNEXPECTED_EXIT_COUNT: usize = 10;
+
+/// A running cluster on this machine, which is killed on drop.
+pub struct LocalRelay {
+    pub cluster: LocalCluster,
+    state: Mutex<SupervisorState>,
+}
+
+struct SupervisorState {
+    /// Per node, whether a fault is in progress, during which its process may be absent.
+    is_faulted: Vec<bool>,
+    usage: UsageMonitor,
+    /// By process ID, the last known number of writes to device sockets.
+    write_counts: BTreeMap<u32, u64>,
+    unexpected_exits: Vec<String>,
+    supervised_at: Instant,
+}
+
+impl LocalRelay {
+    /// Creates a cluster with default settings in `directory`, and waits until it serves.
+    pub fn start(
+        directory: &Path,
+        options: &BenchOptions,
+        workload: &Workload,
+        node_count: usize,
+        cpus: &CpuList,
+    ) -> anyhow::Result<Self> {
+        let mut cluster_options = ClusterOptions::new(&options.binary_path);
+        cluster_options.node_count = node_count;
+        cluster_options.node_cpus = vec![cpus.cpus().to_vec(); node_count];
+        cluster_options.spec.retention = workload.retention();
+        cluster_options.has_partition_proxies =
+            workload.faults.iter().any(|fault| fault.action == FaultAction::Partition);
+        let cluster = if options.keep_data {
+            LocalCluster::create_or_open(&directory.join("cluster"), cluster_options)?
+        } else {
+            LocalCluster::create_temporary_in(directory, cluster_options)?
+        };
+        cluster.start()?;
+        let state = SupervisorState {
+            is_faulted: vec![false; node_count],
+            usage: UsageMonitor::default(),
+            write_counts: BTreeMap::new(),
+            unexpected_exits: Vec::new(),
+            supervised_at: Instant::now(),
+        };
+        let relay = Self { cluster, state: Mutex::new(state) };
+        relay.wait_until_ready()?;
+        Ok(relay)
+    }
+
+    /// Waits until every node is ready and every shard has a leader.
+    pub fn wait_until_ready(&self) -> anyhow::Result<()> {
+        Ok(self.cluster.wait_until_ready(READY_TIMEOUT)?)
+    }
+
+    /// Samples the nodes' processes and restarts any that has exited, unless it has just done so.
+    pub fn supervise_nodes(&self) -> anyhow::Result<()> {
+        let mut state = self.lock_state();
+        if state.supervised_at.elapsed() < SUPERVISION_INTERVAL {
+            return Ok(());
+        }
+        state.supervised_at = Instant::now();
+        self.sample_nodes(&mut state);
+        for node in self.cluster.nodes() {
+            if !state.is_faulted[node.index()]
+                && let Err(error) = node.check_running()
+            {
+                eprintln!("warning: {error}");
+                if state.unexpected_exits.len() == MAX_UNEXPECTED_EXIT_COUNT {
+                    bail!(
+                        "nodes exited more than {MAX_UNEXPECTED_EXIT_COUNT} times; the first: {}",
+                        state.unexpected_exits[0]
+                    );
+                }
+                state.unexpected_exits.push(format!("UnexpectedExit: {error}"));
+                node.start()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Describes each exit that no fault caused.
+    pub fn list_unexpected_exits(&self) -> Vec<String> {
+        self.lock_state().unexpected_exits.clone()
+    }
+
+    /// Returns the resource use of all node processes so far, and starts a new interval for its peak.
+    pub fn take_usage(&self) -> Usage {
+        let mut state = self.lock_state();
+        self.sample_nodes(&mut state);
+        let usage = state.usage.sum_usage();
+        state.usage.reset_peaks();
+        usage
+    }
+
+    /// Returns the writes to device sockets of all node processes so far.
+    pub fn count_device_writes(&self) -> u64 {
+        (0..self.cluster.nodes().len()).for_each(|index| self.sample_write_count(index));
+        self.lock_state().write_counts.values().sum()
+    }
+
+    /// Returns the nodes without a fault in progress, each with the CPU time of its process.
+    pub fn list_healthy_nodes(&self) -> Vec<(usize, f64)> {
+        let state = self.lock_state();
+        let nodes = self.cluster.nodes().iter().filter(|node| !state.is_faulted[node.index()]);
+        nodes
+            .map(|node| (node.index(), node.find_pid().ok().flatten().map_or(0.0, |pid| state.usage.find_cpu_s(pid))))
+            .collect()
+    }
+
+    /// Suspends the supervision of the nodes with `indexes`, and takes the last samples of their processes.
+    pub fn begin_fault(&self, indexes: &[usize]) {
+        indexes.iter().for_each(|&index| self.sample_write_count(index));
+        let mut state = self.lock_state();
+        self.sample_nodes(&mut state);
+        indexes.iter().for_each(|&index| state.is_faulted[index] = true);
+    }
+
+    /// Resumes the supervision of the nodes with `indexes`.
+    pub fn end_fault(&self, indexes: &[usize]) {
+        let mut state = self.lock_state();
+        indexes.iter().for_each(|&index| state.is_faulted[index] = false);
+    }
+
+    /// Drops the nodes' files from the page cache.
+    pub fn evict_page_cache(&self) -> anyhow::Result<()> {
+        let entries = self.cluster.nodes().iter().flat_map(|node| WalkDir::new(node.data_directory())).flatten();
+        for entry in entries.filter(|entry| entry.file_type().is_file()) {
+            // Dirty pages cannot be dropped.
+            let evict_file =
+                |file: File| file.sync_data().and_then(|()| Ok(fadvise(&file, 0, None, Advice::DontNeed)?));
+            match File::open(entry.path()).and_then(evict_file) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result.with_context(|| format!("cannot evict {}", entry.path().display()))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn sample_write_count(&self, index: usize) {
+        if let Some(status) = self.cluster.get_node_status(index).ok().and_then(|status| status.relay) {
+            self.lock_state().write_counts.insert(status.pid, status.transport.device_write_count);
+        }
+    }
+
+    fn sample_nodes(&self, state: &mut SupervisorState) {
+        let pids = self.cluster.nodes().iter().filter_map(|node| node.find_pid().ok().flatten());
+        pids.for_each(|pid| state.usage.sample_process(pid));
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, SupervisorState> {
+        self.state.lock().expect("the lock's holders do not panic")
+    }
+}

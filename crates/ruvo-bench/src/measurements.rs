@@ -1,0 +1,178 @@
+//! What the workers measure during one phase.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::LatencyHistogram;
+use crate::schedule::Audience;
+use crate::stall::StallTimelines;
+
+/// The latency class of operations that have no conversation: read markers and preloaded operations.
+pub const UNSIZED_CLASS: u8 = 0;
+/// The latency class of operations to or from a hot account.
+pub const HOT_ACCOUNT_CLASS: u8 = 1;
+/// The latency class of the first entry of `conversations.member_count`. The other entries follow.
+pub const FIRST_SIZE_CLASS: u8 = 2;
+
+/// Returns the index into [`Measurements::delivery_by_class`] of an operation.
+pub fn find_latency_class(audience: Audience) -> u8 {
+    match audience {
+        Audience::Conversation(class_index, _) => FIRST_SIZE_CLASS + class_index,
+        Audience::HotPair(_) => HOT_ACCOUNT_CLASS,
+        Audience::OwnAccount | Audience::Backlog(..) => UNSIZED_CLASS,
+    }
+}
+
+/// The measurements of one worker, or of all after [`Self::merge`]. Times are on the run's clock.
+///
+/// A latency is recorded if its operation or login was scheduled in the measured interval, however late it ends. A
+/// rate counts what completed in the interval.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Measurements {
+    /// From second 0 to the end of the traffic. Empty in a phase without timing.
+    pub interval_us: Range<u64>,
+    pub delivery_by_class: Vec<LatencyHistogram>,
+    /// By the second of the scheduled send time.
+    pub delivery_by_second: Vec<LatencyHistogram>,
+    /// By the second of the acknowledgement.
+    pub acknowledged_by_second: Vec<u64>,
+    /// The envelopes of the operations in `acknowledged_by_second`.
+    pub acknowledged_envelope_count: u64,
+    /// All envelopes that arrived during the phase, including its warm-up.
+    pub received_envelope_count: u64,
+    pub ack: LatencyHistogram,
+    pub login: LatencyHistogram,
+    pub generator_lag: LatencyHistogram,
+    /// Milliseconds count from second 0.
+    pub stalls: StallTimelines,
+    pub refused_count: u64,
+    /// Sends that were still incomplete when the phase ended.
+    pub unacknowledged_count: u64,
+    /// Envelopes for online devices that had not arrived when the phase ended.
+    pub undelivered_count: u64,
+    /// Devices that were logged in at the start of the phase.
+    pub connection_count: u64,
+    /// Connections that ended against the schedule, by cause.
+    pub disconnect_counts: BTreeMap<String, u64>,
+    /// Per `[[backlog]]` entry, the longest time from a return to `CaughtUp`.
+    pub max_drain_us: Vec<u64>,
+}
+
+impl Measurements {
+    /// Creates empty measurements of `interval_us`.
+    pub fn new(interval_us: Range<u64>) -> Self {
+        Self { interval_us, ..Self::default() }
+    }
+
+    /// Returns the second that contains `time_us`, if it is measured.
+    pub fn find_second(&self, time_us: u64) -> Option<usize> {
+        self.interval_us.contains(&time_us).then(|| ((time_us - self.interval_us.start) / 1_000_000) as usize)
+    }
+
+    /// Records `count` envelopes that were scheduled at `scheduled_us` and arrived at `now_us`.
+    pub fn record_delivery(&mut self, latency_class: u8, scheduled_us: u64, now_us: u64, count: u64) {
+        if let Some(second) = self.find_second(scheduled_us) {
+            let latency_us = now_us.saturating_sub(scheduled_us);
+            get_or_grow(&mut self.delivery_by_class, latency_class.into()).record_latency(latency_us, count);
+            get_or_grow(&mut self.delivery_by_second, second).record_latency(latency_us, count);
+        }
+    }
+
+    /// Records a send that waited until `now_us`. `envelope_count` is absent if it is still not acknowledged.
+    pub fn record_send(&mut self, shard_index: u32, scheduled_us: u64, now_us: u64, envelope_count: Option<u32>) {
+        if self.interval_us.is_empty() || now_us < self.interval_us.start {
+            return;
+        }
+        let convert_to_ms = |time_us: u64| (time_us.saturating_sub(self.interval_us.start) / 1_000) as usize;
+        let wait_ms = convert_to_ms(scheduled_us.min(now_us))..convert_to_ms(now_us);
+        self.stalls.record_send(shard_index, wait_ms, envelope_count.is_some());
+        if self.interval_us.contains(&scheduled_us) {
+            self.ack.record_latency(now_us.saturating_sub(scheduled_us), 1);
+        }
+        if let (Some(second), Some(envelope_count)) = (self.find_second(now_us), envelope_count) {
+            *get_or_grow(&mut self.acknowledged_by_second, second) += 1;
+            self.acknowledged_envelope_count += u64::from(envelope_count);
+        }
+    }
+
+    /// Records a retryable or permanent refusal of a send, unless it is in the warm-up.
+    pub fn record_refusal(&mut self, now_us: u64) {
+        self.refused_count += u64::from(now_us >= self.interval_us.start);
+    }
+
+    /// Records the drain of one device of the `[[backlog]]` entry at `entry_index`.
+    pub fn record_drain(&mut self, entry_index: usize, drain_us: u64) {
+        let max_drain_us = get_or_grow(&mut self.max_drain_us, entry_index);
+        *max_drain_us = drain_us.max(*max_drain_us);
+    }
+
+    /// Adds the measurements of another worker in the same phase.
+    pub fn merge(&mut self, other: &Self) {
+        self.interval_us = other.interval_us.clone();
+        merge_elements(&mut self.delivery_by_class, &other.delivery_by_class, LatencyHistogram::merge);
+        merge_elements(&mut self.delivery_by_second, &other.delivery_by_second, LatencyHistogram::merge);
+        merge_elements(&mut self.acknowledged_by_second, &other.acknowledged_by_second, |sum, count| *sum += count);
+        merge_elements(&mut self.max_drain_us, &other.max_drain_us, |max, &drain_us| *max = drain_us.max(*max));
+        self.acknowledged_envelope_count += other.acknowledged_envelope_count;
+        self.received_envelope_count += other.received_envelope_count;
+        self.ack.merge(&other.ack);
+        self.login.merge(&other.login);
+        self.generator_lag.merge(&other.generator_lag);
+        self.stalls.merge(&other.stalls);
+        self.refused_count += other.refused_count;
+        self.unacknowledged_count += other.unacknowledged_count;
+        self.undelivered_count += other.undelivered_count;
+        self.connection_count += other.connection_count;
+        for (cause, count) in &other.disconnect_counts {
+            *self.disconnect_counts.entry(cause.clone()).or_default() += count;
+        }
+    }
+
+    /// Returns the number of operations that were acknowledged in the measured interval.
+    pub fn count_acknowledged_operations(&self) -> u64 {
+        self.acknowledged_by_second.iter().sum()
+    }
+
+    /// Returns the latencies of all classes.
+    pub fn merge_delivery_classes(&self) -> LatencyHistogram {
+        let mut histogram = LatencyHistogram::default();
+        self.delivery_by_class.iter().for_each(|class| histogram.merge(class));
+        histogram
+    }
+}
+
+fn get_or_grow<T: Default>(elements: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= elements.len() {
+        elements.resize_with(index + 1, T::default);
+    }
+    &mut elements[index]
+}
+
+fn merge_elements<T: Default>(target: &mut Vec<T>, source: &[T], merge: impl Fn(&mut T, &T)) {
+    source.iter().enumerate().for_each(|(index, element)| merge(get_or_grow(target, index), element));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_operation_counts_in_the_latency_but_not_in_the_rate() {
+        let mut worker = Measurements::new(1_000_000..3_000_000);
+        for (scheduled_us, now_us) in [(900_000, 1_100_000), (2_900_000, 8_900_000)] {
+            worker.record_send(0, scheduled_us, now_us, Some(8));
+            worker.record_delivery(FIRST_SIZE_CLASS, scheduled_us, now_us, 1);
+        }
+        let mut merged = Measurements::default();
+        merged.merge(&serde_json::from_str(&serde_json::to_string(&worker).unwrap()).unwrap());
+
+        assert_eq!((&merged.acknowledged_by_second[..], merged.acknowledged_envelope_count), (&[1][..], 8));
+        for histogram in [&merged.merge_delivery_classes(), &merged.ack, &merged.delivery_by_second[1]] {
+            let percentiles = histogram.compute_percentiles();
+            assert!(percentiles.count == 1 && (6_000.0..6_060.0).contains(&percentiles.p50), "{percentiles:?}");
+        }
+        assert_eq!(merged.stalls.find_max_stall_ms(0..usize::MAX), 6_000);
+    }
+}

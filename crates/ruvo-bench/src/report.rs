@@ -1,0 +1,299 @@
+//! The result of a run. `docs/benchmark.md` describes each field.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use ruvo_checker::{Verdict, ViolationCounts};
+use serde::Serialize;
+
+use crate::histogram::{LatencyHistogram, Percentiles};
+use crate::measurements::{FIRST_SIZE_CLASS, HOT_ACCOUNT_CLASS, Measurements};
+use crate::workload::{FaultSpec, Workload};
+
+/// Above this, the generator may be the bottleneck.
+const MAX_GENERATOR_LAG_P99_MS: f64 = 5.0;
+
+/// The result of a run. Serialize it for the JSON report, or display it for a summary.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    violations: Violations,
+    violation_examples: Vec<String>,
+    checked_envelope_count: u64,
+    resync_required_count: u64,
+    #[serde(flatten)]
+    traffic: TrafficReport,
+    #[serde(flatten)]
+    cost: CostReport,
+    #[serde(flatten)]
+    setup: SetupReport,
+    sdk_sample: SdkSampleReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    capacity: Option<CapacityReport>,
+}
+
+#[derive(Debug, Serialize)]
+struct Violations {
+    #[serde(flatten)]
+    promises: ViolationCounts,
+    unexpected_exit: u64,
+}
+
+/// What the devices observed in one traffic phase.
+#[derive(Debug, Serialize)]
+pub(crate) struct TrafficReport {
+    operations_per_s: f64,
+    envelopes_per_s: f64,
+    refused_count: u64,
+    unacknowledged_count: u64,
+    undelivered_count: u64,
+    connection_count: u64,
+    disconnect_counts: BTreeMap<String, u64>,
+    delivery_ms: Percentiles,
+    delivery_ms_by_member_count: BTreeMap<u32, Percentiles>,
+    hot_account_delivery_ms: Percentiles,
+    ack_ms: Percentiles,
+    login_ms: Percentiles,
+    generator_lag_p99_ms: f64,
+    max_stall_ms: u64,
+    backlogs: Vec<BacklogReport>,
+    faults: Vec<FaultReport>,
+    windows: Vec<Window>,
+}
+
+#[derive(Debug, Serialize)]
+struct BacklogReport {
+    device_count: u32,
+    operation_count: u32,
+    max_drain_s: f64,
+}
+
+/// One injected fault.
+#[derive(Debug, Serialize)]
+pub(crate) struct FaultReport {
+    #[serde(flatten)]
+    pub spec: FaultSpec,
+    pub nodes: Vec<usize>,
+    /// From the end of the fault until its nodes were ready, or `None` if they never were.
+    pub recovery_s: Option<f64>,
+    /// The longest stall between this fault and the next.
+    pub max_stall_ms: u64,
+}
+
+#[derive(Debug, Serialize)]
+struct Window {
+    second: usize,
+    acknowledged_count: u64,
+    delivery_p99_ms: f64,
+}
+
+/// The resources used during the measured interval. Those of an existing cluster are unknown.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct CostReport {
+    pub relay_cpu_s: Option<f64>,
+    pub operations_per_cpu_s: Option<f64>,
+    pub socket_writes_per_delivery: Option<f64>,
+    pub disk_bytes_written: Option<u64>,
+    pub peak_rss_bytes: Option<u64>,
+    pub generator_cpu_s: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct SetupReport {
+    pub generator_count: u32,
+    pub sign_up_s: f64,
+    pub initial_logins_per_s: f64,
+}
+
+/// The accounts that ran the full SDK.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct SdkSampleReport {
+    pub account_count: usize,
+    pub device_count: usize,
+    pub operation_count: usize,
+    pub compared_history_count: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct CapacityReport {
+    /// The rate of the reported run.
+    pub rate: f64,
+    /// Whether that run was within capacity.
+    pub is_confirmed: bool,
+    pub steps: Vec<CapacityStep>,
+}
+
+/// A probe or a full run of a capacity search.
+#[derive(Debug, Serialize)]
+pub(crate) struct CapacityStep {
+    pub rate: f64,
+    pub duration_s: f64,
+    pub delivery_p99_ms: f64,
+    pub refused_count: u64,
+    pub generator_lag_p99_ms: f64,
+    pub is_within_capacity: bool,
+}
+
+/// The findings of the final check.
+pub(crate) struct Findings {
+    pub verdict: Verdict,
+    pub resync_required_count: u64,
+    /// One description per node process that exited by itself.
+    pub unexpected_exits: Vec<String>,
+    pub sdk_sample: SdkSampleReport,
+}
+
+impl TrafficReport {
+    /// Summarizes the merged `measurements` of a full run, and fills in the stall of each of `faults`.
+    pub fn new(workload: &Workload, measurements: Measurements, mut faults: Vec<FaultReport>) -> Self {
+        let convert_to_ms = |seconds: f64| (seconds * 1e3) as usize;
+        for fault in &mut faults {
+            let later_starts = workload.faults.iter().map(|spec| spec.at_s).filter(|&at_s| at_s > fault.spec.at_s);
+            let end_ms = later_starts.map(convert_to_ms).min().unwrap_or(usize::MAX);
+            fault.max_stall_ms = measurements.stalls.find_max_stall_ms(convert_to_ms(fault.spec.at_s)..end_ms);
+        }
+        let mut size_histograms = BTreeMap::<u32, LatencyHistogram>::new();
+        for (&(size, _), class) in workload.conversations.member_count.entries().iter().zip(FIRST_SIZE_CLASS.into()..) {
+            let histogram = size_histograms.entry(size).or_default();
+            measurements.delivery_by_class.get::<usize>(class).into_iter().for_each(|other| histogram.merge(other));
+        }
+        let summarize = |histograms: &[LatencyHistogram], index: usize| {
+            histograms.get(index).unwrap_or(&LatencyHistogram::default()).compute_percentiles()
+        };
+        let build_window = |second| Window {
+            second,
+            acknowledged_count: measurements.acknowledged_by_second.get(second).copied().unwrap_or(0),
+            delivery_p99_ms: summarize(&measurements.delivery_by_second, second).p99,
+        };
+        let backlogs = workload.backlogs.iter().enumerate().map(|(index, spec)| BacklogReport {
+            device_count: spec.device_count,
+            operation_count: spec.operation_count,
+            max_drain_s: measurements.max_drain_us.get(index).map_or(0.0, |&drain_us| drain_us as f64 / 1e6),
+        });
+        Self {
+            operations_per_s: measurements.count_acknowledged_operations() as f64 / workload.duration_s,
+            envelopes_per_s: measurements.acknowledged_envelope_count as f64 / workload.duration_s,
+            refused_count: measurements.refused_count,
+            unacknowledged_count: measurements.unacknowledged_count,
+            undelivered_count: measurements.undelivered_count,
+            connection_count: measurements.connection_count,
+            delivery_ms: measurements.merge_delivery_classes().compute_percentiles(),
+            delivery_ms_by_member_count: size_histograms
+                .into_iter()
+                .map(|(size, histogram)| (size, histogram.compute_percentiles()))
+                .collect(),
+            hot_account_delivery_ms: summarize(&measurements.delivery_by_class, HOT_ACCOUNT_CLASS.into()),
+            ack_ms: measurements.ack.compute_percentiles(),
+            login_ms: measurements.login.compute_percentiles(),
+            generator_lag_p99_ms: measurements.generator_lag.compute_percentiles().p99,
+            max_stall_ms: measurements.stalls.find_max_stall_ms(0..usize::MAX),
+            backlogs: backlogs.collect(),
+            faults,
+            windows: (0..workload.duration_s.ceil() as usize).map(build_window).collect(),
+            disconnect_counts: measurements.disconnect_counts,
+        }
+    }
+}
+
+impl Report {
+    pub(crate) fn new(
+        findings: Findings,
+        traffic: TrafficReport,
+        cost: CostReport,
+        setup: SetupReport,
+        capacity: Option<CapacityReport>,
+    ) -> Self {
+        let Findings { verdict, resync_required_count, unexpected_exits, sdk_sample } = findings;
+        Self {
+            violations: Violations { promises: verdict.counts, unexpected_exit: unexpected_exits.len() as u64 },
+            violation_examples: [verdict.examples, unexpected_exits].concat(),
+            checked_envelope_count: verdict.envelope_count,
+            resync_required_count,
+            traffic,
+            cost,
+            setup,
+            sdk_sample,
+            capacity,
+        }
+    }
+
+    /// Returns why the run failed, if it did.
+    pub fn find_failure(&self) -> Option<String> {
+        if let Some(example) = self.violation_examples.first() {
+            return Some(format!("a promise is violated: {example}"));
+        }
+        if self.traffic.unacknowledged_count > 0 {
+            return Some(format!("the relay stopped with {} sends unacknowledged", self.traffic.unacknowledged_count));
+        }
+        if let Some(fault) = self.traffic.faults.iter().find(|fault| fault.recovery_s.is_none()) {
+            return Some(format!(
+                "nodes {:?} did not become ready after the fault at {} s",
+                fault.nodes, fault.spec.at_s
+            ));
+        }
+        let capacity = self.capacity.as_ref().filter(|capacity| !capacity.is_confirmed)?;
+        Some(format!("no full run was within capacity; the last had a rate of {}", capacity.rate))
+    }
+
+    /// Returns a reason to distrust the latencies, if there is one.
+    pub fn find_warning(&self) -> Option<String> {
+        let lag_ms = self.traffic.generator_lag_p99_ms;
+        (lag_ms > MAX_GENERATOR_LAG_P99_MS).then(|| {
+            format!("the generator lagged by {lag_ms:.1} ms and may be the bottleneck; latencies are upper bounds")
+        })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (traffic, cost) = (&self.traffic, &self.cost);
+        writeln!(
+            formatter,
+            "{:.0} operations/s, {:.0} envelopes/s, {} connections, {} refusals, longest stall {} ms",
+            traffic.operations_per_s,
+            traffic.envelopes_per_s,
+            traffic.connection_count,
+            traffic.refused_count,
+            traffic.max_stall_ms
+        )?;
+        for (name, percentiles) in [
+            ("delivery", traffic.delivery_ms),
+            ("hot account", traffic.hot_account_delivery_ms),
+            ("ack", traffic.ack_ms),
+            ("login", traffic.login_ms),
+        ] {
+            if let Percentiles { p50, p99, p999, max, count: 1.. } = percentiles {
+                writeln!(formatter, "{name}: p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, max {max:.1} ms")?;
+            }
+        }
+        if let (Some(cpu_s), Some(operation_count), Some(rss_bytes)) =
+            (cost.relay_cpu_s, cost.operations_per_cpu_s, cost.peak_rss_bytes)
+        {
+            let rss_mib = rss_bytes >> 20;
+            writeln!(
+                formatter,
+                "relay: {cpu_s:.1} CPU s, {operation_count:.0} operations per CPU s, peak RSS {rss_mib} MiB"
+            )?;
+        }
+        writeln!(
+            formatter,
+            "generator: {:.1} CPU s, lag p99 {:.1} ms",
+            cost.generator_cpu_s, traffic.generator_lag_p99_ms
+        )?;
+        for BacklogReport { device_count, operation_count, max_drain_s } in &traffic.backlogs {
+            writeln!(formatter, "backlog of {device_count} x {operation_count}: drained in {max_drain_s:.2} s")?;
+        }
+        for FaultReport { spec, nodes, recovery_s, max_stall_ms } in &traffic.faults {
+            let recovery = recovery_s.map_or("never ready".to_owned(), |seconds| format!("ready after {seconds:.1} s"));
+            writeln!(
+                formatter,
+                "{:?} of nodes {nodes:?} at {} s: stall {max_stall_ms} ms, {recovery}",
+                spec.action, spec.at_s
+            )?;
+        }
+        if self.violation_examples.is_empty() {
+            return writeln!(formatter, "no violations in {} envelopes", self.checked_envelope_count);
+        }
+        writeln!(formatter, "violations: {}", serde_json::json!(self.violations))?;
+        self.violation_examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))
+    }
+}

@@ -1,0 +1,119 @@
+//! A device's connection, polled by the worker's event loop instead of by a task of its own.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use ruvo_session::transport::{Connection, Connector, TransportError};
+use tungstenite::Message;
+
+/// The indexes of the devices whose sockets are ready.
+#[derive(Clone, Default)]
+pub struct ReadyQueue(Arc<Mutex<Vec<usize>>>);
+
+impl ReadyQueue {
+    /// Returns a waker that adds `device_index` to the queue.
+    pub fn create_waker(&self, device_index: usize) -> Waker {
+        Arc::new(DeviceWaker { queue: self.clone(), device_index }).into()
+    }
+
+    /// Moves the queue's contents to the end of `device_indexes`.
+    pub fn take_indexes(&self, device_indexes: &mut Vec<usize>) {
+        device_indexes.append(&mut self.0.lock().expect("the lock's holders do not panic"));
+    }
+}
+
+struct DeviceWaker {
+    queue: ReadyQueue,
+    device_index: usize,
+}
+
+impl Wake for DeviceWaker {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.queue.0.lock().expect("the lock's holders do not panic").push(self.device_index);
+    }
+}
+
+/// The transport of one session.
+pub enum Link {
+    Closed,
+    Connecting(Pin<Box<dyn Future<Output = Result<Connection, TransportError>>>>),
+    Open(Box<OpenLink>),
+}
+
+/// An established connection.
+pub struct OpenLink {
+    connection: Connection,
+    /// Bounded by the session's window of unaccepted sends.
+    unsent_frames: VecDeque<Bytes>,
+    needs_flush: bool,
+}
+
+impl Link {
+    /// Starts to connect to `address`. Nothing happens before the first [`Self::poll_frame`].
+    pub fn open(connector: Connector, address: String) -> Self {
+        Self::Connecting(Box::pin(async move { connector.connect(&address).await }))
+    }
+
+    /// Returns the next frame from the relay, if one has arrived, or the cause of the connection's end.
+    pub fn poll_frame(&mut self, waker: &Waker) -> Result<Option<Bytes>, String> {
+        let mut context = Context::from_waker(waker);
+        loop {
+            match self {
+                Self::Closed => return Ok(None),
+                Self::Connecting(future) => {
+                    let Poll::Ready(result) = future.as_mut().poll(&mut context) else { return Ok(None) };
+                    let connection = result.map_err(|error| error.to_string())?;
+                    let link = OpenLink { connection, unsent_frames: VecDeque::new(), needs_flush: false };
+                    *self = Self::Open(Box::new(link));
+                }
+                Self::Open(link) => match link.connection.poll_next_unpin(&mut context) {
+                    Poll::Pending => return Ok(None),
+                    Poll::Ready(Some(Ok(Message::Binary(frame)))) => return Ok(Some(frame)),
+                    Poll::Ready(Some(Ok(_))) => {}
+                    Poll::Ready(Some(Err(error))) => return Err(error.to_string()),
+                    Poll::Ready(None) => return Err("the relay closed the connection".to_owned()),
+                },
+            }
+        }
+    }
+
+    /// Queues a frame for [`Self::write_frames`].
+    pub fn queue_frame(&mut self, frame: Bytes) {
+        if let Self::Open(link) = self {
+            link.unsent_frames.push_back(frame);
+            link.needs_flush = true;
+        }
+    }
+
+    /// Writes as much as the socket accepts. `waker` is woken when it accepts more.
+    pub fn write_frames(&mut self, waker: &Waker) -> Result<(), String> {
+        match self {
+            Self::Open(link) if link.needs_flush => match link.poll_write(&mut Context::from_waker(waker)) {
+                Poll::Ready(Err(error)) => Err(error.to_string()),
+                _ => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+}
+
+impl OpenLink {
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<Result<(), tungstenite::Error>> {
+        while let Some(frame) = self.unsent_frames.front() {
+            std::task::ready!(self.connection.poll_ready_unpin(context))?;
+            self.connection.start_send_unpin(Message::Binary(frame.clone()))?;
+            self.unsent_frames.pop_front();
+        }
+        std::task::ready!(self.connection.poll_flush_unpin(context))?;
+        self.needs_flush = false;
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,102 @@
+//! `ruvo bench`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use clap::{Args, value_parser};
+use ruvo_bench::{BenchOptions, CpuList, RelayTarget, WorkloadError, run_benchmark};
+
+use crate::output::{Failure, Output};
+
+#[derive(Args)]
+pub struct BenchArguments {
+    /// The workload, such as workloads/reference.toml.
+    #[arg(long, value_name = "FILE")]
+    workload: PathBuf,
+    /// Write the JSON report to this file.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Replace the workload's rate, in operations per second.
+    #[arg(long, value_name = "N")]
+    rate: Option<f64>,
+    /// Search for the highest rate with a delivery p99 of at most 50 ms and no refusals, and report that run.
+    #[arg(long)]
+    find_capacity: bool,
+    /// The nodes of the temporary cluster.
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(3..=3_000))]
+    nodes: u16,
+    /// The CPUs of the temporary cluster, such as 0-5 [default: all].
+    #[arg(long, value_name = "LIST")]
+    relay_cpus: Option<CpuList>,
+    /// The CPUs of the generators, such as 6-31 [default: all but --relay-cpus].
+    #[arg(long, value_name = "LIST")]
+    generator_cpus: Option<CpuList>,
+    /// The number of generator processes [default: by CPUs and devices].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1_024))]
+    generators: Option<u32>,
+    /// Use the existing cluster that this client.toml describes.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "relay_cpus"])]
+    relay: Option<PathBuf>,
+    /// Create the run's temporary directory here [default: the system's temporary directory].
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Keep the temporary directory, with the nodes' data and logs.
+    #[arg(long)]
+    keep_data: bool,
+}
+
+pub fn run_command(arguments: BenchArguments, output: Output) -> Result<(), Failure> {
+    let relay = match &arguments.relay {
+        Some(path) => {
+            RelayTarget::Existing(read_file(path)?.parse().with_context(|| format!("invalid {}", path.display()))?)
+        }
+        None => RelayTarget::Local { node_count: arguments.nodes.into(), cpus: arguments.relay_cpus },
+    };
+    let options = BenchOptions {
+        workload_text: read_file(&arguments.workload)?,
+        rate: arguments.rate,
+        find_capacity: arguments.find_capacity,
+        relay,
+        generator_cpus: arguments.generator_cpus,
+        generator_count: arguments.generators,
+        binary_path: std::env::current_exe()?,
+        parent_directory: arguments.dir.unwrap_or_else(std::env::temp_dir),
+        keep_data: arguments.keep_data,
+    };
+    if let Some(path) = &arguments.report {
+        check_report_path(path)?;
+    }
+    let report = run_benchmark(&options).map_err(|error| match error.is::<WorkloadError>() {
+        true => Failure {
+            code: "invalid_workload".to_owned(),
+            error: error.context(format!("invalid {}", arguments.workload.display())),
+        },
+        false => error.into(),
+    })?;
+
+    if let Some(path) = &arguments.report {
+        fs::write(path, serde_json::to_string_pretty(&report)? + "\n")
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    if let Some(warning) = report.find_warning() {
+        eprintln!("warning: {warning}");
+    }
+    let failure = report.find_failure();
+    // With --json, a failure's error is the only value on standard output.
+    if failure.is_none() || !output.json {
+        output.print_result(&report, || report.to_string())?;
+    }
+    failure.map_or(Ok(()), |cause| Err(anyhow::Error::msg(cause).into()))
+}
+
+fn read_file(path: &Path) -> anyhow::Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Fails before the run, instead of after it, if the report's directory does not exist.
+fn check_report_path(path: &Path) -> anyhow::Result<()> {
+    let is_valid = !path.is_dir() && std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
+    anyhow::ensure!(is_valid, "--report {} must name a file in an existing directory", path.display());
+    Ok(())
+}
