@@ -8,7 +8,9 @@ use std::time::Duration;
 use ruvo_controller::{ClusterMap, NodeInfo, REPLICA_COUNT, plan_shards};
 use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
 use ruvo_relay::admin::{AdminConfig, AdminNode};
-use ruvo_relay::{CertificateAuthority, Credential, ListenAddresses, RelayConfig, TlsFiles, TransportOptions};
+use ruvo_relay::{
+    CertificateAuthority, Credential, ListenAddresses, NodeOptions, RelayConfig, TlsFiles, TransportOptions,
+};
 use serde::Deserialize;
 
 use crate::error::{ClusterError, IoContext, Result};
@@ -47,6 +49,8 @@ pub struct ClusterSpec {
     pub reusable_token_lifetime: Option<Duration>,
     /// Copied to each node's configuration.
     pub transport: TransportOptions,
+    /// Copied to each node's configuration.
+    pub node: NodeOptions,
     /// The node with index N gets the node ID N.
     pub nodes: Vec<NodeSpec>,
 }
@@ -77,6 +81,7 @@ impl Default for ClusterSpec {
             runtime_directory: "/dev/shm/ruvo".into(),
             reusable_token_lifetime: None,
             transport: TransportOptions::default(),
+            node: NodeOptions::default(),
             nodes: Vec::new(),
         }
     }
@@ -218,6 +223,7 @@ fn write_node_directory(
         tls: write_credential(&directory, "node", &authority.issue_node_credential(node_id, &spec.server_name)?)?,
         peer_address_overrides: Default::default(),
         transport: spec.transport.clone(),
+        node: spec.node.clone(),
     };
     create_toml_file(&directory.join(RELAY_CONFIG_NAME), &config)
 }

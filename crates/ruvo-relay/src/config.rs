@@ -1,14 +1,19 @@
 //! The configuration file of a node.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, ClusterMapError};
+use ruvo_node::NodeOptions;
 use ruvo_protocol::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::transport::{MAX_SERVER_COUNT, MIN_BUFFERED_BYTES};
 
 /// The settings of one node. In the file, a relative path is relative to the file's directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +41,9 @@ pub struct RelayConfig {
     /// The tuning of the sockets and threads.
     #[serde(default, skip_serializing_if = "is_default")]
     pub transport: TransportOptions,
+    /// The limits and intervals of the node's state machine.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub node: NodeOptions,
 }
 
 /// The addresses that a node binds.
@@ -76,12 +84,50 @@ pub struct TransportOptions {
     /// The time that a connection has for its TLS handshake and its WebSocket upgrade or peer hello.
     #[serde(with = "humantime_serde")]
     pub handshake_timeout: Duration,
+    /// The time after which a peer that answers nothing is dialed again. It must exceed four round trips.
+    #[serde(with = "humantime_serde")]
+    pub peer_timeout: Duration,
+    /// The limit for the incomplete input and unwritten output of all device connections. Above it, the connections
+    /// that hold the most are closed.
+    pub max_buffered_bytes: usize,
 }
 
 impl Default for TransportOptions {
     fn default() -> Self {
-        Self { io_thread_count: None, flush_interval: Duration::ZERO, handshake_timeout: Duration::from_secs(10) }
+        Self {
+            io_thread_count: None,
+            flush_interval: Duration::ZERO,
+            handshake_timeout: Duration::from_secs(10),
+            peer_timeout: Duration::from_secs(2),
+            max_buffered_bytes: 96 << 20,
+        }
     }
+}
+
+impl TransportOptions {
+    fn validate(&self) -> Result<(), ConfigError> {
+        let timeout_range = Duration::from_millis(100)..=Duration::from_secs(600);
+        check_range("io_thread_count", self.io_thread_count.unwrap_or(0), 0..=MAX_SERVER_COUNT)?;
+        check_range("flush_interval", self.flush_interval, Duration::ZERO..=Duration::from_millis(20))?;
+        check_range("handshake_timeout", self.handshake_timeout, timeout_range.clone())?;
+        check_range("peer_timeout", self.peer_timeout, timeout_range)?;
+        check_range("max_buffered_bytes", self.max_buffered_bytes, MIN_BUFFERED_BYTES..=1 << 40)
+    }
+}
+
+fn check_range<T: PartialOrd + Debug>(
+    key: &'static str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), ConfigError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(ConfigError::OutOfRange {
+        key,
+        value: format!("{value:?}"),
+        range: format!("{:?} to {:?}", range.start(), range.end()),
+    })
 }
 
 /// Why a configuration cannot be used.
@@ -92,6 +138,8 @@ pub enum ConfigError {
     Read { path: PathBuf, source: std::io::Error },
     #[error("{} is invalid", path.display())]
     Parse { path: PathBuf, source: Box<toml::de::Error> },
+    #[error("transport.{key} is {value}, expected {range}")]
+    OutOfRange { key: &'static str, value: String, range: String },
     #[error("the cluster map {} is invalid", path.display())]
     ClusterMap { path: PathBuf, source: ClusterMapError },
     #[error("{key} names node {node_id}, which is not in the cluster map {}", path.display())]
@@ -106,6 +154,7 @@ impl RelayConfig {
             resolve_path(named_path, path);
         }
         config.tls.resolve_paths(path);
+        config.transport.validate()?;
         Ok(config)
     }
 
@@ -185,6 +234,12 @@ peer_address_overrides = { 2 = "127.0.0.1:4" }
     #[test]
     fn read_accepts_byte_order_mark_and_crlf() {
         read_text(&format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n"))).1.unwrap();
+    }
+
+    #[test]
+    fn read_names_value_out_of_range() {
+        let error = read_text(&format!("{EXAMPLE}[transport]\npeer_timeout = '0s'")).1.unwrap_err();
+        assert_eq!(error.to_string(), "transport.peer_timeout is 0ns, expected 100ms to 600s");
     }
 
     #[test]

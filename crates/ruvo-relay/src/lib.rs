@@ -1,11 +1,23 @@
 //! The runtime of a node: sockets, TLS, threads and the admin API.
+//!
+//! [`run_relay`] drives a sans-IO [`ruvo_node::Node`] in rounds on one thread: read every socket that has input, let
+//! the node process all of it, then write once to every socket that has output. Disk jobs, the admin API and, on a
+//! machine with many cores, the device sockets run on other threads. `docs/relay.md` is the operator's reference.
 
 pub mod admin;
 mod certificates;
 mod config;
-#[allow(dead_code)] // Until the event loop uses it.
+mod event_loop;
+mod jobs;
+mod startup;
+#[cfg(test)]
+mod testing;
+mod threads;
 mod tls_config;
+mod transport;
 
 pub use certificates::{CertificateAuthority, CertificateError, Credential, write_private_file};
 pub use config::{ConfigError, ListenAddresses, RelayConfig, TlsFiles, TransportOptions, read_toml_file};
+pub use ruvo_node::NodeOptions;
+pub use startup::{RelayError, bootstrap_node, check_config, run_relay};
 pub use tls_config::TlsConfigError;

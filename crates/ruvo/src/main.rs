@@ -4,6 +4,7 @@ mod admin;
 mod bench;
 mod cluster;
 mod output;
+mod relay;
 
 use std::process::ExitCode;
 
@@ -30,6 +31,8 @@ enum Command {
     /// Run a cluster of background processes on this machine.
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
+    /// Run one node in the foreground.
+    Relay(relay::RelayArguments),
     /// Create, inspect and repair a cluster, and issue its tokens and certificates.
     Admin(admin::AdminArguments),
     /// Measure a cluster under a workload, and check its promises.
@@ -56,6 +59,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode, Failure> {
         Command::Bench(arguments) => bench::run_command(arguments, output).map(|()| ExitCode::SUCCESS),
         Command::BenchWorker => Ok(ruvo_bench::run_worker().map(|()| ExitCode::SUCCESS)?),
         Command::Cluster(command) => cluster::run_command(command, output).map(|()| ExitCode::SUCCESS),
+        Command::Relay(arguments) => relay::run_command(&arguments, output),
         Command::Admin(arguments) => admin::run_command(arguments, output).map(|()| ExitCode::SUCCESS),
     }
 }

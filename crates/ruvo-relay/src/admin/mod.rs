@@ -2,14 +2,20 @@
 //! answer, each as one line of JSON.
 
 mod client;
+mod server;
+#[cfg(test)]
+mod tests;
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 
+pub use ruvo_node::NodeStatus;
 use ruvo_protocol::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{AdminClient, AdminConfig, AdminError, AdminNode};
+pub(crate) use self::server::{AdminResponse, AdminServer};
+pub use crate::transport::TransportCounters;
 
 /// What an operator asks of one node. The answer is a `Result` of the type that the variant names, or of a message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,24 +36,6 @@ pub struct RelayStatus {
     pub node: NodeStatus,
     /// The work of its sockets.
     pub transport: TransportCounters,
-}
-
-/// The state of a node's replicas and devices.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeStatus {
-    /// Whether all replicas are current voters.
-    pub ready: bool,
-    /// The shards that the node leads.
-    pub leader_count: usize,
-    /// The connected devices.
-    pub connection_count: usize,
-}
-
-/// Totals since the process started.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TransportCounters {
-    /// Write system calls on device sockets, after their WebSocket upgrade.
-    pub device_write_count: u64,
 }
 
 fn write_line(stream: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

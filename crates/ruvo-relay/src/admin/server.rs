@@ -1,0 +1,104 @@
+//! The admin listener: blocking sockets on threads of their own, so that they never delay the event loop.
+
+use std::io;
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
+
+use super::{AdminRequest, read_line, write_line};
+use crate::certificates::build_admin_name;
+use crate::tls_config::verify_peer_name;
+
+/// The connections that are served at a time. Further ones are closed at once.
+const MAX_ADMIN_CONNECTION_COUNT: usize = 32;
+const MAX_REQUEST_BYTES: u64 = 64 << 10;
+/// The time that a client has for its handshake and its request together, and for each write of the answer.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The pause after a failed `accept`, which would otherwise repeat at once while no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The answer to an [`AdminRequest`], or the reason for its failure.
+pub(crate) type AdminResponse = Result<serde_json::Value, String>;
+
+/// Authenticates admin connections and passes their requests to `handle_request`.
+pub(crate) struct AdminServer<F> {
+    tls_config: Arc<ServerConfig>,
+    admin_name: String,
+    handle_request: F,
+}
+
+impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F> {
+    pub fn new(tls_config: Arc<ServerConfig>, server_name: &str, handle_request: F) -> Self {
+        Self { tls_config, admin_name: build_admin_name(server_name), handle_request }
+    }
+
+    /// Serves `listener` until the process ends.
+    pub fn serve(self, listener: &TcpListener) -> ! {
+        let server = Arc::new(self);
+        loop {
+            if let Err(error) = listener.accept().and_then(|(socket, _)| server.spawn_connection_thread(socket)) {
+                tracing::warn!(%error, "cannot accept an admin connection");
+                std::thread::sleep(ACCEPT_RETRY_DELAY);
+            }
+        }
+    }
+
+    fn spawn_connection_thread(self: &Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        // Each connection's thread holds one reference, and the listener's thread holds another.
+        if Arc::strong_count(self) > MAX_ADMIN_CONNECTION_COUNT {
+            return Err(io::Error::other(format!("{MAX_ADMIN_CONNECTION_COUNT} connections are already open")));
+        }
+        let server = self.clone();
+        std::thread::Builder::new().name("admin".to_owned()).spawn(move || {
+            if let Err(error) = server.serve_connection(socket) {
+                tracing::info!(%error, "admin connection failed");
+            }
+        })?;
+        Ok(())
+    }
+
+    fn serve_connection(&self, socket: TcpStream) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        socket.set_write_timeout(Some(REQUEST_TIMEOUT))?;
+        let connection = ServerConnection::new(self.tls_config.clone()).map_err(io::Error::other)?;
+        let socket = DeadlineSocket { socket, read_deadline: Instant::now() + REQUEST_TIMEOUT };
+        let mut stream = StreamOwned::new(connection, socket);
+        stream.conn.complete_io(&mut stream.sock)?;
+        let request = read_line(&mut stream, MAX_REQUEST_BYTES);
+        let response = match (verify_peer_name(&stream.conn, &self.admin_name), request) {
+            (Err(error), _) => Err(format!("permission denied: {error}")),
+            (Ok(()), Err(error)) => Err(format!("invalid request: {error}")),
+            (Ok(()), Ok(request)) => (self.handle_request)(request),
+        };
+        write_line(&mut stream, &response)
+    }
+}
+
+/// A socket whose reads share one deadline, so that a client cannot hold a thread by sending a byte at a time.
+struct DeadlineSocket {
+    socket: TcpStream,
+    read_deadline: Instant,
+}
+
+impl io::Read for DeadlineSocket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let timeout = self.read_deadline.saturating_duration_since(Instant::now());
+        if timeout.is_zero() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        self.socket.set_read_timeout(Some(timeout))?;
+        self.socket.read(buffer)
+    }
+}
+
+impl io::Write for DeadlineSocket {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.socket.write(buffer)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! The admin server and client against each other.
+
+use std::io::Write;
+use std::net::SocketAddr;
+
+use ruvo_protocol::NodeId;
+
+use super::*;
+use crate::testing::{SERVER_NAME, TEST_TIMEOUT, TestCluster, bind_loopback_listener, connect_tls};
+use crate::tls_config::TlsIdentity;
+use crate::{CertificateAuthority, TlsFiles};
+
+/// Starts a server as node 0, which answers every authenticated request with the message "handled".
+fn start_server(cluster: &TestCluster) -> SocketAddr {
+    let tls_config = TlsIdentity::read(&cluster.issue_node_files(0)).unwrap().build_mutual_server_config().unwrap();
+    let server = AdminServer::new(tls_config, SERVER_NAME, |_| Err("handled".to_owned()));
+    let (listener, address) = bind_loopback_listener();
+    std::thread::spawn(move || server.serve(&listener));
+    address
+}
+
+fn request_status(address: SocketAddr, node_id: NodeId, tls: TlsFiles) -> AdminError {
+    let node = AdminNode { node_id, address: address.to_string() };
+    let config = AdminConfig {
+        server_name: SERVER_NAME.to_owned(),
+        ca_private_key: None,
+        token_private_key: None,
+        cluster_map: None,
+        tls,
+        nodes: Vec::new(),
+    };
+    AdminClient::new(&config, TEST_TIMEOUT).unwrap().get_status(&node).unwrap_err()
+}
+
+#[test]
+fn only_an_admin_certificate_of_the_cluster_reaches_the_handler() {
+    let cluster = TestCluster::new(1);
+    let address = start_server(&cluster);
+    let issue_files = |authority: &CertificateAuthority| {
+        cluster.write_tls_files(&authority.issue_admin_credential(SERVER_NAME).unwrap())
+    };
+
+    let error = request_status(address, NodeId(0), issue_files(&cluster.authority));
+    assert!(error.to_string().ends_with("handled"), "{error:?}");
+    let error = request_status(address, NodeId(0), cluster.issue_node_files(0));
+    assert!(error.to_string().contains("permission denied"), "{error:?}");
+    let error = request_status(address, NodeId(0), issue_files(&CertificateAuthority::generate().unwrap()));
+    assert!(matches!(error, AdminError::Connection { .. }), "{error:?}");
+    let error = request_status(address, NodeId(1), issue_files(&cluster.authority));
+    assert!(format!("{error:?}").contains("NotValidForName"), "{error:?}");
+}
+
+#[test]
+fn invalid_request_gets_its_cause() {
+    let cluster = TestCluster::new(1);
+    let address = start_server(&cluster);
+    let files = cluster.write_tls_files(&cluster.authority.issue_admin_credential(SERVER_NAME).unwrap());
+    let cases = [
+        ("{\"request\": \"reboot\"}\n".to_owned(), "unknown variant `reboot`"),
+        (format!("{}\n", "[".repeat(10_000)), "invalid request"),
+        ("x".repeat(64 << 10), "at most 65536 bytes"),
+    ];
+    for (request, expected_text) in cases {
+        let mut stream = connect_tls(address, &files);
+        stream.write_all(request.as_bytes()).unwrap();
+        let message = read_line::<AdminResponse>(&mut stream, 1 << 10).unwrap().unwrap_err();
+        assert!(message.contains(expected_text), "{message}");
+    }
+}

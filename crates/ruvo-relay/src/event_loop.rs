@@ -1,0 +1,125 @@
+//! The node's thread: it feeds each round of input to the [`Node`] and executes the effects.
+
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use ruvo_node::{Effect, JobResult, Node};
+use ruvo_protocol::{NodeId, Now};
+use ruvo_storage::DiskSpace;
+
+use crate::RelayError;
+use crate::admin::{AdminRequest, AdminResponse, RelayStatus};
+use crate::jobs::JobRunner;
+use crate::transport::{DeviceCommand, DeviceEvent, PeerEvent, Transport, TransportEvents};
+
+/// The time that a node has to hand over its leaderships after SIGTERM.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A message from another thread.
+pub(crate) enum ControlMessage {
+    Admin(AdminRequest, mpsc::Sender<AdminResponse>),
+    DiskSpace(DiskSpace),
+    Shutdown,
+}
+
+pub(crate) struct EventLoop {
+    pub node_id: NodeId,
+    pub node: Node,
+    pub transport: Transport,
+    pub jobs: JobRunner<JobResult>,
+    pub control_receiver: mpsc::Receiver<ControlMessage>,
+    pub shutdown_deadline: Option<Instant>,
+}
+
+impl EventLoop {
+    /// Runs rounds until the shutdown ends or the node fails.
+    pub fn run(&mut self) -> Result<(), RelayError> {
+        let mut events = TransportEvents::default();
+        let mut now = Now::read_system_clocks();
+        loop {
+            self.node.flush(now)?;
+            self.execute_effects();
+            if self
+                .shutdown_deadline
+                .is_some_and(|deadline| deadline <= now.instant || self.node.status().leader_count == 0)
+            {
+                return Ok(());
+            }
+            let node_deadline = self.node.poll_timeout();
+            let deadline = self.shutdown_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
+            self.transport.receive(Some(deadline), &mut events).map_err(RelayError::Runtime)?;
+            now = Now::read_system_clocks();
+            self.handle_inputs(&mut events, now);
+            // After the inputs, so that a stall of this process is not taken for the silence of a peer.
+            if self.node.poll_timeout() <= now.instant {
+                self.node.handle_timeout(now);
+            }
+        }
+    }
+
+    fn handle_inputs(&mut self, events: &mut TransportEvents, now: Now) {
+        while let Some(result) = self.jobs.poll_result() {
+            self.node.handle_job_result(result, now);
+        }
+        for (node_id, event) in events.peers.drain(..) {
+            match event {
+                PeerEvent::Connected => self.node.handle_peer_connected(node_id, now),
+                PeerEvent::Frame(frame) => self.node.handle_peer_frame(node_id, frame, now),
+                PeerEvent::Disconnected => self.node.handle_peer_disconnected(node_id, now),
+            }
+        }
+        for (connection_id, event) in events.devices.drain(..) {
+            match event {
+                DeviceEvent::Connected => self.node.handle_device_connected(connection_id, now),
+                DeviceEvent::Frame(frame) => self.node.handle_device_frame(connection_id, frame, now),
+                DeviceEvent::Blocked => self.node.handle_device_blocked(connection_id),
+                DeviceEvent::Drained => self.node.handle_device_drained(connection_id),
+                DeviceEvent::Closed => self.node.handle_device_closed(connection_id),
+            }
+        }
+        while let Ok(message) = self.control_receiver.try_recv() {
+            match message {
+                // Sending fails only if the admin connection has timed out.
+                ControlMessage::Admin(request, sender) => drop(sender.send(self.handle_admin_request(&request))),
+                ControlMessage::DiskSpace(space) => {
+                    self.node.handle_disk_space(space.available_bytes, space.total_bytes)
+                }
+                ControlMessage::Shutdown => {
+                    tracing::info!("shutting down");
+                    self.shutdown_deadline.get_or_insert(now.instant + SHUTDOWN_TIMEOUT);
+                    self.node.begin_shutdown();
+                }
+            }
+        }
+    }
+
+    fn handle_admin_request(&self, request: &AdminRequest) -> AdminResponse {
+        let result = match request {
+            AdminRequest::GetStatus => serde_json::to_value(RelayStatus {
+                node_id: self.node_id,
+                pid: std::process::id(),
+                node: self.node.status(),
+                transport: self.transport.load_counters(),
+            }),
+        };
+        result.map_err(|error| error.to_string())
+    }
+
+    fn execute_effects(&mut self) {
+        let Transport { devices, peers, .. } = &mut self.transport;
+        while let Some(effect) = self.node.poll_effect() {
+            match effect {
+                Effect::SendToDevice { connection_id, frame } => {
+                    devices.apply_command(connection_id, DeviceCommand::Send(frame))
+                }
+                Effect::DeviceLoggedIn { connection_id } => {
+                    devices.apply_command(connection_id, DeviceCommand::LiftLoginLimit)
+                }
+                Effect::CloseDevice { connection_id } => devices.apply_command(connection_id, DeviceCommand::Close),
+                Effect::SendToPeer { node_id, frame } => peers.send(node_id, frame),
+                Effect::RunJob(job) => self.jobs.submit(job),
+            }
+        }
+        self.transport.flush();
+    }
+}

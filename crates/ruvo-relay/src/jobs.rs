@@ -1,0 +1,103 @@
+//! The threads that run the node's blocking disk work.
+
+use std::io;
+use std::sync::{Arc, Mutex, mpsc};
+
+use ruvo_storage::{Job, JobQueue, StorageError};
+
+use crate::threads::{lower_thread_priority, spawn_thread};
+use crate::transport::{Poller, WakingSender};
+
+/// The store reads in progress at a time. More than one keeps a disk busy while the page cache is cold.
+const READ_THREAD_COUNT: usize = 4;
+
+/// Runs jobs, and wakes the event loop with their results. The node bounds the jobs that it has outstanding.
+pub(crate) struct JobRunner<T> {
+    wal_sender: mpsc::Sender<Job<T>>,
+    store_write_sender: mpsc::Sender<Job<T>>,
+    store_read_sender: mpsc::Sender<Job<T>>,
+    result_receiver: mpsc::Receiver<Result<T, StorageError>>,
+}
+
+impl<T: Send + 'static> JobRunner<T> {
+    pub fn spawn(poller: &Poller) -> io::Result<Self> {
+        let (result_sender, result_receiver) = poller.create_channel();
+        Ok(Self {
+            wal_sender: spawn_queue("wal", JobQueue::Wal, &result_sender)?,
+            store_write_sender: spawn_queue("store-write", JobQueue::StoreWrite, &result_sender)?,
+            store_read_sender: spawn_queue("store-read", JobQueue::StoreRead, &result_sender)?,
+            result_receiver,
+        })
+    }
+
+    pub fn submit(&self, job: Job<T>) {
+        let sender = match job.queue {
+            JobQueue::Wal => &self.wal_sender,
+            JobQueue::StoreWrite => &self.store_write_sender,
+            JobQueue::StoreRead => &self.store_read_sender,
+        };
+        // A queue is closed only after it has reported an error, which ends the node.
+        let _ = sender.send(job);
+    }
+
+    pub fn poll_result(&self) -> Option<Result<T, StorageError>> {
+        self.result_receiver.try_recv().ok()
+    }
+}
+
+fn spawn_queue<T: Send + 'static>(
+    thread_name: &str,
+    queue: JobQueue,
+    result_sender: &WakingSender<Result<T, StorageError>>,
+) -> io::Result<mpsc::Sender<Job<T>>> {
+    let (job_sender, job_receiver) = mpsc::channel::<Job<T>>();
+    let job_receiver = Arc::new(Mutex::new(job_receiver));
+    for _ in 0..if queue == JobQueue::StoreRead { READ_THREAD_COUNT } else { 1 } {
+        let (job_receiver, result_sender) = (job_receiver.clone(), result_sender.clone());
+        spawn_thread(thread_name, move || {
+            // Every acknowledgement waits for the WAL, so its thread keeps the event loop's priority.
+            if queue != JobQueue::Wal {
+                lower_thread_priority();
+            }
+            let receive_job = || job_receiver.lock().ok()?.recv().ok();
+            while let Some(job) = receive_job() {
+                let result = job.run();
+                // A later write could build on the one that failed.
+                let has_failed = result.is_err();
+                if !result_sender.send(result) || has_failed {
+                    break;
+                }
+            }
+        })?;
+    }
+    Ok(job_sender)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn ordered_queue_runs_beside_a_blocked_one_and_stops_at_an_error() {
+        let mut poller = Poller::new(Duration::ZERO).unwrap();
+        let runner = JobRunner::spawn(&poller).unwrap();
+        let (_release_sender, release_receiver) = mpsc::channel();
+        runner.submit(Job::new(JobQueue::StoreWrite, move || Ok(release_receiver.recv().unwrap_or(0))));
+        for number in 1..=100 {
+            runner.submit(Job::new(JobQueue::Wal, move || Ok(number)));
+        }
+        runner.submit(Job::new(JobQueue::Wal, || Err(StorageError::corrupt("injected"))));
+        let (run_sender, run_receiver) = mpsc::channel();
+        runner.submit(Job::new(JobQueue::Wal, move || Ok(run_sender.send(()).map_or(0, |()| 0))));
+
+        let mut results = Vec::new();
+        while results.len() < 101 {
+            poller.wait(None).unwrap();
+            results.extend(std::iter::from_fn(|| runner.poll_result()).map(Result::ok));
+        }
+        assert_eq!(results, (1..=100).map(Some).chain([None]).collect::<Vec<_>>());
+        assert!(run_receiver.recv().is_err(), "the job after the error ran");
+    }
+}

@@ -1,0 +1,167 @@
+//! Bootstrapping a node's disk, and assembling a running node from its configuration.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use ruvo_node::{Node, NodeConfig, NodeError};
+use ruvo_protocol::Now;
+use ruvo_storage::{Storage, StorageError, StorageOptions, read_disk_space};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::admin::{AdminRequest, AdminResponse, AdminServer};
+use crate::event_loop::{ControlMessage, EventLoop};
+use crate::jobs::JobRunner;
+use crate::threads::{lower_thread_priority, spawn_thread};
+use crate::tls_config::TlsIdentity;
+use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener};
+use crate::{ConfigError, RelayConfig, TlsConfigError};
+
+const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Why a node did not start or stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum RelayError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Tls(#[from] TlsConfigError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Node(#[from] NodeError),
+    #[error("cannot bind listen.{key} to {address}")]
+    Bind { key: &'static str, address: SocketAddr, source: io::Error },
+    #[error("{} exists, so this node has been used; only a new node can be bootstrapped", path.display())]
+    UsedDisk { path: PathBuf },
+    #[error("cannot list {}", path.display())]
+    ListDirectory { path: PathBuf, source: io::Error },
+    #[error("cannot create a thread or use an epoll instance")]
+    Runtime(#[source] io::Error),
+}
+
+/// Checks the cluster map and the certificates as [`run_relay`] would, without touching the disk or the network.
+pub fn check_config(config: &RelayConfig) -> Result<(), RelayError> {
+    TransportSettings::new(config, &config.read_cluster_map()?, &TlsIdentity::read(&config.tls)?)?;
+    Ok(())
+}
+
+/// Writes the initial state of a new cluster's node to its disk.
+///
+/// Call it once for each node, before the cluster first serves. A node that has lost its disk must instead start with
+/// an empty one and catch up: after a second bootstrap it would vote without the entries that it had confirmed. So this
+/// function fails if `data_directory` or `runtime_directory` has any contents.
+pub fn bootstrap_node(config: &RelayConfig) -> Result<(), RelayError> {
+    let node_config =
+        NodeConfig { node_id: config.node_id, cluster_map: config.read_cluster_map()?, options: config.node.clone() };
+    check_unused_directory(&config.data_directory)?;
+    check_unused_directory(&config.runtime_directory)?;
+    Ok(Node::bootstrap(&node_config, &open_storage(config)?)?)
+}
+
+/// Runs a node on the calling thread until SIGTERM, SIGINT or a fatal error.
+///
+/// The process must exit when this returns: the node's threads are not joined, because a store commit waits for as long
+/// as the disk is full, and everything that the node confirmed is already durable.
+pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
+    let cluster_map = config.read_cluster_map()?;
+    let identity = TlsIdentity::read(&config.tls)?;
+    let settings = TransportSettings::new(config, &cluster_map, &identity)?;
+    let admin_tls_config = identity.build_mutual_server_config()?;
+    let mut options = config.node.clone();
+    options.max_connection_count = options.max_connection_count.min(settings.max_connection_count());
+    tracing::info!(
+        node_id = config.node_id.0,
+        max_connection_count = options.max_connection_count,
+        io_thread_count = settings.devices.io_thread_count,
+        "starting"
+    );
+
+    let storage = open_storage(config)?;
+    tracing::info!(condition = ?storage.condition(), "opened the disk");
+    let node_config = NodeConfig { node_id: config.node_id, cluster_map, options };
+    let node = Node::open(node_config, storage.clone(), Now::read_system_clocks(), rand::random())?;
+
+    // Binding after the replay makes a device try another node at once instead of waiting in the backlog.
+    let device_listener = bind_address("device", config.listen.device)?;
+    let peer_listener = bind_address("peer", config.listen.peer)?;
+    let admin_listener = bind_address("admin", config.listen.admin)?;
+    let mut transport = Transport::new(settings, device_listener, peer_listener).map_err(RelayError::Runtime)?;
+    node.list_replication_peers().into_iter().for_each(|node_id| transport.peers.add_persistent_peer(node_id));
+
+    let (control_sender, control_receiver) = transport.poller.create_channel();
+    let admin_sender = control_sender.clone();
+    let admin_server = AdminServer::new(admin_tls_config, &config.server_name, move |request| {
+        forward_admin_request(request, &admin_sender)
+    });
+    let jobs = spawn_thread("admin", move || admin_server.serve(&admin_listener))
+        .and_then(|()| spawn_disk_monitor(config.data_directory.clone(), control_sender.clone()))
+        .and_then(|()| spawn_signal_handler(control_sender))
+        .and_then(|()| JobRunner::spawn(&transport.poller))
+        .map_err(RelayError::Runtime)?;
+    tracing::info!(device_address = %config.listen.device, "listening");
+
+    let mut event_loop =
+        EventLoop { node_id: config.node_id, node, transport, jobs, control_receiver, shutdown_deadline: None };
+    let result = event_loop.run();
+    // Dropping the last handle of the store would wait for its threads.
+    std::mem::forget((event_loop, storage));
+    result
+}
+
+/// Opens the disk on a thread with the store's priority, which the store's compaction threads inherit.
+fn open_storage(config: &RelayConfig) -> Result<Storage, StorageError> {
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| {
+            lower_thread_priority();
+            Storage::open(&config.data_directory, &config.runtime_directory, &StorageOptions::default())
+        });
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+fn check_unused_directory(directory: &Path) -> Result<(), RelayError> {
+    let paths = std::fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let paths: Vec<PathBuf> = match paths {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        paths => paths.map_err(|source| RelayError::ListDirectory { path: directory.to_owned(), source })?,
+    };
+    // The root of a new ext4 file system has this entry.
+    paths
+        .into_iter()
+        .find(|path| !path.ends_with("lost+found"))
+        .map_or(Ok(()), |path| Err(RelayError::UsedDisk { path }))
+}
+
+fn bind_address(key: &'static str, address: SocketAddr) -> Result<TcpListener, RelayError> {
+    bind_listener(address).map_err(|source| RelayError::Bind { key, address, source })
+}
+
+fn forward_admin_request(request: AdminRequest, control_sender: &WakingSender<ControlMessage>) -> AdminResponse {
+    let (response_sender, response_receiver) = mpsc::channel();
+    control_sender.send(ControlMessage::Admin(request, response_sender));
+    response_receiver.recv().map_err(|_| "the node has stopped".to_owned())?
+}
+
+fn spawn_disk_monitor(data_directory: PathBuf, control_sender: WakingSender<ControlMessage>) -> io::Result<()> {
+    spawn_thread("disk-monitor", move || {
+        loop {
+            match read_disk_space(&data_directory) {
+                Ok(space) => drop(control_sender.send(ControlMessage::DiskSpace(space))),
+                Err(error) => tracing::warn!(%error, "cannot read the free disk space"),
+            }
+            std::thread::sleep(DISK_SPACE_INTERVAL);
+        }
+    })
+}
+
+fn spawn_signal_handler(control_sender: WakingSender<ControlMessage>) -> io::Result<()> {
+    let mut signals = signal_hook::iterator::Signals::new([SIGTERM, SIGINT])?;
+    spawn_thread("signals", move || {
+        signals.forever().next();
+        control_sender.send(ControlMessage::Shutdown);
+    })
+}

@@ -1,0 +1,22 @@
+//! The node's background threads.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// How much lower than the event loop's the store's priority is. With 5, a busy store thread gets a quarter of a core
+/// that it shares with a busy event loop: enough to keep up, and too little to delay heartbeats.
+const STORE_NICE_INCREMENT: i32 = 5;
+
+/// Starts a detached thread whose panic ends the process, because a node that lacks a thread would hang instead.
+pub(crate) fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let run_or_abort = || catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
+    std::thread::Builder::new().name(name.to_owned()).spawn(run_or_abort).map(drop)
+}
+
+/// Gives the calling thread, and the threads that it starts later, the store's priority.
+pub(crate) fn lower_thread_priority() {
+    // On Linux, the nice value belongs to the thread.
+    if let Err(error) = rustix::process::nice(STORE_NICE_INCREMENT) {
+        tracing::warn!(%error, "cannot lower the priority of a store thread");
+    }
+}

@@ -1,0 +1,230 @@
+//! One device's connection, from its TLS handshake to its close.
+
+use prost::Message as _;
+use ruvo_node::ConnectionId;
+use ruvo_protocol::limits::{MAX_FRAME_BYTES, MAX_LOGIN_FRAME_BYTES};
+use ruvo_protocol::wire::{self, ErrorCode};
+use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
+
+use super::upgrade::accept_upgrade;
+use super::websocket::{FrameError, Message, MessageDecoder, append_close_frame, append_frame};
+use super::{DeviceEvent, DeviceEvents, SocketPermit};
+use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream};
+
+/// The most that one connection reads per round, so that a bulk upload does not delay the others.
+const MAX_ROUND_READ_BYTES: usize = 64 << 10;
+/// The same limit before the login.
+const MAX_LOGIN_READ_BYTES: usize = 16 << 10;
+/// The unwritten output of one connection. The node stops delivering to a blocked device, so only a device that asks
+/// for responses without reading them reaches this.
+const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+
+/// The protocol state of one socket. Its server decides when it reads and flushes.
+pub struct Connection {
+    pub id: ConnectionId,
+    pub stream: TlsStream,
+    phase: Phase,
+    /// The frames of this round, which become one TLS record and one write.
+    plaintext_output: Vec<u8>,
+    is_blocked: bool,
+    /// Why the transport refused the connection, for the log.
+    pub rejection: Option<String>,
+    _permit: SocketPermit,
+}
+
+enum Phase {
+    /// The TLS handshake, and then the HTTP request, of which this is the part so far.
+    Upgrading(Vec<u8>),
+    /// The node knows the connection.
+    Open(MessageDecoder),
+    /// The last output is not encrypted yet.
+    Closing,
+    /// The last output is being written.
+    Draining,
+    /// FIN is sent. Closing a socket that has unread input would send RST, which can destroy the error message that the
+    /// device has not read yet, so input is discarded until the device closes too.
+    Lingering,
+    /// The socket can be dropped.
+    Finished,
+}
+
+impl Connection {
+    pub fn new(id: ConnectionId, stream: TlsStream, permit: SocketPermit) -> Self {
+        let phase = Phase::Upgrading(Vec::new());
+        Self { id, stream, phase, plaintext_output: Vec::new(), is_blocked: false, rejection: None, _permit: permit }
+    }
+
+    /// Whether the next read may cost a key exchange and a signature.
+    pub fn awaits_key_exchange(&self) -> bool {
+        self.is_upgrading() && self.stream.session().negotiated_key_exchange_group().is_none()
+    }
+
+    pub fn is_upgrading(&self) -> bool {
+        matches!(self.phase, Phase::Upgrading(_))
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open(_))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        matches!(self.phase, Phase::Finished)
+    }
+
+    /// Whether [`Self::flush`] has work.
+    pub fn needs_flush(&self) -> bool {
+        !self.plaintext_output.is_empty()
+            || (self.stream.output_bytes() > 0 && self.stream.is_writable())
+            || matches!(self.phase, Phase::Closing)
+    }
+
+    /// The input and output that this connection holds between rounds.
+    pub fn buffered_bytes(&self) -> usize {
+        self.stream.buffered_bytes()
+            + match &self.phase {
+                Phase::Upgrading(request) => request.len(),
+                Phase::Open(decoder) => decoder.buffered_bytes(),
+                _ => 0,
+            }
+    }
+
+    /// Reads with one system call, reports the complete messages, and returns the number of bytes read.
+    pub fn read(&mut self, buffers: &mut ReadBuffers, events: &mut DeviceEvents) -> usize {
+        let max_bytes = match &self.phase {
+            Phase::Open(decoder) if decoder.max_message_bytes == MAX_FRAME_BYTES => MAX_ROUND_READ_BYTES,
+            Phase::Open(_) | Phase::Upgrading(_) => MAX_LOGIN_READ_BYTES,
+            _ => return self.stream.discard_input(buffers).inspect_err(|_| self.abort(events)).unwrap_or(0),
+        };
+        let result = self.stream.read(buffers, max_bytes);
+        self.handle_plaintext(&buffers.plaintext, events);
+        match result {
+            Ok(read_bytes) => return read_bytes,
+            Err(StreamError::Closed | StreamError::Socket(_)) => self.abort(events),
+            Err(error) => {
+                // The stream's output ends with the TLS alert, after which nothing may be encrypted.
+                self.rejection = Some(error.to_string());
+                self.plaintext_output = Vec::new();
+                self.end_session(Phase::Draining, events);
+            }
+        }
+        0
+    }
+
+    fn handle_plaintext(&mut self, mut input: &[u8], events: &mut DeviceEvents) {
+        if let Phase::Upgrading(request) = &mut self.phase {
+            let retained_bytes = request.len();
+            request.extend_from_slice(input);
+            match accept_upgrade(request, &mut self.plaintext_output) {
+                Ok(None) => return,
+                Ok(Some(request_bytes)) => input = &input[request_bytes - retained_bytes..],
+                Err(error) => {
+                    self.plaintext_output = error.build_response();
+                    self.rejection = Some(error.to_string());
+                    return self.end_session(Phase::Closing, events);
+                }
+            }
+            self.phase = Phase::Open(MessageDecoder::new(MAX_LOGIN_FRAME_BYTES));
+            events.push((self.id, DeviceEvent::Connected));
+        }
+        let mut last_ping = None;
+        while let Phase::Open(decoder) = &mut self.phase {
+            match decoder.decode(&mut input) {
+                Ok(Some(Message::Binary(frame))) => events.push((self.id, DeviceEvent::Frame(frame))),
+                Ok(Some(Message::Ping(payload))) => last_ping = Some(payload),
+                Ok(Some(Message::Pong)) => {}
+                Ok(Some(Message::Close)) => self.close(events),
+                Ok(None) => {
+                    // RFC 6455 permits answering only the most recent ping.
+                    if let Some(payload) = last_ping {
+                        append_frame(&mut self.plaintext_output, OpCode::Control(Control::Pong), &payload);
+                    }
+                    return;
+                }
+                Err(error) => self.reject_frame(&error, events),
+            }
+        }
+    }
+
+    /// Reports `error` both in the relay's protocol and in the WebSocket's close frame.
+    fn reject_frame(&mut self, error: &FrameError, events: &mut DeviceEvents) {
+        let (error_code, close_code) = match error {
+            FrameError::Oversized { .. } => (ErrorCode::LimitExceeded, CloseCode::Size),
+            FrameError::Text => (ErrorCode::Malformed, CloseCode::Unsupported),
+            _ => (ErrorCode::Malformed, CloseCode::Protocol),
+        };
+        let reason = error.to_string();
+        let kind = Some(wire::server_message::Kind::Error(wire::Error::new(error_code, reason.clone())));
+        self.queue_frame(&wire::ServerFrame { messages: vec![wire::ServerMessage { kind }] }.encode_to_vec());
+        append_close_frame(&mut self.plaintext_output, close_code, &reason);
+        self.rejection = Some(reason);
+        self.end_session(Phase::Closing, events);
+    }
+
+    /// Queues a binary message, unless the connection is closing.
+    pub fn queue_frame(&mut self, frame: &[u8]) {
+        if self.is_open() {
+            append_frame(&mut self.plaintext_output, OpCode::Data(Data::Binary), frame);
+        }
+    }
+
+    /// Accepts messages of up to [`MAX_FRAME_BYTES`] from now on.
+    pub fn lift_login_limit(&mut self) {
+        if let Phase::Open(decoder) = &mut self.phase {
+            decoder.max_message_bytes = MAX_FRAME_BYTES;
+        }
+    }
+
+    /// Closes the connection after its queued frames.
+    pub fn close(&mut self, events: &mut DeviceEvents) {
+        if self.is_open() {
+            append_close_frame(&mut self.plaintext_output, CloseCode::Normal, "");
+            self.end_session(Phase::Closing, events);
+        }
+    }
+
+    /// Ends the connection without writing anything more.
+    pub fn abort(&mut self, events: &mut DeviceEvents) {
+        self.end_session(Phase::Finished, events);
+    }
+
+    /// Like [`Self::abort`], for a limit or a timeout that `reason` names.
+    pub fn evict(&mut self, reason: &str, events: &mut DeviceEvents) {
+        self.rejection = Some(reason.to_owned());
+        self.abort(events);
+    }
+
+    fn end_session(&mut self, phase: Phase, events: &mut DeviceEvents) {
+        if self.is_open() {
+            events.push((self.id, DeviceEvent::Closed));
+        }
+        self.phase = phase;
+    }
+
+    /// Encrypts the queued frames and writes with at most one system call. Returns whether it made one.
+    pub fn flush(&mut self, events: &mut DeviceEvents) -> bool {
+        let has_written = self.write_output().inspect_err(|_| self.abort(events)).unwrap_or(false);
+        let is_blocked = self.stream.output_bytes() > 0;
+        if self.stream.output_bytes() > MAX_OUTPUT_BYTES {
+            self.evict(&format!("the unwritten output exceeds {MAX_OUTPUT_BYTES} bytes"), events);
+        } else if self.is_open() && is_blocked != std::mem::replace(&mut self.is_blocked, is_blocked) {
+            events.push((self.id, if is_blocked { DeviceEvent::Blocked } else { DeviceEvent::Drained }));
+        }
+        has_written
+    }
+
+    fn write_output(&mut self) -> Result<bool, StreamError> {
+        if !self.plaintext_output.is_empty() {
+            self.stream.encrypt(&std::mem::take(&mut self.plaintext_output))?;
+        }
+        if matches!(self.phase, Phase::Closing) {
+            self.stream.queue_close_notify()?;
+            self.phase = Phase::Draining;
+        }
+        let has_written = self.stream.flush()?;
+        if matches!(self.phase, Phase::Draining) && self.stream.output_bytes() == 0 {
+            self.stream.shut_down_writing()?;
+            self.phase = Phase::Lingering;
+        }
+        Ok(has_written)
+    }
+}

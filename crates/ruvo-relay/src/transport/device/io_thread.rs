@@ -1,0 +1,147 @@
+//! A [`DeviceServer`] on a thread of its own, which exchanges one batch per round with the node's thread.
+
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use ruvo_node::ConnectionId;
+
+use super::server::{DeviceServer, ServerSettings};
+use super::{DeviceCommand, DeviceEvent, DeviceEvents, SocketPermit};
+use crate::threads::spawn_thread;
+use crate::transport::poller::{Poller, WakingSender};
+
+/// The events that may wait for the node's thread. Above it, the I/O thread stops reading.
+const MAX_QUEUED_EVENT_BYTES: usize = 4 << 20;
+/// The commands that may wait for the I/O thread. Above it, the node's thread waits. That cannot deadlock, because an
+/// I/O thread takes commands even while it does not read.
+const MAX_QUEUED_COMMAND_BYTES: usize = 16 << 20;
+/// What an event or a command counts in addition to its frame.
+const QUEUE_ITEM_BYTES: usize = 64;
+/// How often a thread checks a full queue again.
+const FULL_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(1);
+
+/// The node thread's handle to an I/O thread.
+pub struct IoThread {
+    batch: CommandBatch,
+    command_sender: WakingSender<CommandBatch>,
+    event_receiver: mpsc::Receiver<EventBatch>,
+    queue_sizes: Arc<QueueSizes>,
+}
+
+#[derive(Default)]
+struct CommandBatch {
+    sockets: Vec<(TcpStream, SocketPermit)>,
+    commands: Vec<(ConnectionId, DeviceCommand)>,
+    size_bytes: usize,
+}
+
+struct EventBatch {
+    events: DeviceEvents,
+    size_bytes: usize,
+}
+
+#[derive(Default)]
+struct QueueSizes {
+    command_bytes: AtomicUsize,
+    event_bytes: AtomicUsize,
+}
+
+/// The I/O thread's own state.
+struct IoLoop {
+    poller: Poller,
+    server: DeviceServer,
+    command_receiver: mpsc::Receiver<CommandBatch>,
+    event_sender: WakingSender<EventBatch>,
+    queue_sizes: Arc<QueueSizes>,
+}
+
+impl IoThread {
+    pub fn spawn(
+        settings: ServerSettings,
+        server_index: usize,
+        flush_interval: Duration,
+        node_poller: &Poller,
+    ) -> io::Result<Self> {
+        let poller = Poller::new(flush_interval)?;
+        let server = DeviceServer::new(settings, server_index, poller.registry())?;
+        let (command_sender, command_receiver) = poller.create_channel();
+        let (event_sender, event_receiver) = node_poller.create_channel();
+        let queue_sizes = Arc::<QueueSizes>::default();
+        let mut io_loop = IoLoop { poller, server, command_receiver, event_sender, queue_sizes: queue_sizes.clone() };
+        spawn_thread(&format!("io-{server_index}"), move || while io_loop.run_round() {})?;
+        Ok(Self { batch: CommandBatch::default(), command_sender, event_receiver, queue_sizes })
+    }
+
+    pub fn add_socket(&mut self, socket: TcpStream, permit: SocketPermit) {
+        self.batch.size_bytes += QUEUE_ITEM_BYTES;
+        self.batch.sockets.push((socket, permit));
+    }
+
+    pub fn queue_command(&mut self, connection_id: ConnectionId, command: DeviceCommand) {
+        self.batch.size_bytes +=
+            QUEUE_ITEM_BYTES + if let DeviceCommand::Send(frame) = &command { frame.len() } else { 0 };
+        self.batch.commands.push((connection_id, command));
+    }
+
+    /// Hands the queued sockets and commands to the thread.
+    pub fn flush(&mut self) {
+        if self.batch.size_bytes == 0 {
+            return;
+        }
+        while self.queue_sizes.command_bytes.load(Ordering::Relaxed) > MAX_QUEUED_COMMAND_BYTES {
+            std::thread::sleep(FULL_QUEUE_RETRY_DELAY);
+        }
+        self.queue_sizes.command_bytes.fetch_add(self.batch.size_bytes, Ordering::Relaxed);
+        self.command_sender.send(std::mem::take(&mut self.batch));
+    }
+
+    /// Appends the thread's events to `events`.
+    pub fn receive_events(&mut self, events: &mut DeviceEvents) {
+        let mut received_bytes = 0;
+        for mut batch in self.event_receiver.try_iter() {
+            received_bytes += batch.size_bytes;
+            events.append(&mut batch.events);
+        }
+        // Releasing the room only now bounds the loop above.
+        self.queue_sizes.event_bytes.fetch_sub(received_bytes, Ordering::Relaxed);
+    }
+}
+
+impl IoLoop {
+    /// Returns false once the node's thread has dropped its handle.
+    fn run_round(&mut self) -> bool {
+        let now = self.poller.wait(self.server.deadline()).expect("epoll_wait succeeds on a valid instance");
+        self.poller.events().for_each(|event| self.server.record_event(event));
+        if self.queue_sizes.event_bytes.load(Ordering::Relaxed) < MAX_QUEUED_EVENT_BYTES {
+            self.server.read(now);
+            self.send_events();
+        } else {
+            std::thread::sleep(FULL_QUEUE_RETRY_DELAY);
+        }
+        let mut received_bytes = 0;
+        for batch in self.command_receiver.try_iter() {
+            received_bytes += batch.size_bytes;
+            batch.sockets.into_iter().for_each(|(socket, permit)| self.server.add_socket(socket, permit));
+            batch.commands.into_iter().for_each(|(id, command)| self.server.apply_command(id, command));
+        }
+        self.server.flush();
+        self.queue_sizes.command_bytes.fetch_sub(received_bytes, Ordering::Relaxed);
+        self.send_events();
+        Arc::strong_count(&self.queue_sizes) > 1
+    }
+
+    fn send_events(&mut self) {
+        if self.server.events.is_empty() {
+            return;
+        }
+        let events = std::mem::take(&mut self.server.events);
+        let frame_sizes =
+            events.iter().map(|(_, event)| if let DeviceEvent::Frame(frame) = event { frame.len() } else { 0 });
+        let size_bytes = frame_sizes.sum::<usize>() + events.len() * QUEUE_ITEM_BYTES;
+        self.queue_sizes.event_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        self.event_sender.send(EventBatch { events, size_bytes });
+    }
+}

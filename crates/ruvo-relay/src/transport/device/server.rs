@@ -1,0 +1,297 @@
+//! The device connections of one thread: which of them reads, writes or shakes hands next, and for how long.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Registry, Token};
+use rustls::ServerConfig;
+use ruvo_node::ConnectionId;
+use slab::Slab;
+
+use super::connection::Connection;
+use super::{DeviceCommand, DeviceEvents, SocketPermit};
+use crate::transport::counters::SharedCounters;
+use crate::transport::poller::find_earliest;
+use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream};
+
+/// The reads of one round. Connections beyond either limit are first in the next round.
+const MAX_ROUND_READ_COUNT: usize = 1_024;
+const MAX_ROUND_READ_BYTES: usize = 1 << 20;
+/// Key exchanges get as much time per round as the thread spent on everything else, within these bounds. So a login
+/// storm takes half of a busy thread and all of an idle one, and adds at most the upper bound to a round.
+const MIN_KEY_EXCHANGE_TIME: Duration = Duration::from_micros(500);
+const MAX_KEY_EXCHANGE_TIME: Duration = Duration::from_millis(4);
+/// The time that a closing connection has to take its last output and close its side.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How late a timeout may fire, so that a stream of connections does not cause a wake-up for each.
+const TIMEOUT_SLACK: Duration = Duration::from_millis(200);
+
+/// A [`ConnectionId`] is a serial number, the server's index and the slot, from the highest bits to the lowest.
+const SLOT_BITS: u32 = 22;
+const SERVER_INDEX_BITS: u32 = 6;
+pub const MAX_SOCKET_COUNT: usize = 1 << SLOT_BITS;
+pub const MAX_SERVER_COUNT: usize = 1 << SERVER_INDEX_BITS;
+
+/// What every [`DeviceServer`] of a node is created with.
+#[derive(Clone)]
+pub struct ServerSettings {
+    pub tls_config: Arc<ServerConfig>,
+    pub handshake_timeout: Duration,
+    /// The limit for the incomplete input and unwritten output of all connections. Above it, the connections that hold
+    /// the most are closed.
+    pub max_buffered_bytes: usize,
+    pub counters: SharedCounters,
+}
+
+/// Serves device sockets, whose tokens are their slots. One round is [`Self::record_event`] for each event,
+/// [`Self::read`], any number of [`Self::apply_command`], and [`Self::flush`].
+pub struct DeviceServer {
+    settings: ServerSettings,
+    server_index: usize,
+    registry: Registry,
+    /// Boxed, so that growing the slab does not stall the thread by copying tens of megabytes.
+    slots: Slab<Box<Slot>>,
+    next_serial: u64,
+    buffers: ReadBuffers,
+    buffered_bytes: usize,
+    /// These three queues hold each connection at most once.
+    read_queue: VecDeque<ConnectionId>,
+    key_exchange_queue: VecDeque<ConnectionId>,
+    flush_queue: Vec<ConnectionId>,
+    /// Each kind of timeout has one length, so its deadlines are in order.
+    handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
+    close_deadlines: VecDeque<(Instant, ConnectionId)>,
+    last_key_exchange_time: Instant,
+    round_start: Instant,
+    /// What the node has yet to be told.
+    pub events: DeviceEvents,
+}
+
+/// A connection and its membership in the server's queues and totals.
+struct Slot {
+    connection: Connection,
+    is_read_queued: bool,
+    is_flush_queued: bool,
+    has_close_deadline: bool,
+    buffered_bytes: usize,
+}
+
+/// Returns the index of the server that owns `connection_id`.
+pub fn get_server_index(connection_id: ConnectionId) -> usize {
+    (connection_id.0 >> SLOT_BITS) as usize % MAX_SERVER_COUNT
+}
+
+fn get_slot_index(connection_id: ConnectionId) -> usize {
+    connection_id.0 as usize % MAX_SOCKET_COUNT
+}
+
+impl DeviceServer {
+    pub fn new(settings: ServerSettings, server_index: usize, registry: &Registry) -> io::Result<Self> {
+        Ok(Self {
+            settings,
+            server_index,
+            registry: registry.try_clone()?,
+            slots: Slab::new(),
+            next_serial: 0,
+            buffers: ReadBuffers::default(),
+            buffered_bytes: 0,
+            read_queue: VecDeque::new(),
+            key_exchange_queue: VecDeque::new(),
+            flush_queue: Vec::new(),
+            handshake_deadlines: VecDeque::new(),
+            close_deadlines: VecDeque::new(),
+            last_key_exchange_time: Instant::now(),
+            round_start: Instant::now(),
+            events: Vec::new(),
+        })
+    }
+
+    /// When the next round must start, without a further event.
+    pub fn deadline(&self) -> Option<Instant> {
+        if !(self.read_queue.is_empty() && self.key_exchange_queue.is_empty() && self.events.is_empty()) {
+            return Some(self.round_start);
+        }
+        let queues = [&self.handshake_deadlines, &self.close_deadlines];
+        find_earliest(queues.map(|queue| queue.front().map(|&(deadline, _)| deadline + TIMEOUT_SLACK)))
+    }
+
+    pub fn record_event(&mut self, event: &Event) {
+        if let Some(slot) = self.slots.get_mut(event.token().0) {
+            slot.connection.stream.record_event(event);
+            self.schedule_connection(event.token().0);
+        }
+    }
+
+    /// Gives each readable connection one read, in the order in which they became readable, and applies the timeouts.
+    pub fn read(&mut self, now: Instant) {
+        self.round_start = now;
+        let max_read_count = self.read_queue.len().min(MAX_ROUND_READ_COUNT);
+        let (mut read_count, mut read_bytes) = (0, 0);
+        while read_count < max_read_count
+            && read_bytes < MAX_ROUND_READ_BYTES
+            && let Some(connection_id) = self.read_queue.pop_front()
+        {
+            read_count += 1;
+            read_bytes += self.read_connection(connection_id);
+        }
+        self.settings.counters.device_read_count.add(read_count as u64);
+        while let Some((_, connection_id)) = self.handshake_deadlines.pop_front_if(|&mut (deadline, _)| deadline <= now)
+        {
+            self.update_slot(connection_id, |slot, _, events| {
+                if slot.connection.is_upgrading() {
+                    slot.connection.evict("the handshake exceeded handshake_timeout", events);
+                }
+            });
+        }
+        while let Some((_, connection_id)) = self.close_deadlines.pop_front_if(|&mut (deadline, _)| deadline <= now) {
+            self.update_slot(connection_id, |slot, _, events| slot.connection.abort(events));
+        }
+    }
+
+    /// Takes over an accepted socket.
+    pub fn add_socket(&mut self, socket: TcpStream, permit: SocketPermit) {
+        if let Err(error) = self.insert_connection(socket, permit) {
+            tracing::warn!(%error, "cannot serve a device socket");
+        }
+    }
+
+    fn insert_connection(&mut self, socket: TcpStream, permit: SocketPermit) -> Result<(), StreamError> {
+        let entry = self.slots.vacant_entry();
+        let mut stream = TlsStream::new_server(socket, self.settings.tls_config.clone())?;
+        stream.register(&self.registry, Token(entry.key()))?;
+        self.next_serial += 1;
+        let prefix = self.next_serial << SERVER_INDEX_BITS | self.server_index as u64;
+        let connection_id = ConnectionId(prefix << SLOT_BITS | entry.key() as u64);
+        entry.insert(Box::new(Slot {
+            connection: Connection::new(connection_id, stream, permit),
+            is_read_queued: false,
+            is_flush_queued: false,
+            has_close_deadline: false,
+            buffered_bytes: 0,
+        }));
+        self.handshake_deadlines.push_back((self.round_start + self.settings.handshake_timeout, connection_id));
+        Ok(())
+    }
+
+    /// Applies `command`, unless its connection has ended.
+    pub fn apply_command(&mut self, connection_id: ConnectionId, command: DeviceCommand) {
+        self.update_slot(connection_id, |slot, _, events| match command {
+            DeviceCommand::Send(frame) => slot.connection.queue_frame(&frame),
+            DeviceCommand::LiftLoginLimit => slot.connection.lift_login_limit(),
+            DeviceCommand::Close => slot.connection.close(events),
+        });
+    }
+
+    /// Writes to each connection that has output, and then spends the round's time for key exchanges.
+    pub fn flush(&mut self) {
+        self.flush_connections();
+        if !self.key_exchange_queue.is_empty() {
+            self.run_key_exchanges();
+        }
+        if self.buffered_bytes > self.settings.max_buffered_bytes {
+            self.evict_largest_connections();
+        }
+    }
+
+    fn flush_connections(&mut self) {
+        let mut flush_queue = std::mem::take(&mut self.flush_queue);
+        let mut write_count = 0;
+        for connection_id in flush_queue.drain(..) {
+            self.update_slot(connection_id, |slot, _, events| {
+                slot.is_flush_queued = false;
+                write_count += u64::from(slot.connection.flush(events) && !slot.connection.is_upgrading());
+            });
+        }
+        debug_assert!(self.flush_queue.is_empty(), "a flushed connection needs no flush");
+        self.flush_queue = flush_queue;
+        self.settings.counters.device_write_count.add(write_count);
+    }
+
+    fn run_key_exchanges(&mut self) {
+        let start = Instant::now();
+        let end = start + (start - self.last_key_exchange_time).clamp(MIN_KEY_EXCHANGE_TIME, MAX_KEY_EXCHANGE_TIME);
+        self.last_key_exchange_time = start;
+        while self.last_key_exchange_time < end
+            && let Some(connection_id) = self.key_exchange_queue.pop_front()
+        {
+            self.read_connection(connection_id);
+            self.settings.counters.device_read_count.add(1);
+            self.flush_connections();
+            self.last_key_exchange_time = Instant::now();
+        }
+    }
+
+    fn read_connection(&mut self, connection_id: ConnectionId) -> usize {
+        let mut read_bytes = 0;
+        self.update_slot(connection_id, |slot, buffers, events| {
+            slot.is_read_queued = false;
+            if slot.connection.is_upgrading() && slot.connection.stream.has_hung_up() {
+                // Work for devices that gave up would keep the queue long enough for the next ones to give up too.
+                slot.connection.abort(events);
+            } else {
+                read_bytes = slot.connection.read(buffers, events);
+            }
+        });
+        read_bytes
+    }
+
+    /// Frees a quarter of `max_buffered_bytes`, so that the scan is rare.
+    fn evict_largest_connections(&mut self) {
+        let holders = self.slots.iter().filter(|(_, slot)| slot.buffered_bytes > 0);
+        let mut holders: Vec<_> = holders.map(|(_, slot)| (slot.buffered_bytes, slot.connection.id)).collect();
+        holders.sort_unstable_by_key(|&(buffered_bytes, _)| buffered_bytes);
+        while self.buffered_bytes > self.settings.max_buffered_bytes / 4 * 3
+            && let Some((_, connection_id)) = holders.pop()
+        {
+            self.update_slot(connection_id, |slot, _, events| {
+                slot.connection.evict("the buffers of all connections exceed max_buffered_bytes", events);
+            });
+        }
+    }
+
+    /// Calls `update` if the connection still exists, and then schedules what it needs next.
+    fn update_slot(
+        &mut self,
+        connection_id: ConnectionId,
+        update: impl FnOnce(&mut Slot, &mut ReadBuffers, &mut DeviceEvents),
+    ) {
+        let slot_index = get_slot_index(connection_id);
+        if let Some(slot) = self.slots.get_mut(slot_index).filter(|slot| slot.connection.id == connection_id) {
+            update(slot, &mut self.buffers, &mut self.events);
+            self.schedule_connection(slot_index);
+        }
+    }
+
+    fn schedule_connection(&mut self, slot_index: usize) {
+        let slot = &mut *self.slots[slot_index];
+        let connection = &mut slot.connection;
+        if let Some(reason) = connection.rejection.take() {
+            tracing::debug!(connection_id = connection.id.0, reason, "rejected a device connection");
+            self.settings.counters.device_rejection_count.add(1);
+        }
+        self.buffered_bytes -= slot.buffered_bytes;
+        if connection.is_finished() {
+            // Closing the socket also removes it from the epoll instance.
+            self.slots.remove(slot_index);
+            return;
+        }
+        slot.buffered_bytes = connection.buffered_bytes();
+        self.buffered_bytes += slot.buffered_bytes;
+        if connection.stream.is_readable() && !std::mem::replace(&mut slot.is_read_queued, true) {
+            let queue =
+                if connection.awaits_key_exchange() { &mut self.key_exchange_queue } else { &mut self.read_queue };
+            queue.push_back(connection.id);
+        }
+        if connection.needs_flush() && !std::mem::replace(&mut slot.is_flush_queued, true) {
+            self.flush_queue.push(connection.id);
+        }
+        if !connection.is_open() && !connection.is_upgrading() && !std::mem::replace(&mut slot.has_close_deadline, true)
+        {
+            self.close_deadlines.push_back((self.round_start + CLOSE_TIMEOUT, connection.id));
+        }
+    }
+}

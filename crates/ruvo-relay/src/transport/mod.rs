@@ -1,0 +1,87 @@
+//! All sockets of a node, as events and commands. Nothing here depends on the node's state machine.
+
+mod counters;
+mod device;
+mod listener;
+mod peer;
+mod poller;
+mod settings;
+mod tls_stream;
+
+use std::io;
+use std::net::TcpListener;
+use std::time::Instant;
+
+use mio::Token;
+
+use self::counters::SharedCounters;
+pub use self::counters::TransportCounters;
+pub use self::device::{DeviceCommand, DeviceEvent, DeviceEvents, MAX_SERVER_COUNT, MIN_BUFFERED_BYTES};
+use self::device::{Devices, MAX_SOCKET_COUNT};
+pub use self::listener::bind_listener;
+use self::peer::Peers;
+pub use self::peer::{PeerEvent, PeerEvents};
+use self::poller::find_earliest;
+pub use self::poller::{Poller, WakingSender};
+pub use self::settings::TransportSettings;
+
+/// Device sockets have the tokens below these.
+const DEVICE_LISTENER_TOKEN: Token = Token(MAX_SOCKET_COUNT);
+const PEER_LISTENER_TOKEN: Token = Token(MAX_SOCKET_COUNT + 1);
+const FIRST_PEER_TOKEN: Token = Token(MAX_SOCKET_COUNT + 2);
+
+/// The sockets that the node's thread drives. One round is [`Self::receive`], commands for `devices` and `peers`, and
+/// [`Self::flush`].
+pub struct Transport {
+    pub poller: Poller,
+    pub devices: Devices,
+    pub peers: Peers,
+    counters: SharedCounters,
+}
+
+/// The input of one round.
+#[derive(Default)]
+pub struct TransportEvents {
+    pub peers: PeerEvents,
+    pub devices: DeviceEvents,
+}
+
+impl Transport {
+    pub fn new(
+        settings: TransportSettings,
+        device_listener: TcpListener,
+        peer_listener: TcpListener,
+    ) -> io::Result<Self> {
+        let poller = Poller::new(settings.flush_interval)?;
+        let counters = settings.peers.counters.clone();
+        let devices = Devices::new(device_listener, settings.devices, settings.flush_interval, &poller)?;
+        let peers = Peers::new(peer_listener, settings.peers, &poller)?;
+        Ok(Self { poller, devices, peers, counters })
+    }
+
+    pub fn load_counters(&self) -> TransportCounters {
+        self.counters.load()
+    }
+
+    /// Waits for input, for a message on one of the poller's channels or until `deadline`, and appends to `events`.
+    pub fn receive(&mut self, deadline: Option<Instant>, events: &mut TransportEvents) -> io::Result<()> {
+        let now = self.poller.wait(find_earliest([deadline, self.devices.deadline(), self.peers.deadline()]))?;
+        self.counters.round_count.add(1);
+        for event in self.poller.events() {
+            if event.token() < PEER_LISTENER_TOKEN {
+                self.devices.record_event(event, now);
+            } else {
+                self.peers.record_event(event, now);
+            }
+        }
+        self.peers.read(now, &mut events.peers);
+        self.devices.read(now, &mut events.devices);
+        Ok(())
+    }
+
+    /// Writes the round's output: first to the peers, which then work while this node writes to its devices.
+    pub fn flush(&mut self) {
+        self.peers.flush();
+        self.devices.flush();
+    }
+}

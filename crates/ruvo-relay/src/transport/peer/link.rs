@@ -1,0 +1,166 @@
+//! One connection to a peer, and the detection of its death.
+//!
+//! A side that receives data answers within a quarter of `peer_timeout`, with a keepalive if it has nothing to say. A
+//! side that sent data and then receives nothing for `peer_timeout` closes the link. So an idle link costs no packets,
+//! and a healed partition does not wait for TCP's retransmission backoff, which grows to two minutes.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use ruvo_node::MAX_PEER_FRAME_BYTES;
+use ruvo_protocol::NodeId;
+
+use super::framing::{FrameDecoder, FrameQueue, OversizedFrame, append_frame};
+use super::hello::{Hello, HelloError, MAX_HELLO_BYTES};
+use crate::TlsConfigError;
+use crate::transport::counters::Counter;
+use crate::transport::poller::find_earliest;
+use crate::transport::tls_stream::{StreamError, TlsStream};
+
+/// The size of one frame, and of the frames that may wait for one peer.
+pub const MAX_QUEUED_BYTES: usize = 4 * MAX_PEER_FRAME_BYTES;
+/// The plaintext of one write system call.
+const WRITE_CHUNK_BYTES: usize = 256 << 10;
+/// The writes that one link makes per round, so that a snapshot does not delay the other sockets.
+const MAX_ROUND_WRITE_COUNT: usize = 8;
+
+pub struct Link {
+    pub stream: TlsStream,
+    pub phase: Phase,
+    /// The peer whose frames this link carries or will carry. An accepted link has none until its hello is verified.
+    pub node_id: Option<NodeId>,
+    pub is_active: bool,
+    decoder: FrameDecoder,
+    /// The end of the handshake, or of the wait for an answer to sent data.
+    pub receive_deadline: Option<Instant>,
+    /// When received data must be answered.
+    keepalive_deadline: Option<Instant>,
+    /// When a frame with a payload was last sent or received.
+    pub last_use_time: Instant,
+}
+
+#[derive(PartialEq)]
+pub enum Phase {
+    /// This node dialed, and TCP is connecting.
+    Connecting,
+    /// This node dialed, and TLS is shaking hands.
+    Securing,
+    /// This node dialed and has sent its hello.
+    AwaitingAnswer,
+    /// This node accepted the link.
+    AwaitingHello,
+    /// This node accepted the link, but prefers another. The dialer closes this one when it learns of the other.
+    Superseded,
+    /// Both hellos are exchanged, of which this is the peer's.
+    Established(Hello),
+}
+
+/// Why a link was closed or could not be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Stream(#[from] StreamError),
+    #[error(transparent)]
+    Socket(#[from] std::io::Error),
+    #[error(transparent)]
+    Certificate(#[from] TlsConfigError),
+    #[error(transparent)]
+    Hello(#[from] HelloError),
+    #[error(transparent)]
+    Frame(#[from] OversizedFrame),
+    #[error("the peer did not answer in time")]
+    Timeout,
+    #[error("more than {MAX_QUEUED_BYTES} bytes wait for the peer")]
+    QueueFull,
+    #[error("a newer connection replaces this one")]
+    Replaced,
+    #[error("the connection is idle")]
+    Idle,
+}
+
+impl Link {
+    pub fn new(stream: TlsStream, node_id: Option<NodeId>, receive_deadline: Instant, now: Instant) -> Self {
+        Self {
+            stream,
+            phase: if node_id.is_some() { Phase::Connecting } else { Phase::AwaitingHello },
+            node_id,
+            is_active: false,
+            decoder: FrameDecoder::default(),
+            receive_deadline: Some(receive_deadline),
+            keepalive_deadline: None,
+            last_use_time: now,
+        }
+    }
+
+    pub fn is_established(&self) -> bool {
+        matches!(self.phase, Phase::Established(_))
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        find_earliest([self.receive_deadline, self.keepalive_deadline])
+    }
+
+    /// Returns whether a keepalive is due, and then assumes that the caller queues one.
+    pub fn take_due_keepalive(&mut self, now: Instant) -> bool {
+        self.keepalive_deadline.take_if(|deadline| *deadline <= now).is_some()
+    }
+
+    /// Returns the next frame of `input` that is not a keepalive.
+    pub fn decode_frame(
+        &mut self,
+        input: &mut &[u8],
+        peer_timeout: Duration,
+        now: Instant,
+    ) -> Result<Option<Bytes>, OversizedFrame> {
+        let max_bytes = if self.is_established() { MAX_QUEUED_BYTES } else { MAX_HELLO_BYTES };
+        let frame = loop {
+            match self.decoder.decode(input, max_bytes)? {
+                Some(frame) if frame.is_empty() => {}
+                frame => break frame,
+            }
+        };
+        if self.is_established() {
+            self.receive_deadline = None;
+            if frame.is_some() || self.decoder.has_partial_payload() {
+                self.keepalive_deadline.get_or_insert(now + peer_timeout / 4);
+                self.last_use_time = now;
+            }
+        }
+        Ok(frame)
+    }
+
+    /// Records that a frame with a payload was queued, which the peer must answer.
+    pub fn record_send(&mut self, peer_timeout: Duration, now: Instant) {
+        self.receive_deadline.get_or_insert(now + peer_timeout);
+        self.keepalive_deadline = None;
+        self.last_use_time = now;
+    }
+
+    /// Encrypts a hello or a refusal, ahead of all queued frames.
+    pub fn send_hello(&mut self, hello: &[u8]) -> Result<(), StreamError> {
+        let mut plaintext = Vec::new();
+        append_frame(&mut plaintext, hello);
+        self.stream.encrypt(&plaintext)
+    }
+
+    /// Writes the stream's output and then the frames of `queue`, while the socket takes them. Returns whether the
+    /// round's limit left frames that it could have written.
+    pub fn flush(
+        &mut self,
+        queue: &mut FrameQueue,
+        plaintext: &mut Vec<u8>,
+        write_count: &Counter,
+    ) -> Result<bool, StreamError> {
+        for _ in 0..MAX_ROUND_WRITE_COUNT {
+            if !queue.is_empty() && self.stream.is_writable() && self.stream.output_bytes() < WRITE_CHUNK_BYTES {
+                queue.take_chunk(plaintext, WRITE_CHUNK_BYTES);
+                self.stream.encrypt(plaintext)?;
+            }
+            if !self.stream.flush()? {
+                return Ok(false);
+            }
+            write_count.add(1);
+        }
+        Ok(!queue.is_empty() && self.stream.is_writable())
+    }
+}

@@ -1,0 +1,88 @@
+//! The transport's settings, derived from the configuration, the cluster map and the machine's resources.
+
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use ruvo_controller::{ClusterMap, NodeInfo};
+
+use super::counters::SharedCounters;
+use super::device::{DeviceSettings, MAX_SOCKET_COUNT, ServerSettings};
+use super::peer::{MAX_UNIDENTIFIED_LINK_COUNT, PeerSettings};
+use crate::certificates::build_node_name;
+use crate::tls_config::TlsIdentity;
+use crate::{RelayConfig, TlsConfigError};
+
+/// The file descriptors that devices cannot take, besides those of the peers: for the store's tables, the WAL's
+/// segments, the admin connections and the threads' epoll instances.
+const RESERVED_FILE_COUNT: usize = 768;
+/// One in this many device sockets is kept for connections that the node does not admit, so that it can redirect them.
+const REDIRECT_SOCKET_DIVISOR: usize = 32;
+
+/// Everything that a [`super::Transport`] needs besides its listeners.
+pub struct TransportSettings {
+    pub devices: DeviceSettings,
+    pub peers: PeerSettings,
+    pub flush_interval: Duration,
+}
+
+impl TransportSettings {
+    /// Also raises the process's soft limit of open files to the hard one.
+    pub fn new(config: &RelayConfig, cluster_map: &ClusterMap, identity: &TlsIdentity) -> Result<Self, TlsConfigError> {
+        identity.verify_own_name(&config.server_name)?;
+        identity.verify_own_name(&build_node_name(config.node_id, &config.server_name))?;
+        let options = &config.transport;
+        let counters = SharedCounters::default();
+        let server = ServerSettings {
+            tls_config: identity.build_device_server_config()?,
+            handshake_timeout: options.handshake_timeout,
+            max_buffered_bytes: options.max_buffered_bytes,
+            counters: counters.clone(),
+        };
+        let devices = DeviceSettings {
+            server,
+            io_thread_count: options.io_thread_count.unwrap_or_else(choose_io_thread_count),
+            max_socket_count: compute_max_socket_count(raise_file_limit(), cluster_map.nodes.len()),
+        };
+        let other_nodes = cluster_map.nodes.iter().filter(|node| node.node_id != config.node_id);
+        let get_address =
+            |node: &NodeInfo| config.peer_address_overrides.get(&node.node_id).unwrap_or(&node.peer_address).clone();
+        let peers = PeerSettings {
+            cluster_id: cluster_map.cluster_id,
+            node_id: config.node_id,
+            server_name: config.server_name.clone(),
+            addresses: other_nodes.map(|node| (node.node_id, get_address(node))).collect(),
+            server_config: identity.build_mutual_server_config()?,
+            client_config: identity.build_client_config()?,
+            handshake_timeout: options.handshake_timeout,
+            peer_timeout: options.peer_timeout,
+            counters,
+        };
+        Ok(Self { devices, peers, flush_interval: options.flush_interval })
+    }
+
+    /// The devices that the node may admit.
+    pub fn max_connection_count(&self) -> usize {
+        self.devices.max_socket_count - self.devices.max_socket_count / REDIRECT_SOCKET_DIVISOR
+    }
+}
+
+/// Returns one I/O thread for every four cores that the process may use, and at most four: the node's thread cannot
+/// feed more.
+fn choose_io_thread_count() -> usize {
+    (std::thread::available_parallelism().map_or(1, usize::from) / 4).min(4)
+}
+
+/// Returns the limit that is in effect afterwards.
+fn raise_file_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit of open files");
+    }
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Under a small `file_limit`, devices and the reserve get half each.
+fn compute_max_socket_count(file_limit: usize, node_count: usize) -> usize {
+    let reserved_count = RESERVED_FILE_COUNT + MAX_UNIDENTIFIED_LINK_COUNT + node_count;
+    (file_limit - reserved_count.min(file_limit / 2)).min(MAX_SOCKET_COUNT)
+}

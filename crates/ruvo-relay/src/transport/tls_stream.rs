@@ -1,0 +1,318 @@
+//! TLS over a nonblocking, edge-triggered socket, with no buffer of its own while it is idle.
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::sync::Arc;
+
+use bytes::{Buf, BytesMut};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustls::client::UnbufferedClientConnection;
+use rustls::pki_types::ServerName;
+use rustls::server::UnbufferedServerConnection;
+use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
+use rustls::{ClientConfig, CommonState, ServerConfig};
+
+/// The most that one [`TlsStream::read`] takes from the socket.
+pub const MAX_READ_BYTES: usize = 256 << 10;
+/// The input that may wait for the rest of its record or handshake message. A message has at most 64 KiB.
+const MAX_RETAINED_INPUT_BYTES: usize = 80 << 10;
+const MAX_RECORD_PLAINTEXT_BYTES: usize = 16 << 10;
+/// The header, content type and authentication tag of a TLS 1.3 record.
+const RECORD_OVERHEAD_BYTES: usize = 22;
+
+/// One TLS connection. Report its events with [`Self::record_event`], and call [`Self::flush`] after reading or
+/// encrypting.
+pub struct TlsStream {
+    socket: TcpStream,
+    session: Session,
+    /// An incomplete record or handshake message.
+    retained_input: Vec<u8>,
+    /// Records that the socket has not taken yet.
+    output: BytesMut,
+    is_readable: bool,
+    is_writable: bool,
+    has_hung_up: bool,
+}
+
+/// The buffers through which all streams of one thread read.
+pub struct ReadBuffers {
+    ciphertext: Box<[u8]>,
+    /// What the last [`TlsStream::read`] decrypted.
+    pub plaintext: Vec<u8>,
+}
+
+/// Why a stream ended.
+#[derive(Debug, thiserror::Error)]
+pub enum StreamError {
+    #[error("the other side closed the connection")]
+    Closed,
+    #[error("{0}")]
+    Socket(#[from] io::Error),
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("a TLS handshake message exceeds {MAX_RETAINED_INPUT_BYTES} bytes")]
+    OversizedHandshake,
+}
+
+enum Session {
+    Client(UnbufferedClientConnection),
+    Server(UnbufferedServerConnection),
+}
+
+/// What to encrypt once the session has processed its input.
+#[derive(Clone, Copy)]
+enum Outgoing<'a> {
+    Nothing,
+    Plaintext(&'a [u8]),
+    CloseNotify,
+}
+
+impl Default for ReadBuffers {
+    fn default() -> Self {
+        Self { ciphertext: vec![0; MAX_RETAINED_INPUT_BYTES + MAX_READ_BYTES].into(), plaintext: Vec::new() }
+    }
+}
+
+impl TlsStream {
+    /// Wraps an accepted socket.
+    pub fn new_server(socket: TcpStream, config: Arc<ServerConfig>) -> Result<Self, StreamError> {
+        Ok(Self::new(socket, Session::Server(UnbufferedServerConnection::new(config)?)))
+    }
+
+    /// Wraps a socket that may still be connecting, and queues the ClientHello.
+    pub fn new_client(
+        socket: TcpStream,
+        config: Arc<ClientConfig>,
+        name: ServerName<'static>,
+    ) -> Result<Self, StreamError> {
+        let mut stream = Self::new(socket, Session::Client(UnbufferedClientConnection::new(config, name)?));
+        stream.queue_outgoing(Outgoing::Nothing)?;
+        Ok(stream)
+    }
+
+    fn new(socket: TcpStream, session: Session) -> Self {
+        let (retained_input, output) = Default::default();
+        Self { socket, session, retained_input, output, is_readable: false, is_writable: false, has_hung_up: false }
+    }
+
+    /// Registers the socket once, for both directions: the kernel reports a writable edge only after a short write.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn record_event(&mut self, event: &Event) {
+        self.has_hung_up |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.has_hung_up;
+        self.is_writable |= event.is_writable();
+    }
+
+    pub fn session(&self) -> &CommonState {
+        self.session.common_state()
+    }
+
+    /// Whether a read may return data or the end of the stream.
+    pub fn is_readable(&self) -> bool {
+        self.is_readable
+    }
+
+    /// Whether the socket is connected and took everything in the last write.
+    pub fn is_writable(&self) -> bool {
+        self.is_writable
+    }
+
+    /// Whether the other side has closed or reset the socket. Input may remain.
+    pub fn has_hung_up(&self) -> bool {
+        self.has_hung_up
+    }
+
+    pub fn output_bytes(&self) -> usize {
+        self.output.len()
+    }
+
+    /// The input and output that this stream holds.
+    pub fn buffered_bytes(&self) -> usize {
+        self.retained_input.len() + self.output.len()
+    }
+
+    /// Reads at most `max_bytes` with one system call, decrypts them into `buffers.plaintext`, and returns the number
+    /// of bytes read. After an error, the plaintext is what preceded it.
+    pub fn read(&mut self, buffers: &mut ReadBuffers, max_bytes: usize) -> Result<usize, StreamError> {
+        buffers.plaintext.clear();
+        let retained_bytes = self.retained_input.len();
+        let read_bytes = self.read_socket(&mut buffers.ciphertext[retained_bytes..][..max_bytes])?;
+        let input = &mut buffers.ciphertext[..retained_bytes + read_bytes];
+        input[..retained_bytes].copy_from_slice(&self.retained_input);
+        let result = self.session.process(input, &mut buffers.plaintext, Outgoing::Nothing, &mut self.output);
+        let remainder = &input[result?..];
+        if remainder.len() > MAX_RETAINED_INPUT_BYTES {
+            return Err(StreamError::OversizedHandshake);
+        }
+        self.retained_input = remainder.to_vec();
+        Ok(read_bytes)
+    }
+
+    /// Reads with one system call and drops the bytes. [`Self::read`] must not be called afterwards.
+    pub fn discard_input(&mut self, buffers: &mut ReadBuffers) -> Result<usize, StreamError> {
+        self.read_socket(&mut buffers.ciphertext[..MAX_READ_BYTES])
+    }
+
+    fn read_socket(&mut self, buffer: &mut [u8]) -> Result<usize, StreamError> {
+        match self.socket.read(buffer) {
+            Ok(0) => Err(StreamError::Closed),
+            Ok(read_bytes) => {
+                // A short read empties the socket, and later input raises a new edge, so no second read has to find
+                // EAGAIN. A hang-up raises no further edge.
+                self.is_readable = read_bytes == buffer.len() || self.has_hung_up;
+                Ok(read_bytes)
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.is_readable = false;
+                Ok(0)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Encrypts `plaintext` and appends it to the output. The handshake must be complete, and no call may have failed.
+    pub fn encrypt(&mut self, plaintext: &[u8]) -> Result<(), StreamError> {
+        self.queue_outgoing(Outgoing::Plaintext(plaintext))
+    }
+
+    /// Appends the close_notify alert to the output.
+    pub fn queue_close_notify(&mut self) -> Result<(), StreamError> {
+        self.queue_outgoing(Outgoing::CloseNotify)
+    }
+
+    fn queue_outgoing(&mut self, outgoing: Outgoing<'_>) -> Result<(), StreamError> {
+        // rustls keeps offsets into an incomplete handshake message, such as a KeyUpdate, and panics if a call does not
+        // present that input again.
+        let consumed_bytes =
+            self.session.process(&mut self.retained_input, &mut Vec::new(), outgoing, &mut self.output)?;
+        debug_assert_eq!(consumed_bytes, 0, "read leaves no complete record in retained_input");
+        Ok(())
+    }
+
+    /// Writes the output with at most one system call, and returns whether it made one.
+    pub fn flush(&mut self) -> Result<bool, StreamError> {
+        if self.output.is_empty() || !self.is_writable {
+            return Ok(false);
+        }
+        match self.socket.write(&self.output) {
+            Ok(written_bytes) if written_bytes == self.output.len() => self.output = BytesMut::new(),
+            Ok(written_bytes) => {
+                self.output.advance(written_bytes);
+                self.is_writable = false;
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
+            Err(error) => return Err(error.into()),
+        }
+        Ok(true)
+    }
+
+    /// Sends FIN after the bytes that the socket has taken.
+    pub fn shut_down_writing(&self) -> io::Result<()> {
+        self.socket.shutdown(Shutdown::Write)
+    }
+}
+
+impl Session {
+    fn common_state(&self) -> &CommonState {
+        match self {
+            Self::Client(connection) => connection,
+            Self::Server(connection) => connection,
+        }
+    }
+
+    /// Decrypts the complete records of `input` into `plaintext`, then appends the session's own records and `outgoing`
+    /// to `output`. Returns the number of input bytes consumed. After a TLS error, `output` ends with its alert.
+    fn process(
+        &mut self,
+        input: &mut [u8],
+        plaintext: &mut Vec<u8>,
+        outgoing: Outgoing<'_>,
+        output: &mut BytesMut,
+    ) -> Result<usize, StreamError> {
+        let mut consumed_bytes = 0;
+        let mut first_error = None;
+        loop {
+            let input = &mut input[consumed_bytes..];
+            let (discarded_bytes, result) = match self {
+                Self::Client(session) => handle_status(session.process_tls_records(input), plaintext, outgoing, output),
+                Self::Server(session) => handle_status(session.process_tls_records(input), plaintext, outgoing, output),
+            };
+            match result {
+                Ok(true) => return Ok(consumed_bytes + discarded_bytes),
+                Ok(false) => consumed_bytes += discarded_bytes,
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+            // While records are queued, rustls returns them without looking at the input.
+            if let Some(error) = first_error.take_if(|_| !self.common_state().wants_write()) {
+                return Err(error);
+            }
+        }
+    }
+}
+
+/// Performs the step that `status` asks for. Returns the input bytes to discard, and whether that was the last step.
+fn handle_status<Data>(
+    status: UnbufferedStatus<'_, '_, Data>,
+    plaintext: &mut Vec<u8>,
+    outgoing: Outgoing<'_>,
+    output: &mut BytesMut,
+) -> (usize, Result<bool, StreamError>) {
+    let mut discarded_bytes = status.discard;
+    let result = status.state.map_err(StreamError::Tls).and_then(|state| {
+        match (state, outgoing) {
+            (ConnectionState::ReadTraffic(mut traffic), _) => {
+                while let Some(record) = traffic.next_record().transpose()? {
+                    discarded_bytes += record.discard;
+                    plaintext.extend_from_slice(record.payload);
+                }
+            }
+            (ConnectionState::EncodeTlsData(mut record), _) => append_records(output, 0, |buffer| {
+                record.encode(buffer).map_err(|error| match error {
+                    EncodeError::InsufficientSize(size) => EncryptError::InsufficientSize(size),
+                    EncodeError::AlreadyEncoded => unreachable!("append_records stops at the first success"),
+                })
+            })?,
+            (ConnectionState::TransmitTlsData(transmission), _) => transmission.done(),
+            (ConnectionState::WriteTraffic(mut traffic), Outgoing::Plaintext(bytes)) => {
+                let overhead_bytes = bytes.len().div_ceil(MAX_RECORD_PLAINTEXT_BYTES) * RECORD_OVERHEAD_BYTES;
+                append_records(output, bytes.len() + overhead_bytes, |buffer| traffic.encrypt(bytes, buffer))?;
+                return Ok(true);
+            }
+            (ConnectionState::WriteTraffic(mut traffic), Outgoing::CloseNotify) => {
+                append_records(output, RECORD_OVERHEAD_BYTES + 2, |buffer| traffic.queue_close_notify(buffer))?;
+                return Ok(true);
+            }
+            (ConnectionState::WriteTraffic(_) | ConnectionState::BlockedHandshake, Outgoing::Nothing) => {
+                return Ok(true);
+            }
+            (ConnectionState::PeerClosed | ConnectionState::Closed, _) => return Err(StreamError::Closed),
+            _ => return Err(rustls::Error::HandshakeNotComplete.into()),
+        }
+        Ok(false)
+    });
+    (discarded_bytes, result)
+}
+
+/// Lets `encode` append to `output`, with room for `expected_bytes` or else for the size that it asks for.
+fn append_records(
+    output: &mut BytesMut,
+    mut expected_bytes: usize,
+    mut encode: impl FnMut(&mut [u8]) -> Result<usize, EncryptError>,
+) -> Result<(), rustls::Error> {
+    let start = output.len();
+    loop {
+        output.resize(start + expected_bytes, 0);
+        let result = encode(&mut output[start..]);
+        output.truncate(start + result.as_ref().map_or(0, |&written_bytes| written_bytes));
+        match result {
+            Ok(_) => return Ok(()),
+            Err(EncryptError::InsufficientSize(size)) => expected_bytes = size.required_size,
+            Err(EncryptError::EncryptExhausted) => return Err(rustls::Error::EncryptError),
+        }
+    }
+}
