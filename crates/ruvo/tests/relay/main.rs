@@ -1,0 +1,10 @@
+//! What a relay process does with bad input, wrong credentials and misbehaving connections.
+
+#![allow(clippy::unwrap_used)]
+
+mod authentication;
+mod bad_input;
+mod listeners;
+mod process;
+mod raw_device;
+mod stalled_connections;
