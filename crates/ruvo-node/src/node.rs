@@ -80,7 +80,7 @@ pub enum NodeError {
 impl Node {
     /// Writes the initial state of a new cluster's node to the empty `storage`.
     pub fn bootstrap(config: &NodeConfig, storage: &Storage) -> Result<(), NodeError> {
-        Ok(Replication::bootstrap(storage, config.node_id, list_groups(config)?)?)
+        Ok(Replication::bootstrap(storage, config.cluster_map.cluster_id, config.node_id, list_groups(config)?)?)
     }
 
     /// Opens the node's replicas. `seed` must be secret and differ between starts: login challenges derive from it.
@@ -88,7 +88,9 @@ impl Node {
         let groups = list_groups(&config)?;
         let NodeConfig { node_id, cluster_map, options } = config;
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let replication = Replication::open(node_id, groups, storage, options.replication.clone(), now, rng.random())?;
+        let (cluster_id, replication_options) = (cluster_map.cluster_id, options.replication.clone());
+        let replication =
+            Replication::open(cluster_id, node_id, groups, storage, replication_options, now, rng.random())?;
         let mut node = Self {
             node_id,
             now,

@@ -1,17 +1,18 @@
 //! Backups: the checkpoints of one node's replicas, as one stream.
 //!
-//! The stream is [`MAGIC`], then frames of a little-endian `u32` length, a CRC-32 and a Protobuf [`Frame`]. Each shard
-//! is a sequence of pages, and an empty frame ends the stream.
+//! The stream is [`MAGIC`], then frames of a little-endian `u32` length, a CRC-32 and a payload. The first payload is
+//! the cluster ID, the next ones are each shard's pages as Protobuf [`ShardPage`]s, and an empty one ends the stream.
 
 use std::io::{self, Read, Write};
+use std::mem;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::ShardId;
-use ruvo_storage::{DiskCondition, Storage, StorageError, StoreView};
+use ruvo_protocol::{ClusterId, ShardId};
+use ruvo_storage::{DiskCondition, Storage, StorageError, Store, StoreView};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Checkpoint, StatePage, StatePrefix};
+use crate::state::{self, Checkpoint, StatePage, StatePrefix};
 use crate::{LogPosition, MAX_PEER_MESSAGE_BYTES};
 
 /// Includes the format version.
@@ -42,12 +43,16 @@ pub enum BackupError {
     Invalid { reason: &'static str },
     #[error("the replica of shard {shard} has no state yet: wait until it has caught up")]
     EmptyReplica { shard: ShardId },
+    #[error("the disk has no data")]
+    EmptyDisk,
+    #[error("the backup has shard {shard} twice")]
+    DuplicateShard { shard: ShardId },
     #[error("a backup can only be restored into an empty data directory, but its condition is {condition:?}")]
     DiskNotEmpty { condition: DiskCondition },
 }
 
 #[derive(Clone, PartialEq, Message)]
-struct Frame {
+struct ShardPage {
     #[prost(uint32, tag = "1")]
     shard: u32,
     #[prost(message, required, tag = "2")]
@@ -65,7 +70,9 @@ pub fn write_backup(
     shards: impl IntoIterator<Item = ShardId>,
     output: &mut dyn Write,
 ) -> Result<Vec<ShardBackup>, BackupError> {
+    let cluster_id = state::read_cluster_id(view)?.ok_or(BackupError::EmptyDisk)?;
     output.write_all(MAGIC)?;
+    write_frame(&cluster_id.0, output)?;
     let mut summaries = Vec::new();
     for shard in shards {
         let checkpoint = Checkpoint::read(view, shard)?.ok_or(BackupError::EmptyReplica { shard })?;
@@ -76,7 +83,7 @@ pub fn write_backup(
             let page = prefix.read_page(view, &start_key, PAGE_BYTES)?;
             summary.key_count += page.pairs.len() as u64;
             next_key = page.next_key.clone();
-            write_frame(&Frame { shard: shard.0, checkpoint, page }.encode_to_vec(), output)?;
+            write_frame(&ShardPage { shard: shard.0, checkpoint, page }.encode_to_vec(), output)?;
         }
         summaries.push(summary);
     }
@@ -85,42 +92,49 @@ pub fn write_backup(
     Ok(summaries)
 }
 
-/// Loads the shards of a backup that `is_selected` accepts into an empty disk. Any replica's backup of a shard will do.
+/// Loads backups of distinct shards into an empty disk. Any replica's backup of a shard will do.
 ///
 /// The restored replicas start as lost, so a shard resumes from its most recent copy, and starts a new epoch unless a
 /// majority of its replicas is intact. After an error or a crash, the next start finds the disk empty again.
 pub fn restore_backup(
     storage: &Storage,
-    input: &mut dyn Read,
-    is_selected: impl Fn(ShardId) -> bool,
+    inputs: impl IntoIterator<Item = io::Result<impl Read>>,
 ) -> Result<Vec<ShardBackup>, BackupError> {
     if storage.condition() != DiskCondition::Empty {
         return Err(BackupError::DiskNotEmpty { condition: storage.condition() });
     }
+    let mut summaries = Vec::new();
+    for input in inputs {
+        restore_input(&*storage.store, &mut input?, &mut summaries)?;
+    }
+    storage.activate()?;
+    Ok(summaries)
+}
+
+fn restore_input(store: &dyn Store, input: &mut dyn Read, summaries: &mut Vec<ShardBackup>) -> Result<(), BackupError> {
     if read_exactly(input, MAGIC.len())? != MAGIC {
         return Err(BackupError::Invalid { reason: "it does not start with RUVOBK01" });
     }
-    let mut summaries = Vec::new();
+    let cluster_id = ClusterId::try_from(&read_frame(input)?[..]);
+    let cluster_id = cluster_id.map_err(|_| BackupError::Invalid { reason: "it has no cluster ID" })?;
+    if state::claim_store(store, cluster_id)? != cluster_id {
+        return Err(BackupError::Invalid { reason: "its files are from different clusters" });
+    }
     let mut key_count = 0;
-    while let Some(Frame { shard, checkpoint, page }) = read_frame(input)? {
+    while let Some(ShardPage { shard, checkpoint, page }) = read_page(input)? {
         let (shard, checkpoint) = (ShardId(shard), Checkpoint { state_id: 1, ..checkpoint });
-        if !is_selected(shard) {
-            continue;
+        if summaries.iter().any(|summary| summary.shard == shard) {
+            return Err(BackupError::DuplicateShard { shard });
         }
         key_count += page.pairs.len() as u64;
         let mut batch = StatePrefix { shard, state_id: checkpoint.state_id }.build_batch(page.pairs);
         if page.next_key.is_none() {
             checkpoint.write(shard, &mut batch);
-            summaries.push(ShardBackup {
-                shard,
-                position: checkpoint.position,
-                key_count: std::mem::take(&mut key_count),
-            });
+            summaries.push(ShardBackup { shard, position: checkpoint.position, key_count: mem::take(&mut key_count) });
         }
-        storage.store.commit(batch)?;
+        store.commit(batch)?;
     }
-    storage.activate()?;
-    Ok(summaries)
+    Ok(())
 }
 
 fn write_frame(payload: &[u8], output: &mut dyn Write) -> io::Result<()> {
@@ -130,7 +144,7 @@ fn write_frame(payload: &[u8], output: &mut dyn Write) -> io::Result<()> {
     output.write_all(payload)
 }
 
-fn read_frame(input: &mut dyn Read) -> Result<Option<Frame>, BackupError> {
+fn read_frame(input: &mut dyn Read) -> Result<Bytes, BackupError> {
     let header = read_exactly(input, 8)?;
     let (length_bytes, checksum) = header.split_first_chunk().expect("the header has 8 bytes");
     let length = u32::from_le_bytes(*length_bytes) as usize;
@@ -141,10 +155,16 @@ fn read_frame(input: &mut dyn Read) -> Result<Option<Frame>, BackupError> {
     if compute_checksum(length_bytes, &payload) != checksum {
         return Err(BackupError::Invalid { reason: "a frame fails its checksum" });
     }
+    Ok(payload.into())
+}
+
+/// Returns `None` at the end of the stream.
+fn read_page(input: &mut dyn Read) -> Result<Option<ShardPage>, BackupError> {
+    let payload = read_frame(input)?;
     if payload.is_empty() {
         return Ok(None);
     }
-    let frame = Frame::decode(Bytes::from(payload)).ok().filter(|frame| frame.page.has_valid_keys());
+    let frame = ShardPage::decode(payload).ok().filter(|frame| frame.page.has_valid_keys());
     frame.map(Some).ok_or(BackupError::Invalid { reason: "a frame does not decode" })
 }
 

@@ -1,6 +1,6 @@
 //! One error type for each operation that can fail.
 
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{ClusterId, NodeId, ShardId};
 use ruvo_storage::StorageError;
 
 /// Why a node cannot be bootstrapped or opened.
@@ -13,6 +13,8 @@ pub enum OpenError {
     InvalidGroup { shard: ShardId, node_id: NodeId },
     #[error("cannot bootstrap a disk that already has data")]
     AlreadyBootstrapped,
+    #[error("the data directory belongs to cluster {disk_cluster_id}, but this node to cluster {cluster_id}")]
+    WrongCluster { disk_cluster_id: ClusterId, cluster_id: ClusterId },
 }
 
 /// Why an entry was not added to the log.

@@ -123,7 +123,7 @@ pub(crate) struct Heartbeat {
 pub(crate) struct HeartbeatResponse {
     #[prost(bytes = "bytes", tag = "1")]
     pub read_context: Bytes,
-    /// The follower is current and not shutting down.
+    /// The follower is current, is not shutting down, and its disk keeps up.
     #[prost(bool, tag = "2")]
     pub can_lead: bool,
     #[prost(bool, tag = "3")]

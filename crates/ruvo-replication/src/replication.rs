@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
 use ruvo_storage::Storage;
 
 use crate::context::{Budgets, Context, Output};
@@ -40,16 +40,18 @@ impl Replication {
     /// Prepares an empty disk as part of a new cluster. Every replica of each group must be bootstrapped.
     pub fn bootstrap(
         storage: &Storage,
+        cluster_id: ClusterId,
         node_id: NodeId,
         groups: impl IntoIterator<Item = (ShardId, Vec<NodeId>)>,
     ) -> Result<(), OpenError> {
-        startup::bootstrap_replicas(storage, startup::validate_groups(node_id, groups)?.into_keys())
+        startup::bootstrap_replicas(storage, cluster_id, startup::validate_groups(node_id, groups)?.into_keys())
     }
 
     /// Reads the disk, in any condition, and emits [`Event::StateLoaded`] for each group. It blocks.
     ///
     /// A group lists its nodes in order of preference for leadership. `seed` must differ between starts.
     pub fn open(
+        cluster_id: ClusterId,
         node_id: NodeId,
         groups: impl IntoIterator<Item = (ShardId, Vec<NodeId>)>,
         storage: Storage,
@@ -58,6 +60,7 @@ impl Replication {
         seed: [u8; 32],
     ) -> Result<Self, OpenError> {
         let groups = startup::validate_groups(node_id, groups)?;
+        startup::claim_disk(&storage, cluster_id)?;
         let stored_replicas = startup::load_replicas(&storage, groups.keys().copied())
             .inspect_err(|error| storage.record_failure(error))?;
         let next_tick = now.instant + options.tick_interval;

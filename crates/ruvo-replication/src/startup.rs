@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{ClusterId, NodeId, ShardId};
 use ruvo_storage::{DiskCondition, Storage, StorageError, WalPosition, WriteBatch};
 
 use crate::log::Log;
 use crate::message::LogEntry;
-use crate::state::{Checkpoint, StateId, StatePrefix};
+use crate::state::{self, Checkpoint, StateId, StatePrefix};
 use crate::wal_record::{EntryCursor, RecordHeader, ReplicaUpdate};
 use crate::{LogPosition, OpenError, ReplicaCondition};
 
@@ -44,11 +44,24 @@ pub(crate) fn validate_groups(
     Ok(validated_groups)
 }
 
+/// Assigns an empty disk to `cluster_id`, and refuses another cluster's disk, whose log could win an election.
+pub(crate) fn claim_disk(storage: &Storage, cluster_id: ClusterId) -> Result<(), OpenError> {
+    match state::claim_store(&*storage.store, cluster_id)? {
+        disk_cluster_id if disk_cluster_id == cluster_id => Ok(()),
+        disk_cluster_id => Err(OpenError::WrongCluster { disk_cluster_id, cluster_id }),
+    }
+}
+
 /// Creates an intact replica with an empty state for each of `shards`.
-pub(crate) fn bootstrap_replicas(storage: &Storage, shards: impl Iterator<Item = ShardId>) -> Result<(), OpenError> {
+pub(crate) fn bootstrap_replicas(
+    storage: &Storage,
+    cluster_id: ClusterId,
+    shards: impl Iterator<Item = ShardId>,
+) -> Result<(), OpenError> {
     if storage.condition() != DiskCondition::Empty {
         return Err(OpenError::AlreadyBootstrapped);
     }
+    claim_disk(storage, cluster_id)?;
     let mut batch = WriteBatch::new();
     let mut header = RecordHeader::default();
     for shard in shards {

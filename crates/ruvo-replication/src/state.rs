@@ -1,4 +1,4 @@
-//! The store's keys: one checkpoint record for each shard, and each shard's state under a prefix.
+//! The store's keys: the cluster ID, one checkpoint record for each shard, and each shard's state under a prefix.
 
 use std::fmt;
 use std::ops::ControlFlow;
@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::ShardId;
+use ruvo_protocol::{ClusterId, ShardId};
 use ruvo_storage::{ScanVisitor, StorageError, Store, StoreView, WriteBatch};
 
 use crate::LogPosition;
 
+/// The whole key of the cluster ID.
+const CLUSTER_KEY: &[u8] = b"rc";
 /// Followed by the shard.
 const CHECKPOINT_TAG: u8 = b'r';
 /// Followed by the shard, the state ID and the state machine's key.
@@ -60,6 +62,22 @@ impl Checkpoint {
     pub fn write(&self, shard: ShardId, batch: &mut WriteBatch) {
         batch.put(build_checkpoint_key(shard), self.encode_to_vec());
     }
+}
+
+/// Returns the cluster that the disk belongs to, or `None` if it is empty.
+pub(crate) fn read_cluster_id(view: &dyn StoreView) -> Result<Option<ClusterId>, StorageError> {
+    let cluster_id = view.get(CLUSTER_KEY)?.map(|value| ClusterId::try_from(&value[..])).transpose();
+    cluster_id.map_err(|error| StorageError::corrupt(error.to_string()))
+}
+
+/// Assigns `store` to `cluster_id` unless it has a cluster. Returns the cluster that it belongs to.
+pub(crate) fn claim_store(store: &dyn Store, cluster_id: ClusterId) -> Result<ClusterId, StorageError> {
+    if let Some(existing_id) = read_cluster_id(store)? {
+        return Ok(existing_id);
+    }
+    let mut batch = WriteBatch::new();
+    batch.put(CLUSTER_KEY, cluster_id.to_bytes());
+    store.commit(batch).map(|()| cluster_id)
 }
 
 fn build_checkpoint_key(shard: ShardId) -> Vec<u8> {

@@ -62,7 +62,7 @@ impl Replica {
     pub(super) fn build_heartbeat_response(&self, read_context: Bytes, context: &Context) -> Body {
         Body::HeartbeatResponse(HeartbeatResponse {
             read_context,
-            can_lead: self.is_current() && !context.is_shutting_down,
+            can_lead: self.is_current() && !context.is_shutting_down && !context.is_wal_overloaded(),
             needs_commit_notification: self.needs_commit_notification,
         })
     }

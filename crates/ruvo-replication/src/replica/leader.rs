@@ -9,10 +9,10 @@ use rand::RngExt;
 use ruvo_protocol::NodeId;
 
 use super::raft_adapter::{build_raft_message, to_raft_id};
-use super::snapshot_sender::OutgoingSnapshot;
+use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
 use super::{EntryReader, Replica};
 use crate::context::Context;
-use crate::message::{AppendResponse, Body, HeartbeatResponse, LogEntry};
+use crate::message::{Append, AppendResponse, Body, HeartbeatResponse, LogEntry};
 use crate::{LogPosition, ProposeError};
 
 /// How long a preferred replica must keep up before it gets the leadership back.
@@ -25,18 +25,23 @@ const MAX_SILENT_TICKS: u32 = 5;
 const MAX_INFLIGHT_WAL_APPENDS: usize = 2;
 
 /// The state of a leader, for one term.
+#[derive(Default)]
 pub(super) struct Leadership {
     pub followers: BTreeMap<NodeId, Follower>,
     pub last_snapshot_id: u64,
     /// The commit index at the previous tick.
     previous_commit_index: u64,
     transfer_ticks: u32,
+    /// The consecutive ticks in which this node's WAL was overloaded.
+    overloaded_ticks: u32,
 }
 
 /// What a leader knows about a follower, beyond the progress that raft-rs tracks.
 #[derive(Default)]
 pub(super) struct Follower {
     pub snapshot: Option<OutgoingSnapshot>,
+    /// It was offered a snapshot, and has neither caught up nor fallen silent since.
+    pub is_rebuilding: bool,
     silent_ticks: u32,
     /// The consecutive ticks in which it could lead and kept up.
     stable_ticks: u32,
@@ -68,14 +73,17 @@ impl Replica {
         Ok(())
     }
 
-    /// Starts a transfer to a stable replica that is preferred, or to any current one at shutdown.
+    /// Starts a transfer to any current replica at shutdown, to any stable one if this node's disk cannot keep up, or
+    /// else to a stable one that is preferred.
     pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|_| self.raft.lead_transferee.is_none()) else { return };
         let mut candidates = self.members.iter().filter_map(|&node| Some((node, leadership.followers.get(&node)?)));
         let successor = if context.is_shutting_down {
             let candidates = candidates.filter(|(_, follower)| follower.can_lead && follower.is_responsive());
             candidates.min_by_key(|(_, follower)| follower.stable_ticks == 0)
-        } else if leadership.followers.values().any(|follower| follower.snapshot.is_some()) {
+        } else if leadership.overloaded_ticks >= STABLE_TICKS {
+            candidates.find(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
+        } else if self.has_rebuilding_follower() {
             // A new leader would start the snapshot again.
             None
         } else {
@@ -97,8 +105,7 @@ impl Replica {
         context.counters.won_election_count += 1;
         let create_follower = |node| (node, Follower { needs_commit_notification: true, ..Follower::default() });
         let followers = self.list_other_members().map(create_follower).collect();
-        self.leadership =
-            Some(Leadership { followers, last_snapshot_id: 0, previous_commit_index: 0, transfer_ticks: 0 });
+        self.leadership = Some(Leadership { followers, ..Leadership::default() });
         if !self.has_current_epoch() {
             self.append_entry(LogEntry { epoch: context.random.random_range(1..=u64::MAX), ..LogEntry::default() });
         }
@@ -112,9 +119,11 @@ impl Replica {
             let matched_index = self.raft.prs().get(to_raft_id(node)).map_or(0, |progress| progress.matched);
             let is_stable =
                 follower.can_lead && follower.is_responsive() && matched_index >= leadership.previous_commit_index;
+            follower.is_rebuilding &= !is_stable && follower.silent_ticks < IDLE_TIMEOUT_TICKS;
             follower.stable_ticks = if is_stable { follower.stable_ticks.saturating_add(1) } else { 0 };
         }
         leadership.previous_commit_index = commit_index;
+        leadership.overloaded_ticks = if context.is_wal_overloaded() { leadership.overloaded_ticks + 1 } else { 0 };
         leadership.transfer_ticks = if self.raft.lead_transferee.is_some() { leadership.transfer_ticks + 1 } else { 0 };
         if leadership.transfer_ticks >= TRANSFER_TIMEOUT_TICKS {
             let transferee = self.raft.lead_transferee.take();
@@ -163,6 +172,13 @@ impl Replica {
         follower.needs_commit_notification = response.needs_commit_notification;
         let message = build_raft_message(MessageType::MsgHeartbeatResponse, from, self.raft.term);
         self.step_raft(Message { context: response.read_context, ..message }, context);
+
+        // raft-rs detects lost appends by sending the next one, which it cannot do while that entry is evicted.
+        let progress = self.get_progress(from);
+        if self.needs_wal_read(progress) && progress.ins.count() >= MAX_INFLIGHT_WAL_APPENDS {
+            let previous = self.log().get_position(progress.next_idx - 1);
+            self.send_now(from, Body::Append(Append { previous, commit_index: 0, entries: Vec::new() }), context);
+        }
     }
 
     pub(super) fn handle_already_committed(&mut self, from: NodeId, position: LogPosition, context: &mut Context) {
@@ -200,7 +216,7 @@ impl Replica {
                 follower.sent_commit_index = commit_index;
                 self.send_now(node, Body::CommitNotification(log.get_position(commit_index)), context);
             }
-            if (log.base().index + 1..=log.last_evicted_index()).contains(&progress.next_idx)
+            if self.needs_wal_read(progress)
                 && !progress.is_paused()
                 && progress.ins.count() < MAX_INFLIGHT_WAL_APPENDS
                 && !std::mem::replace(&mut follower.is_wal_read_running, true)
@@ -226,12 +242,23 @@ impl Replica {
         self.collect_raft_output(context);
     }
 
+    pub(super) fn has_rebuilding_follower(&self) -> bool {
+        self.leadership
+            .iter()
+            .flat_map(|leadership| leadership.followers.values())
+            .any(|follower| follower.is_rebuilding)
+    }
+
     pub(super) fn find_follower(&mut self, node: NodeId) -> Option<&mut Follower> {
         self.leadership.as_mut()?.followers.get_mut(&node)
     }
 
     pub(super) fn get_progress(&self, node: NodeId) -> &raft::Progress {
         self.raft.prs().get(to_raft_id(node)).expect("every member has a progress")
+    }
+
+    fn needs_wal_read(&self, progress: &raft::Progress) -> bool {
+        (self.log().base().index + 1..=self.log().last_evicted_index()).contains(&progress.next_idx)
     }
 
     fn append_entry(&mut self, entry: LogEntry) {

@@ -15,6 +15,10 @@ use crate::wal_record::{EntryCursor, EntryHeader, ReplicaUpdate};
 /// The messages of one replica that wait for a stalled disk. Raft tolerates the loss of further ones.
 const MAX_HELD_MESSAGES: usize = 256;
 
+/// Multiplies the retention limits for a follower that receives a snapshot or catches up after one. Otherwise a
+/// transfer that outlasts the limits would start again forever.
+const REBUILD_RETENTION_FACTOR: usize = 8;
+
 pub(super) struct Persistence {
     /// The term and the vote that the WAL has or will get.
     recorded_vote: (u64, u64),
@@ -160,9 +164,12 @@ impl Replica {
         let is_older_than = |record, distance_bytes| storage.wal.count_bytes_from(record) > distance_bytes;
         let log = self.raft.store();
 
-        let mut index = log.find_last_old_index(|record| is_older_than(record, options.max_retained_wal_bytes));
-        if budgets.retained_entry_count > options.max_retained_entry_count {
-            let fair_count = options.max_retained_entry_count / budgets.replica_count;
+        let factor = if self.has_rebuilding_follower() { REBUILD_RETENTION_FACTOR } else { 1 };
+        let max_wal_bytes = options.max_retained_wal_bytes.saturating_mul(factor as u64);
+        let max_entry_count = options.max_retained_entry_count.saturating_mul(factor);
+        let mut index = log.find_last_old_index(|record| is_older_than(record, max_wal_bytes));
+        if budgets.retained_entry_count > max_entry_count {
+            let fair_count = max_entry_count / budgets.replica_count;
             index = index.max(log.last_index().saturating_sub(fair_count as u64));
         }
         let index = index.max(self.replicated_index).min(self.checkpoint.position.index).min(self.durable_index());

@@ -13,7 +13,7 @@ use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::state::{Checkpoint, StatePrefix};
 
 /// A store snapshot retains replaced files, so it is dropped after this long without a request.
-const IDLE_TIMEOUT_TICKS: u32 = 100;
+pub(super) const IDLE_TIMEOUT_TICKS: u32 = 100;
 
 pub(super) struct OutgoingSnapshot {
     offer: SnapshotOffer,
@@ -21,6 +21,8 @@ pub(super) struct OutgoingSnapshot {
     initial_matched_index: u64,
     /// Taken at the first request, since the follower may be busy with other shards until then.
     view: Option<Arc<dyn StoreView>>,
+    /// The index of the checkpoint in `view`, once a chunk has been read.
+    index: Option<u64>,
     idle_ticks: u32,
     is_read_running: bool,
 }
@@ -63,11 +65,11 @@ impl Replica {
         }
         let lost_position = (!is_compacted).then_some(position);
         let Some(follower) = self.find_follower(node) else { return };
-        if follower
-            .snapshot
-            .as_ref()
-            .is_none_or(|snapshot| !is_compacted && snapshot.offer.lost_position != lost_position)
-        {
+        let is_offer_sufficient = follower.snapshot.as_ref().is_some_and(|snapshot| match lost_position {
+            Some(_) => snapshot.offer.lost_position == lost_position,
+            None => snapshot.index.is_none_or(|index| index > position.index),
+        });
+        if !is_offer_sufficient {
             self.offer_new_snapshot(node, lost_position, context);
         }
     }
@@ -95,7 +97,7 @@ impl Replica {
         let (is_current_term, base_index) = (term == self.raft.term, self.log().base().index);
         let snapshot = self.find_outgoing_snapshot(node, chunk.request.snapshot_id);
         let Some(snapshot) = snapshot.filter(|_| is_current_term) else { return };
-        snapshot.is_read_running = false;
+        (snapshot.is_read_running, snapshot.index) = (false, Some(chunk.checkpoint.position.index));
         if chunk.checkpoint.position.index < base_index {
             // The log after the snapshot exceeded the retention limit, so the follower could not continue from it.
             let lost_position = snapshot.offer.lost_position;
@@ -110,9 +112,18 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.last_snapshot_id += 1;
         let offer = SnapshotOffer { snapshot_id: leadership.last_snapshot_id, lost_position };
-        let snapshot =
-            OutgoingSnapshot { offer, initial_matched_index, view: None, idle_ticks: 0, is_read_running: false };
-        leadership.followers.entry(node).and_modify(|follower| follower.snapshot = Some(snapshot));
+        let snapshot = OutgoingSnapshot {
+            offer,
+            initial_matched_index,
+            view: None,
+            index: None,
+            idle_ticks: 0,
+            is_read_running: false,
+        };
+        leadership
+            .followers
+            .entry(node)
+            .and_modify(|follower| (follower.snapshot, follower.is_rebuilding) = (Some(snapshot), true));
         self.send_now(node, Body::SnapshotOffer(offer), context);
     }
 

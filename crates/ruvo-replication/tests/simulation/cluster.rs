@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 use bytes::{BufMut, Bytes};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
 use ruvo_replication::{JobResult, OpenError, Options, ReplicaStatus, Replication};
 use ruvo_storage::{Job, JobQueue, SimulatedDisk};
 
 use crate::checker::{Checker, History};
 use crate::process::{Effect, Process};
+
+pub const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 
 pub struct Cluster {
     pub machines: Vec<Machine>,
@@ -98,7 +100,7 @@ impl Cluster {
         };
         for node in 0..node_count {
             let storage = cluster.machines[node].disk.open().unwrap();
-            Replication::bootstrap(&storage, NodeId(node as u32), cluster.list_groups(node)).unwrap();
+            Replication::bootstrap(&storage, CLUSTER_ID, NodeId(node as u32), cluster.list_groups(node)).unwrap();
             cluster.start_node(node);
         }
         cluster
@@ -125,8 +127,15 @@ impl Cluster {
         let machine = &mut self.machines[node];
         machine.start_count += 1;
         let result = machine.disk.open().map_err(OpenError::from).and_then(|storage| {
-            let replication =
-                Replication::open(NodeId(node as u32), groups, storage.clone(), self.options.clone(), now, seed)?;
+            let replication = Replication::open(
+                CLUSTER_ID,
+                NodeId(node as u32),
+                groups,
+                storage.clone(),
+                self.options.clone(),
+                now,
+                seed,
+            )?;
             Ok(Process::new(replication, storage))
         });
         match result {

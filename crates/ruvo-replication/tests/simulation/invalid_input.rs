@@ -3,22 +3,37 @@
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{ClusterId, NodeId};
 use ruvo_replication::{OpenError, Options, PeerMessageError, Replication};
 use ruvo_storage::SimulatedDisk;
 
+use crate::cluster::CLUSTER_ID;
 use crate::scenarios::{SHARD, start_cluster};
 
 #[test]
 fn bootstrap_refuses_invalid_groups_and_used_disks() {
     let storage = SimulatedDisk::new(1).open().unwrap();
     let bootstrap = |members: &[u32]| {
-        Replication::bootstrap(&storage, NodeId(0), [(SHARD, members.iter().copied().map(NodeId).collect())])
+        Replication::bootstrap(
+            &storage,
+            CLUSTER_ID,
+            NodeId(0),
+            [(SHARD, members.iter().copied().map(NodeId).collect())],
+        )
     };
     assert!(matches!(bootstrap(&[1, 2]), Err(OpenError::InvalidGroup { .. })));
     assert!(matches!(bootstrap(&[0, 0]), Err(OpenError::InvalidGroup { .. })));
     assert!(bootstrap(&[0]).is_ok());
     assert!(matches!(bootstrap(&[0]), Err(OpenError::AlreadyBootstrapped)));
+}
+
+#[test]
+fn the_disk_of_another_cluster_is_refused() {
+    let cluster = start_cluster(1, Options::default());
+    let (groups, storage) = (cluster.list_groups(0), cluster.machines[0].disk.open().unwrap());
+    let result =
+        Replication::open(ClusterId([2; 16]), NodeId(0), groups, storage, Options::default(), cluster.now(), [0; 32]);
+    assert!(matches!(result, Err(OpenError::WrongCluster { .. })));
 }
 
 #[test]

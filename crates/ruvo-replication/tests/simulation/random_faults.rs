@@ -16,6 +16,8 @@ use crate::checker::History;
 use crate::cluster::{Cluster, Network};
 
 const DEFAULT_SEEDS: Range<u64> = 0..64;
+/// These once failed: appends were lost while the next entry was only in the WAL.
+const REGRESSION_SEEDS: [u64; 3] = [148, 274, 569];
 const FAULT_PHASE_MS: u64 = 30_000;
 /// A replica's condition is durable this long after it changed, even on the slowest disk.
 const SETTLE_MS: u64 = 2500;
@@ -26,8 +28,11 @@ fn random_faults_lose_nothing_and_end_in_convergence() {
         let (start, end) = text.split_once("..").expect("RUVO_SEEDS has the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
-    let failed_seeds: Vec<_> =
-        seeds.into_par_iter().filter(|&seed| panic::catch_unwind(|| run_seed(seed)).is_err()).collect();
+    let failed_seeds: Vec<_> = seeds
+        .into_par_iter()
+        .chain(REGRESSION_SEEDS)
+        .filter(|&seed| panic::catch_unwind(|| run_seed(seed)).is_err())
+        .collect();
     assert!(
         failed_seeds.is_empty(),
         "{} seeds failed: {:?}",

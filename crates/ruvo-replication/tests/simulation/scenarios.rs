@@ -169,6 +169,35 @@ fn a_leader_without_a_quorum_refuses_proposals_beyond_its_limit() {
 }
 
 #[test]
+fn a_leader_with_a_stalled_disk_commits_and_then_hands_over() {
+    let mut cluster = start_cluster(1, Options { max_unwritten_bytes: 20_000, ..Options::default() });
+    cluster.machines[0].max_job_ms = u32::MAX.into();
+    run_load(&mut cluster, 10);
+    assert_eq!(cluster.get_process(0).shards[&SHARD].history.values.len(), 30);
+    run_load(&mut cluster, 300);
+    assert_eq!(cluster.list_leaders(SHARD), [1]);
+}
+
+#[test]
+fn a_snapshot_that_outlasts_the_retention_limit_completes() {
+    let options = Options {
+        checkpoint_distance_bytes: 16 << 10,
+        max_retained_wal_bytes: 64 << 10,
+        snapshot_chunk_bytes: 2 << 10,
+        snapshot_bytes_per_second: 4 << 10,
+        ..Options::default()
+    };
+    let mut cluster = start_cluster(1, options);
+    run_load(&mut cluster, 1000);
+    wipe_node(&mut cluster, 2);
+    cluster.start_node(2);
+    run_load(&mut cluster, 300);
+    assert!(cluster.get_status(2, SHARD).unwrap().is_receiving_snapshot);
+    run_load(&mut cluster, 300);
+    assert!(cluster.get_status(2, SHARD).unwrap().is_current);
+}
+
+#[test]
 fn power_loss_on_every_node_keeps_the_epoch() {
     let mut cluster = start_cluster(1, Options::default());
     for node in 0..3 {
@@ -248,7 +277,7 @@ fn an_empty_cluster_waits_until_a_backup_is_restored() {
     assert!(cluster.list_leaders(SHARD).is_empty());
 
     wipe_node(&mut cluster, 2);
-    restore_backup(&cluster.machines[2].disk.open().unwrap(), &mut &backup[..], |_| true).unwrap();
+    restore_backup(&cluster.machines[2].disk.open().unwrap(), [Ok(&backup[..])]).unwrap();
     assert!(matches!(restart_and_converge(&mut cluster), (1.., 20)));
 }
 
@@ -259,14 +288,16 @@ fn a_damaged_backup_is_refused() {
     let storage = &cluster.get_process(0).storage;
     let mut backup = Vec::new();
     write_backup(&*storage.store.snapshot(), cluster.list_shards(), &mut backup).unwrap();
-    assert!(matches!(restore_backup(storage, &mut &backup[..], |_| true), Err(BackupError::DiskNotEmpty { .. })));
+    assert!(matches!(restore_backup(storage, [Ok(&backup[..])]), Err(BackupError::DiskNotEmpty { .. })));
 
     let disk = SimulatedDisk::new(1);
+    let result = restore_backup(&disk.open().unwrap(), [Ok(&backup[..]), Ok(&backup[..])]);
+    assert!(matches!(result, Err(BackupError::DuplicateShard { shard: SHARD })));
     for offset in 0..backup.len() {
         let mut flipped_backup = backup.clone();
         flipped_backup[offset] ^= 1;
-        for mut input in [&backup[..offset], &flipped_backup[..]] {
-            let result = restore_backup(&disk.open().unwrap(), &mut input, |_| true);
+        for input in [&backup[..offset], &flipped_backup[..]] {
+            let result = restore_backup(&disk.open().unwrap(), [Ok(input)]);
             assert!(matches!(result, Err(BackupError::Invalid { .. })), "offset {offset}: {result:?}");
         }
     }
