@@ -270,6 +270,7 @@ impl Peers {
             self.dial_if_due(node_id);
         }
         let dial_time = find_earliest(self.peers.values().map(|peer| peer.dial_time));
-        self.scan_time = find_earliest([scan_time, dial_time]).map(|time| time.max(self.now + TIMER_RESOLUTION));
+        self.scan_time =
+            find_earliest([self.scan_time, scan_time, dial_time]).map(|time| time.max(self.now + TIMER_RESOLUTION));
     }
 }

@@ -7,7 +7,7 @@ use ruvo_protocol::{ClusterId, NodeId};
 
 use super::link::MAX_QUEUED_BYTES;
 use super::{PeerEvent, PeerSettings};
-use crate::testing::{SERVER_NAME, TEST_TIMEOUT, TestCluster};
+use crate::testing::{SERVER_NAME, TEST_TIMEOUT, TestCluster, bind_loopback_listener};
 use crate::tls_config::TlsIdentity;
 use crate::transport::{Transport, TransportEvents};
 use crate::{CertificateAuthority, TlsFiles};
@@ -175,4 +175,18 @@ fn dialer_refuses_another_node_at_the_address() {
     nodes[1].send(2, "frame");
     run_until(&mut nodes, |nodes| !nodes[1].events.peers.is_empty());
     assert_eq!(nodes.each_mut().map(TestNode::take_events), [vec![], vec![PeerEvent::Disconnected]]);
+}
+
+#[test]
+fn every_unanswered_dial_times_out() {
+    // The kernel drops the SYNs of a listener whose backlog is full, as a partition would.
+    let (listener, address) = bind_loopback_listener();
+    socket2::SockRef::from(&listener).listen(0).unwrap();
+    let _backlog_entry = std::net::TcpStream::connect(address).unwrap();
+    let mut nodes = [TestNode::start(&TestCluster::new(2), 0, |settings| {
+        settings.addresses.insert(NodeId(1), address.to_string());
+        settings.peer_timeout = Duration::from_millis(200);
+    })];
+    nodes[0].transport.peers.add_persistent_peer(NodeId(1));
+    run_until(&mut nodes, |nodes| nodes[0].transport.peers.peers[&NodeId(1)].failure_count >= 3);
 }
