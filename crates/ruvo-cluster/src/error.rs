@@ -5,8 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ruvo_controller::ClusterMapError;
+use ruvo_protocol::{AccountId, ShardId};
 use ruvo_relay::admin::AdminError;
 use ruvo_relay::{CertificateError, ConfigError};
+use ruvo_replication::BackupError;
+use ruvo_storage::StorageError;
 
 /// Why a cluster cannot be created, started or controlled.
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +25,18 @@ pub enum ClusterError {
     Admin(#[from] AdminError),
     #[error(transparent)]
     ClusterMap(#[from] ClusterMapError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("cannot use the backup {}", path.display())]
+    Backup { path: PathBuf, source: BackupError },
+    #[error("the cluster has no shard {shard_id}")]
+    UnknownShard { shard_id: ShardId },
+    #[error("account {account_id} does not exist on shard {shard_id}")]
+    UnknownAccount { account_id: AccountId, shard_id: ShardId },
+    #[error("shard {shard_id} has no reachable leader")]
+    NoLeader { shard_id: ShardId },
+    #[error("no replica of shard {shard_id} can be recovered: {reasons}")]
+    RecoveryRefused { shard_id: ShardId, reasons: String },
     #[error("{name} must be {expectation}, but is {value}")]
     InvalidSetting { name: &'static str, expectation: String, value: String },
     #[error("admin.toml does not set {key}")]

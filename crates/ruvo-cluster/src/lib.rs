@@ -13,6 +13,7 @@
 //! ```
 
 mod administrator;
+mod backup;
 mod disk_faults;
 mod error;
 mod files;
@@ -25,7 +26,8 @@ mod provisioning;
 mod status;
 mod tokens;
 
-pub use administrator::Administrator;
+pub use administrator::{Administrator, NodeResults};
+pub use backup::{BackupManifest, restore_node};
 pub use error::ClusterError;
 pub use local_cluster::{ClusterOptions, LocalCluster};
 pub use local_node::LocalNode;

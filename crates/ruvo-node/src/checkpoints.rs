@@ -17,6 +17,11 @@ pub enum CheckpointState {
 }
 
 impl Node {
+    /// Begins a checkpoint of `shard_id` as soon as none is in progress. Panics if the node has no such replica.
+    pub fn request_checkpoint(&mut self, shard_id: ShardId) {
+        self.get_replica(shard_id).is_checkpoint_required = true;
+    }
+
     pub(crate) fn advance_checkpoints(&mut self) {
         let (now, limit) = (self.now.instant, self.options.checkpoint_bytes);
         let shards = || self.replicas.values().map(|replica| &replica.shard);

@@ -3,9 +3,10 @@
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use ruvo_node::{Effect, JobResult, Node};
-use ruvo_protocol::{NodeId, Now};
+use ruvo_node::{Effect, JobResult, Node, ShardStatus};
+use ruvo_protocol::{NodeId, Now, ShardId};
 use ruvo_storage::DiskSpace;
+use serde_json::Value;
 
 use crate::RelayError;
 use crate::admin::{AdminRequest, AdminResponse, RelayStatus};
@@ -80,7 +81,7 @@ impl EventLoop {
         while let Ok(message) = self.control_receiver.try_recv() {
             match message {
                 // Sending fails only if the admin connection has timed out.
-                ControlMessage::Admin(request, sender) => drop(sender.send(self.handle_admin_request(&request))),
+                ControlMessage::Admin(request, sender) => drop(sender.send(self.handle_admin_request(&request, now))),
                 ControlMessage::DiskSpace(space) => {
                     self.node.handle_disk_space(space.available_bytes, space.total_bytes)
                 }
@@ -93,16 +94,35 @@ impl EventLoop {
         }
     }
 
-    fn handle_admin_request(&self, request: &AdminRequest) -> AdminResponse {
-        let result = match request {
+    fn handle_admin_request(&mut self, request: &AdminRequest, now: Now) -> AdminResponse {
+        let result = match *request {
             AdminRequest::GetStatus => serde_json::to_value(RelayStatus {
                 node_id: self.node_id,
                 pid: std::process::id(),
                 node: self.node.status(),
                 transport: self.transport.load_counters(),
             }),
+            AdminRequest::InspectShard { shard_id } => serde_json::to_value(self.find_shard_status(shard_id)?),
+            AdminRequest::InspectAccount { account_id } => {
+                serde_json::to_value(self.node.inspect_account(account_id).map_err(|error| error.to_string())?)
+            }
+            AdminRequest::RecoverShard { shard_id, dry_run } => serde_json::to_value(
+                self.node.force_recovery(shard_id, dry_run, now).map_err(|error| error.to_string())?,
+            ),
+            AdminRequest::RequestCheckpoint { shard_id } => {
+                self.find_shard_status(shard_id)?;
+                self.node.request_checkpoint(shard_id);
+                Ok(Value::Null)
+            }
+            // The connection's thread streams the backup from a snapshot of the store.
+            AdminRequest::Backup { shard_id } => self.find_shard_status(shard_id).map(|_| Ok(Value::Null))?,
         };
         result.map_err(|error| error.to_string())
+    }
+
+    fn find_shard_status(&self, shard_id: ShardId) -> Result<ShardStatus, String> {
+        let status = self.node.status().shards.into_iter().find(|shard| shard.shard_id == shard_id);
+        status.ok_or_else(|| format!("this node has no replica of shard {shard_id}"))
     }
 
     fn execute_effects(&mut self) {

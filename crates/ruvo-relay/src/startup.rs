@@ -94,7 +94,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
 
     let (control_sender, control_receiver) = transport.poller.create_channel();
     let admin_sender = control_sender.clone();
-    let admin_server = AdminServer::new(admin_tls_config, &config.server_name, move |request| {
+    let admin_server = AdminServer::new(admin_tls_config, &config.server_name, storage.store.clone(), move |request| {
         forward_admin_request(request, &admin_sender)
     });
     let jobs = spawn_thread("admin", move || admin_server.serve(&admin_listener))

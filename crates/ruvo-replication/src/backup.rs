@@ -111,28 +111,53 @@ pub fn restore_backup(
     Ok(summaries)
 }
 
+/// Verifies a whole backup, and returns its shards.
+pub fn verify_backup(input: &mut dyn Read) -> Result<Vec<ShardBackup>, BackupError> {
+    let mut summaries = Vec::new();
+    read_header(input)?;
+    read_pages(input, &mut summaries, |_| Ok(()))?;
+    Ok(summaries)
+}
+
 fn restore_input(store: &dyn Store, input: &mut dyn Read, summaries: &mut Vec<ShardBackup>) -> Result<(), BackupError> {
-    if read_exactly(input, MAGIC.len())? != MAGIC {
-        return Err(BackupError::Invalid { reason: "it does not start with RUVOBK01" });
-    }
-    let cluster_id = ClusterId::try_from(&read_frame(input)?[..]);
-    let cluster_id = cluster_id.map_err(|_| BackupError::Invalid { reason: "it has no cluster ID" })?;
+    let cluster_id = read_header(input)?;
     if state::claim_store(store, cluster_id)? != cluster_id {
         return Err(BackupError::Invalid { reason: "its files are from different clusters" });
     }
-    let mut key_count = 0;
-    while let Some(ShardPage { shard, checkpoint, page }) = read_page(input)? {
+    read_pages(input, summaries, |ShardPage { shard, checkpoint, page }| {
         let (shard, checkpoint) = (ShardId(shard), Checkpoint { state_id: 1, ..checkpoint });
-        if summaries.iter().any(|summary| summary.shard == shard) {
-            return Err(BackupError::DuplicateShard { shard });
-        }
-        key_count += page.pairs.len() as u64;
         let mut batch = StatePrefix { shard, state_id: checkpoint.state_id }.build_batch(page.pairs);
         if page.next_key.is_none() {
             checkpoint.write(shard, &mut batch);
-            summaries.push(ShardBackup { shard, position: checkpoint.position, key_count: mem::take(&mut key_count) });
         }
-        store.commit(batch)?;
+        store.commit(batch)
+    })
+}
+
+fn read_header(input: &mut dyn Read) -> Result<ClusterId, BackupError> {
+    if read_exactly(input, MAGIC.len())? != MAGIC {
+        return Err(BackupError::Invalid { reason: "it does not start with RUVOBK01" });
+    }
+    ClusterId::try_from(&read_frame(input)?[..]).map_err(|_| BackupError::Invalid { reason: "it has no cluster ID" })
+}
+
+/// Visits each remaining page, and adds each complete shard to `summaries`.
+fn read_pages(
+    input: &mut dyn Read,
+    summaries: &mut Vec<ShardBackup>,
+    mut visit: impl FnMut(ShardPage) -> Result<(), StorageError>,
+) -> Result<(), BackupError> {
+    let mut key_count = 0;
+    while let Some(shard_page) = read_page(input)? {
+        let (shard, position) = (ShardId(shard_page.shard), shard_page.checkpoint.position);
+        if summaries.iter().any(|summary| summary.shard == shard) {
+            return Err(BackupError::DuplicateShard { shard });
+        }
+        key_count += shard_page.page.pairs.len() as u64;
+        if shard_page.page.next_key.is_none() {
+            summaries.push(ShardBackup { shard, position, key_count: mem::take(&mut key_count) });
+        }
+        visit(shard_page)?;
     }
     Ok(())
 }

@@ -22,7 +22,7 @@ mod status;
 mod wal_record;
 mod wal_writer;
 
-pub use backup::{BackupError, ShardBackup, restore_backup, write_backup};
+pub use backup::{BackupError, ShardBackup, restore_backup, verify_backup, write_backup};
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError};
 pub use event::{Event, JobResult};
 pub use options::{MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES, Options};

@@ -6,9 +6,11 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::{Args, Subcommand, value_parser};
 use humantime::parse_duration;
-use ruvo_cluster::{Administrator, provision_cluster};
-use ruvo_protocol::NodeId;
-use serde_json::json;
+use ruvo_cluster::{Administrator, NodeResults, provision_cluster, restore_node};
+use ruvo_protocol::{AccountId, NodeId, ShardId};
+use ruvo_relay::RelayConfig;
+use serde::Serialize;
+use serde_json::{Value, json};
 
 use crate::cluster::convert_error;
 use crate::output::{Failure, Output};
@@ -40,6 +42,39 @@ enum AdminCommand {
     },
     /// Show the state of every node.
     Status,
+    /// Show the state of each replica of a shard.
+    InspectShard {
+        /// The shard's ID.
+        shard: u32,
+    },
+    /// Show the mailbox of each device of an account.
+    InspectMailbox {
+        /// The account's ID.
+        account: AccountId,
+    },
+    /// Copy every shard of the running cluster to a directory.
+    Backup {
+        /// The new directory.
+        #[arg(long)]
+        output: PathBuf,
+    },
+    /// Load a backup into the empty data directory of a stopped node on this machine.
+    Restore {
+        /// The backup's directory.
+        #[arg(long)]
+        backup: PathBuf,
+        /// The node's relay.toml.
+        #[arg(long)]
+        relay_config: PathBuf,
+    },
+    /// Resume a shard that waits for a dead node. Acknowledged operations may be lost, and its devices resync.
+    RecoverShard {
+        /// The shard's ID.
+        shard: u32,
+        /// Only show what would happen.
+        #[arg(long)]
+        dry_run: bool,
+    },
     /// Print sign-up tokens, one per line.
     IssueToken {
         /// The number of tokens.
@@ -71,6 +106,23 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
     match arguments.command {
         AdminCommand::Init { spec, dir } => initialize_cluster(&spec, &dir, output),
         AdminCommand::Status => print_status(&open_administrator()?, output),
+        AdminCommand::InspectShard { shard } => print_shard(&open_administrator()?, ShardId(shard), output),
+        AdminCommand::InspectMailbox { account } => print_mailboxes(&open_administrator()?, account, output),
+        AdminCommand::Backup { output: directory } => {
+            let manifest = open_administrator()?.create_backup(&directory).map_err(convert_error)?;
+            output.print_result(&manifest, || {
+                format!("Wrote {} shards to {}", manifest.shards.len(), directory.display())
+            })
+        }
+        AdminCommand::Restore { backup, relay_config } => {
+            let shards = restore_node(&backup, &RelayConfig::read(&relay_config)?)?;
+            output.print_result(&json!({ "shards": shards }), || {
+                format!("Restored {} shards; start the node", shards.len())
+            })
+        }
+        AdminCommand::RecoverShard { shard, dry_run } => {
+            recover_shard(&open_administrator()?, ShardId(shard), dry_run, output)
+        }
         AdminCommand::IssueToken { count, lifetime, reusable } => {
             let tokens = open_administrator()?.issue_tokens(count as usize, lifetime, reusable)?;
             output.print_result(&json!({ "tokens": tokens }), || tokens.join("\n"))
@@ -101,22 +153,98 @@ fn initialize_cluster(spec_path: &Path, directory: &Path, output: Output) -> Res
 }
 
 fn print_status(administrator: &Administrator, output: Output) -> Result<(), Failure> {
-    let mut nodes = Vec::new();
-    let mut lines = vec![format!("{:<6}{:<13}{:<9}devices", "node", "state", "leaders")];
-    for (node_id, result) in administrator.list_statuses() {
-        match result {
-            Ok(status) => {
-                let state = if status.node.ready { "ready" } else { "not ready" };
-                let (leader_count, connection_count) = (status.node.leader_count, status.node.connection_count);
-                lines.push(format!("{:<6}{state:<13}{leader_count:<9}{connection_count}", node_id.0));
-                nodes.push(serde_json::to_value(status)?);
-            }
+    let columns = ["ready", "leaders", "devices", "disk_low", "waiting_shards"];
+    print_node_results("nodes", &columns, administrator.list_statuses(), output, |status| {
+        let node = &status.node;
+        let waiting_shards = node.shards.iter().filter(|shard| shard.replica.waiting_for.is_some());
+        let waiting_shard_ids: Vec<_> = waiting_shards.map(|shard| shard.shard_id).collect();
+        json!([node.ready, node.leader_count, node.connection_count, node.is_disk_low, waiting_shard_ids])
+    })
+}
+
+fn print_shard(administrator: &Administrator, shard_id: ShardId, output: Output) -> Result<(), Failure> {
+    let columns = ["leader", "condition", "term", "committed", "applied", "outbox", "waiting_for"];
+    print_node_results("replicas", &columns, administrator.inspect_shard(shard_id)?, output, |status| {
+        let replica = &status.replica;
+        json!([
+            replica.is_leader,
+            replica.condition,
+            replica.term,
+            replica.commit_index,
+            replica.applied_index,
+            status.outbox_operation_count,
+            replica.waiting_for,
+        ])
+    })
+}
+
+fn print_mailboxes(administrator: &Administrator, account_id: AccountId, output: Output) -> Result<(), Failure> {
+    let account = administrator.inspect_account(account_id)?;
+    output.print_result(&account, || {
+        let mut lines = vec![
+            format!("shard {}, device list version {}", account.shard_id, account.device_list_version),
+            format_row(&json!(["device", "trimmed", "last", "accepted_sends", "pending_sends"])),
+        ];
+        lines.extend(account.mailboxes.iter().map(|mailbox| {
+            format_row(&json!([
+                mailbox.device_index,
+                mailbox.trimmed_sequence,
+                mailbox.last_sequence,
+                mailbox.accepted_send_sequence,
+                mailbox.pending_send_count,
+            ]))
+        }));
+        lines.join("\n")
+    })
+}
+
+fn recover_shard(
+    administrator: &Administrator,
+    shard_id: ShardId,
+    dry_run: bool,
+    output: Output,
+) -> Result<(), Failure> {
+    let (node_ids, plans): (Vec<_>, Vec<_>) = administrator.recover_shard(shard_id, dry_run)?.into_iter().unzip();
+    output.print_result(&json!({ "dry_run": dry_run, "nodes": node_ids, "plans": plans }), || {
+        let verb = if dry_run { "would resume" } else { "resumes" };
+        let lines = node_ids.iter().zip(&plans).map(|(node_id, plan)| {
+            let (source, index, abandoned_nodes) = (plan.source, plan.last_position.index, json!(plan.abandoned_nodes));
+            format!("Node {node_id} {verb} from index {index} of node {source}, without nodes {abandoned_nodes}.\n")
+        });
+        lines.collect::<String>() + "Later entries are lost, and the shard's devices resync."
+    })
+}
+
+/// Prints one row per node, or with `--json` the whole answers under `key`. `select_cells` returns an array.
+fn print_node_results<T: Serialize>(
+    key: &str,
+    columns: &[&str],
+    results: NodeResults<T>,
+    output: Output,
+    select_cells: impl Fn(&T) -> Value,
+) -> Result<(), Failure> {
+    let mut values = Vec::new();
+    let mut lines = vec![format!("{:<6}{}", "node", format_row(&json!(columns)))];
+    for (node_id, result) in results {
+        let (mut value, text) = match result {
+            Ok(answer) => (serde_json::to_value(&answer)?, format_row(&select_cells(&answer))),
             Err(error) => {
                 let message = format!("{:#}", anyhow!(error));
-                lines.push(format!("{:<6}{:<13}{message}", node_id.0, "unreachable"));
-                nodes.push(json!({ "node_id": node_id, "error": message }));
+                (json!({ "error": message }), message)
             }
-        }
+        };
+        value["node_id"] = json!(node_id);
+        values.push(value);
+        lines.push(format!("{:<6}{text}", node_id.0));
     }
-    output.print_result(&json!({ "nodes": nodes }), || lines.join("\n"))
+    output.print_result(&json!({ key: values }), || lines.join("\n"))
+}
+
+fn format_row(cells: &Value) -> String {
+    let format_cell = |cell: &Value| match cell {
+        Value::Null => format!("{:<16}", "-"),
+        Value::String(text) => format!("{text:<16}"),
+        _ => format!("{:<16}", cell.to_string()),
+    };
+    cells.as_array().into_iter().flatten().map(format_cell).collect::<String>().trim_end().to_owned()
 }

@@ -1,13 +1,15 @@
 //! The `admin.toml` file and the blocking client of the admin API.
 
-use std::io;
+use std::io::{self, BufReader, Read};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::ServerName;
-use ruvo_protocol::NodeId;
+use ruvo_node::{AccountStatus, ShardStatus};
+use ruvo_protocol::{AccountId, NodeId, ShardId};
+use ruvo_replication::RecoveryPlan;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,8 @@ use crate::tls_config::{TlsIdentity, parse_name};
 use crate::{ConfigError, TlsConfigError, TlsFiles};
 
 const MAX_RESPONSE_BYTES: u64 = 64 << 20;
+
+type AdminStream = BufReader<rustls::StreamOwned<rustls::ClientConnection, TcpStream>>;
 
 /// What an operator needs to administer a cluster. In the file, a relative path is relative to the file's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,12 +99,56 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::GetStatus)
     }
 
+    /// Returns the status of the replica of `shard_id` on `node`.
+    pub fn inspect_shard(&self, node: &AdminNode, shard_id: ShardId) -> Result<ShardStatus, AdminError> {
+        self.send_request(node, &AdminRequest::InspectShard { shard_id })
+    }
+
+    /// Returns the account, unless it does not exist or its home shard has no replica on `node`.
+    pub fn inspect_account(
+        &self,
+        node: &AdminNode,
+        account_id: AccountId,
+    ) -> Result<Option<AccountStatus>, AdminError> {
+        self.send_request(node, &AdminRequest::InspectAccount { account_id })
+    }
+
+    /// Ends the wait of the recovering replica of `shard_id` on `node`, or with `dry_run` only returns the plan.
+    pub fn recover_shard(
+        &self,
+        node: &AdminNode,
+        shard_id: ShardId,
+        dry_run: bool,
+    ) -> Result<RecoveryPlan, AdminError> {
+        self.send_request(node, &AdminRequest::RecoverShard { shard_id, dry_run })
+    }
+
+    /// Asks `node` to write a checkpoint of `shard_id` soon.
+    pub fn request_checkpoint(&self, node: &AdminNode, shard_id: ShardId) -> Result<(), AdminError> {
+        self.send_request(node, &AdminRequest::RequestCheckpoint { shard_id })
+    }
+
+    /// Returns the last checkpoint of `shard_id` on `node`, as a backup stream.
+    pub fn open_backup(&self, node: &AdminNode, shard_id: ShardId) -> Result<impl Read + use<>, AdminError> {
+        self.open_request(node, &AdminRequest::Backup { shard_id }).map(|((), stream)| stream)
+    }
+
     fn send_request<T: DeserializeOwned>(&self, node: &AdminNode, request: &AdminRequest) -> Result<T, AdminError> {
+        self.open_request(node, request).map(|(answer, _)| answer)
+    }
+
+    /// Returns the answer, and the connection for whatever follows it.
+    fn open_request<T: DeserializeOwned>(
+        &self,
+        node: &AdminNode,
+        request: &AdminRequest,
+    ) -> Result<(T, AdminStream), AdminError> {
         let &AdminNode { node_id, ref address } = node;
         let name = parse_name(&build_node_name(node_id, &self.server_name))?;
-        self.exchange_lines::<Result<T, String>>(address, name, request)
-            .map_err(|source| AdminError::Connection { node_id, address: address.clone(), source })?
-            .map_err(|message| AdminError::Refused { node_id, message })
+        let (answer, stream) = self
+            .exchange_lines::<Result<T, String>>(address, name, request)
+            .map_err(|source| AdminError::Connection { node_id, address: address.clone(), source })?;
+        Ok((answer.map_err(|message| AdminError::Refused { node_id, message })?, stream))
     }
 
     fn exchange_lines<T: DeserializeOwned>(
@@ -108,7 +156,7 @@ impl AdminClient {
         address: &str,
         name: ServerName<'static>,
         request: &AdminRequest,
-    ) -> io::Result<T> {
+    ) -> io::Result<(T, AdminStream)> {
         let mut socket = Err(io::Error::other("the host has no address"));
         for socket_address in address.to_socket_addrs()? {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&socket_address, self.timeout));
@@ -118,8 +166,9 @@ impl AdminClient {
         socket.set_read_timeout(Some(self.timeout))?;
         socket.set_write_timeout(Some(self.timeout))?;
         let connection = rustls::ClientConnection::new(self.tls_config.clone(), name).map_err(io::Error::other)?;
-        let mut stream = rustls::StreamOwned::new(connection, socket);
-        write_line(&mut stream, request).and_then(|()| read_line(&mut stream, MAX_RESPONSE_BYTES)).map_err(|error| {
+        let mut stream = BufReader::new(rustls::StreamOwned::new(connection, socket));
+        let answer = write_line(stream.get_mut(), request).and_then(|()| read_line(&mut stream, MAX_RESPONSE_BYTES));
+        answer.map(|answer| (answer, stream)).map_err(|error| {
             // Linux reports an expired socket timeout as EAGAIN.
             if error.kind() == io::ErrorKind::WouldBlock { io::ErrorKind::TimedOut.into() } else { error }
         })

@@ -1,15 +1,15 @@
 //! The admin API. A connection uses mutual TLS with an admin certificate, and carries one [`AdminRequest`] and its
-//! answer, each as one line of JSON.
+//! answer, each as one line of JSON. A backup follows the answer to [`AdminRequest::Backup`].
 
 mod client;
 mod server;
 #[cfg(test)]
 mod tests;
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 
 pub use ruvo_node::NodeStatus;
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{AccountId, NodeId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +20,20 @@ pub use crate::transport::TransportCounters;
 /// What an operator asks of one node. The answer is a `Result` of the type that the variant names, or of a message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "request", rename_all = "snake_case", deny_unknown_fields)]
+#[allow(missing_docs)]
 pub enum AdminRequest {
     /// Answered with a [`RelayStatus`].
     GetStatus,
+    /// Answered with a [`ruvo_node::ShardStatus`].
+    InspectShard { shard_id: ShardId },
+    /// Answered with an optional [`ruvo_node::AccountStatus`].
+    InspectAccount { account_id: AccountId },
+    /// Answered with a [`ruvo_replication::RecoveryPlan`].
+    RecoverShard { shard_id: ShardId, dry_run: bool },
+    /// Answered with null, before the checkpoint is written.
+    RequestCheckpoint { shard_id: ShardId },
+    /// Answered with null, and then with the shard's last checkpoint as a backup stream.
+    Backup { shard_id: ShardId },
 }
 
 /// The state of one relay process.
@@ -45,9 +56,9 @@ fn write_line(stream: &mut impl Write, value: &impl Serialize) -> io::Result<()>
     stream.flush()
 }
 
-fn read_line<T: DeserializeOwned>(stream: &mut impl Read, max_bytes: u64) -> io::Result<T> {
+fn read_line<T: DeserializeOwned>(stream: &mut impl BufRead, max_bytes: u64) -> io::Result<T> {
     let mut line = Vec::new();
-    BufReader::new(stream.take(max_bytes)).read_until(b'\n', &mut line)?;
+    stream.take(max_bytes).read_until(b'\n', &mut line)?;
     if line.last() != Some(&b'\n') {
         let message = format!("expected a line of at most {max_bytes} bytes, but {} bytes have no newline", line.len());
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));

@@ -1,11 +1,12 @@
 //! The admin listener: blocking sockets on threads of their own, so that they never delay the event loop.
 
-use std::io;
+use std::io::{self, BufReader, BufWriter, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
+use ruvo_storage::Store;
 
 use super::{AdminRequest, read_line, write_line};
 use crate::certificates::build_admin_name;
@@ -26,12 +27,14 @@ pub(crate) type AdminResponse = Result<serde_json::Value, String>;
 pub(crate) struct AdminServer<F> {
     tls_config: Arc<ServerConfig>,
     admin_name: String,
+    /// The source of backups.
+    store: Arc<dyn Store>,
     handle_request: F,
 }
 
 impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F> {
-    pub fn new(tls_config: Arc<ServerConfig>, server_name: &str, handle_request: F) -> Self {
-        Self { tls_config, admin_name: build_admin_name(server_name), handle_request }
+    pub fn new(tls_config: Arc<ServerConfig>, server_name: &str, store: Arc<dyn Store>, handle_request: F) -> Self {
+        Self { tls_config, admin_name: build_admin_name(server_name), store, handle_request }
     }
 
     /// Serves `listener` until the process ends.
@@ -66,13 +69,21 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
         let socket = DeadlineSocket { socket, read_deadline: Instant::now() + REQUEST_TIMEOUT };
         let mut stream = StreamOwned::new(connection, socket);
         stream.conn.complete_io(&mut stream.sock)?;
-        let request = read_line(&mut stream, MAX_REQUEST_BYTES);
-        let response = match (verify_peer_name(&stream.conn, &self.admin_name), request) {
+        let request = read_line::<AdminRequest>(&mut BufReader::new(&mut stream), MAX_REQUEST_BYTES);
+        let response = match (verify_peer_name(&stream.conn, &self.admin_name), &request) {
             (Err(error), _) => Err(format!("permission denied: {error}")),
             (Ok(()), Err(error)) => Err(format!("invalid request: {error}")),
-            (Ok(()), Ok(request)) => (self.handle_request)(request),
+            (Ok(()), Ok(request)) => (self.handle_request)(request.clone()),
         };
-        write_line(&mut stream, &response)
+        write_line(&mut stream, &response)?;
+        if let (Ok(AdminRequest::Backup { shard_id }), Ok(_)) = (request, response) {
+            let result =
+                ruvo_replication::write_backup(&*self.store.snapshot(), [shard_id], &mut BufWriter::new(&mut stream));
+            result.map_err(io::Error::other)?;
+            stream.conn.send_close_notify();
+            stream.flush()?;
+        }
+        Ok(())
     }
 }
 

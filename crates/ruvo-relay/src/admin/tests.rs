@@ -13,7 +13,10 @@ use crate::{CertificateAuthority, TlsFiles};
 /// Starts a server as node 0, which answers every authenticated request with the message "handled".
 fn start_server(cluster: &TestCluster) -> SocketAddr {
     let tls_config = TlsIdentity::read(&cluster.issue_node_files(0)).unwrap().build_mutual_server_config().unwrap();
-    let server = AdminServer::new(tls_config, SERVER_NAME, |_| Err("handled".to_owned()));
+    let server =
+        AdminServer::new(tls_config, SERVER_NAME, std::sync::Arc::new(ruvo_storage::MemoryStore::default()), |_| {
+            Err("handled".to_owned())
+        });
     let (listener, address) = bind_loopback_listener();
     std::thread::spawn(move || server.serve(&listener));
     address
@@ -63,7 +66,7 @@ fn invalid_request_gets_its_cause() {
     for (request, expected_text) in cases {
         let mut stream = connect_tls(address, &files);
         stream.write_all(request.as_bytes()).unwrap();
-        let message = read_line::<AdminResponse>(&mut stream, 1 << 10).unwrap().unwrap_err();
+        let message = read_line::<AdminResponse>(&mut io::BufReader::new(stream), 1 << 10).unwrap().unwrap_err();
         assert!(message.contains(expected_text), "{message}");
     }
 }

@@ -1,0 +1,140 @@
+//! A backup of a running cluster: one file per shard, and a manifest that is written last.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufReader};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use ruvo_protocol::{ClusterId, NodeId, ShardId};
+use ruvo_relay::admin::AdminNode;
+use ruvo_relay::{RelayConfig, read_toml_file};
+use ruvo_replication::ShardBackup;
+use ruvo_storage::{Storage, StorageOptions};
+use serde::{Deserialize, Serialize};
+
+use crate::administrator::Administrator;
+use crate::error::{ClusterError, IoContext, Result};
+use crate::files::{create_directory, create_toml_file};
+use crate::status::query_nodes;
+
+const MANIFEST_NAME: &str = "backup.toml";
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The description of a complete backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackupManifest {
+    /// The cluster that was backed up.
+    pub cluster_id: ClusterId,
+    /// The backup includes every operation that was acknowledged before this time.
+    #[serde(with = "humantime_serde")]
+    pub started_at: SystemTime,
+    /// In order of shard ID.
+    pub shards: Vec<ShardBackup>,
+}
+
+/// The commit index of each shard that one node leads.
+type CommitIndexes = BTreeMap<ShardId, u64>;
+
+impl Administrator {
+    /// Copies each shard from its leader to `directory`, which must not contain a backup. The cluster keeps serving.
+    pub fn create_backup(&self, directory: &Path) -> Result<BackupManifest> {
+        let (cluster_map, started_at) = (self.read_cluster_map()?, SystemTime::now());
+        let mut leaders = BTreeMap::new();
+        for (node_id, status) in self.list_statuses() {
+            for shard in status.iter().flat_map(|status| &status.node.shards) {
+                // A deposed leader may not know it yet, but has the lower term.
+                if shard.replica.is_leader && shard.replica.is_current {
+                    let leader = (shard.replica.term, node_id, shard.replica.commit_index);
+                    leaders.entry(shard.shard_id).and_modify(|known| *known = leader.max(*known)).or_insert(leader);
+                }
+            }
+        }
+        let mut commit_indexes: BTreeMap<NodeId, CommitIndexes> = BTreeMap::new();
+        for shard_id in cluster_map.shards.iter().map(|shard| shard.shard_id) {
+            let &(_, node_id, commit_index) = leaders.get(&shard_id).ok_or(ClusterError::NoLeader { shard_id })?;
+            commit_indexes.entry(node_id).or_default().insert(shard_id, commit_index);
+        }
+
+        create_directory(directory)?;
+        let nodes = self.select_nodes(|node_id| commit_indexes.contains_key(&node_id));
+        let results = query_nodes(&nodes, |node| self.copy_shards(node, &commit_indexes[&node.node_id], directory));
+        let mut shards = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        shards.sort_by_key(|shard| shard.shard);
+        let sync_directory = || File::open(directory).and_then(|file| file.sync_all()).context("sync", directory);
+        sync_directory()?;
+        let manifest = BackupManifest { cluster_id: cluster_map.cluster_id, started_at, shards };
+        create_toml_file(&directory.join(MANIFEST_NAME), &manifest)?;
+        sync_directory().map(|()| manifest)
+    }
+
+    fn copy_shards(
+        &self,
+        node: &AdminNode,
+        commit_indexes: &CommitIndexes,
+        directory: &Path,
+    ) -> Result<Vec<ShardBackup>> {
+        self.wait_for_checkpoints(node, commit_indexes)?;
+        let mut summaries = Vec::new();
+        for &shard_id in commit_indexes.keys() {
+            let path = build_shard_path(directory, shard_id);
+            let mut file =
+                File::options().write(true).create_new(true).mode(0o600).open(&path).context("create", &path)?;
+            let mut input = self.client.open_backup(node, shard_id)?;
+            io::copy(&mut input, &mut file).and_then(|_| file.sync_all()).context("download", &path)?;
+            let result = ruvo_replication::verify_backup(&mut open_file(&path)?);
+            summaries.extend(result.map_err(|source| ClusterError::Backup { path, source })?);
+        }
+        Ok(summaries)
+    }
+
+    /// A backup has only what is in the store, so this waits until the store of `node` includes `commit_indexes`.
+    fn wait_for_checkpoints(&self, node: &AdminNode, commit_indexes: &CommitIndexes) -> Result<()> {
+        let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+        loop {
+            let mut shards = self.client.get_status(node)?.node.shards;
+            shards.retain(|shard| commit_indexes.get(&shard.shard_id) > Some(&shard.replica.checkpoint_index));
+            let Some(first_shard) = shards.first() else { return Ok(()) };
+            if Instant::now() >= deadline {
+                return Err(ClusterError::Timeout {
+                    expectation: "a checkpoint did not complete",
+                    timeout: CHECKPOINT_TIMEOUT,
+                    state: format!("shard {} on node {}", first_shard.shard_id, node.node_id),
+                });
+            }
+            shards.iter().try_for_each(|shard| self.client.request_checkpoint(node, shard.shard_id))?;
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+}
+
+/// Loads the shards of the stopped node with `config` from the backup in `directory`. Its disk must be empty.
+pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardBackup>> {
+    let manifest: BackupManifest = read_toml_file(&directory.join(MANIFEST_NAME))?;
+    let cluster_map = config.read_cluster_map()?;
+    if manifest.cluster_id != cluster_map.cluster_id {
+        return Err(ClusterError::InvalidSetting {
+            name: "the backup's cluster_id",
+            expectation: cluster_map.cluster_id.to_string(),
+            value: manifest.cluster_id.to_string(),
+        });
+    }
+    let mut inputs = Vec::new();
+    for shard in cluster_map.list_node_shards(config.node_id) {
+        inputs.push(Ok(open_file(&build_shard_path(directory, shard.shard_id))?));
+    }
+    let storage = Storage::open(&config.data_directory, &config.runtime_directory, &StorageOptions::default())?;
+    ruvo_replication::restore_backup(&storage, inputs)
+        .map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })
+}
+
+fn open_file(path: &Path) -> Result<BufReader<File>> {
+    File::open(path).map(BufReader::new).context("open", path)
+}
+
+fn build_shard_path(directory: &Path, shard_id: ShardId) -> PathBuf {
+    directory.join(format!("shard-{shard_id}"))
+}

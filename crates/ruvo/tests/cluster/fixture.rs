@@ -1,0 +1,141 @@
+//! A temporary cluster, and accounts on chosen shards.
+
+use std::ops::Deref;
+use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use ruvo_cluster::{ClusterOptions, LocalCluster, LocalNode};
+use ruvo_protocol::ShardId;
+use ruvo_relay::admin::NodeStatus;
+use ruvo_session::test_identity::TestAccount;
+use serde_json::Value;
+
+use crate::device::Device;
+
+/// Bounds every wait. It is far above any expected duration, so that a loaded machine passes.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const PROGRAM: &str = env!("CARGO_BIN_EXE_ruvo");
+const LOG_TAIL_LINE_COUNT: usize = 30;
+
+/// A cluster that prints its state and logs if the test fails.
+pub struct TestCluster {
+    cluster: LocalCluster,
+    next_account_seed: AtomicU64,
+}
+
+impl TestCluster {
+    /// Starts 3 nodes with default settings.
+    pub fn start() -> Self {
+        Self::start_with(|_| ())
+    }
+
+    pub fn start_with(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
+        let mut options = create_options();
+        configure(&mut options);
+        Self::start_cluster(LocalCluster::create_temporary(options).unwrap())
+    }
+
+    pub fn start_cluster(cluster: LocalCluster) -> Self {
+        let cluster = Self { cluster, next_account_seed: AtomicU64::new(1) };
+        cluster.start_stopped_nodes();
+        cluster
+    }
+
+    /// Returns when the whole cluster is ready.
+    pub fn start_stopped_nodes(&self) {
+        self.cluster.start().unwrap();
+        self.wait_until_ready(TIMEOUT).unwrap();
+    }
+
+    pub fn list_shard_ids(&self) -> Vec<ShardId> {
+        self.cluster_map().shards.iter().map(|shard| shard.shard_id).collect()
+    }
+
+    /// Returns the indexes of the nodes with a replica of `shard_id`.
+    pub fn list_replicas(&self, shard_id: ShardId) -> Vec<usize> {
+        let shard = self.cluster_map().shards.iter().find(|shard| shard.shard_id == shard_id).unwrap();
+        shard.replicas.iter().map(|node_id| node_id.0 as usize).collect()
+    }
+
+    pub fn get_node_state(&self, index: usize) -> Option<NodeStatus> {
+        self.get_node_status(index).unwrap().relay.map(|relay| relay.node)
+    }
+
+    pub fn find_leader(&self, shard_id: ShardId) -> &LocalNode {
+        let is_leader = |&index: &usize| {
+            let shards = self.get_node_state(index).map(|node| node.shards).unwrap_or_default();
+            shards.iter().any(|shard| shard.shard_id == shard_id && shard.replica.is_leader)
+        };
+        &self.nodes()[wait_for_value("a leader", || self.list_replicas(shard_id).into_iter().find(is_leader))]
+    }
+
+    /// Creates an account whose home shard is `shard_id`, and returns its device, logged in.
+    pub async fn create_device(&self, shard_id: ShardId) -> Device {
+        let accounts =
+            std::iter::repeat_with(|| TestAccount::new(self.next_account_seed.fetch_add(1, Ordering::Relaxed).into()));
+        let is_on_shard = |account: &TestAccount| {
+            self.cluster_map().find_shard(account.account_id().shard_hash()).shard_id == shard_id
+        };
+        Device::sign_up(self.client_config(), accounts.into_iter().find(is_on_shard).unwrap()).await
+    }
+
+    /// Runs `ruvo admin` and returns its result.
+    pub fn run_admin(&self, arguments: &[&str]) -> Value {
+        let config_path = self.admin_config_path();
+        run_successfully(&[&["admin", "--config", config_path.to_str().unwrap()], arguments].concat())
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        for node in self.nodes().iter().filter(|_| std::thread::panicking()) {
+            let log = std::fs::read_to_string(node.log_path()).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let log_tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
+            eprintln!("{:?}\n{log_tail}\n", self.get_node_status(node.index()));
+        }
+    }
+}
+
+pub fn create_options() -> ClusterOptions {
+    ClusterOptions::new(PROGRAM)
+}
+
+/// Polls until `read_value` returns a value.
+pub fn wait_for_value<T>(description: &str, mut read_value: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = read_value() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out waiting for {description}");
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    wait_for_value(description, || is_done().then_some(()));
+}
+
+/// Runs `ruvo --json` and returns its exit code and output.
+pub fn run_command(arguments: &[&str]) -> (i32, Value) {
+    let output = Command::new(PROGRAM).arg("--json").args(arguments).output().unwrap();
+    let value = serde_json::from_slice(&output.stdout).unwrap_or_else(|error| panic!("{error}: {output:?}"));
+    (output.status.code().unwrap(), value)
+}
+
+pub fn run_successfully(arguments: &[&str]) -> Value {
+    let (exit_code, value) = run_command(arguments);
+    assert_eq!(exit_code, 0, "{arguments:?}: {value}");
+    value
+}

@@ -1,0 +1,81 @@
+//! A full disk refuses sends, keeps delivering and trimming, and recovers when space returns.
+
+use std::io::Write;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use ruvo_cluster::LocalCluster;
+use ruvo_protocol::wire::ErrorCode;
+
+use crate::device::Device;
+use crate::fixture::{TestCluster, create_options, wait_until};
+use crate::restarts::Conversation;
+
+/// Names the tmpfs, in the process that runs in the mount namespace.
+const MOUNT_PATH_VARIABLE: &str = "RUVO_TEST_MOUNT_PATH";
+
+/// Returns a cluster on a small tmpfs. Outside of its mount namespace, runs the calling test inside and returns `None`.
+fn start_cluster_on_tmpfs(size: &str) -> Option<TestCluster> {
+    if let Some(mount_path) = std::env::var_os(MOUNT_PATH_VARIABLE) {
+        let mut options = create_options();
+        options.spec.node.checkpoint_bytes = 4 << 20;
+        options.spec.node.max_checkpoint_interval = Duration::from_secs(1);
+        return Some(TestCluster::start_cluster(
+            LocalCluster::create_temporary_in(Path::new(&mount_path), options).unwrap(),
+        ));
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let create_command = || {
+        let script = format!(r#"mount -t tmpfs -o size={size} tmpfs "${MOUNT_PATH_VARIABLE}" && exec "$@""#);
+        let mut command = Command::new("unshare");
+        command.args(["--map-current-user", "--keep-caps", "--mount", "sh", "-c", &script, "sh"]);
+        command.env(MOUNT_PATH_VARIABLE, directory.path());
+        command
+    };
+    if !create_command().arg("true").output().is_ok_and(|output| output.status.success()) {
+        writeln!(std::io::stderr(), "skipped: this user cannot mount a tmpfs in a mount namespace").unwrap();
+        return None;
+    }
+    let test_name = std::thread::current().name().unwrap().to_owned();
+    let output = create_command().arg(std::env::current_exe().unwrap()).args(["--exact", &test_name]).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains("1 passed"), "{report}");
+    None
+}
+
+fn is_refused_for_disk_space(device: &Device) -> bool {
+    device.deferrals.iter().any(|error| error.code() == ErrorCode::DiskFull)
+}
+
+#[tokio::test]
+async fn disk_that_another_program_fills_delivers_and_then_recovers() {
+    let Some(cluster) = start_cluster_on_tmpfs("256m") else { return };
+    let mut conversation = Conversation::create(&cluster).await;
+    conversation.send_messages(2000).await;
+
+    let filler_path = cluster.directory().join("filler");
+    let mut filler = std::fs::File::create(&filler_path).unwrap();
+    while filler.write_all(&[1; 4096]).is_ok() {}
+    drop(filler);
+    wait_until("the disk level", || {
+        (0..3).all(|index| cluster.get_node_state(index).is_some_and(|node| node.is_disk_low))
+    });
+    conversation.assert_delivered().await;
+    conversation.queue_messages(10);
+    conversation.sender.run_until(is_refused_for_disk_space).await;
+    let recipient = &mut conversation.recipients[0];
+    recipient.disconnect().await;
+    wait_until("the trim", || {
+        let result = cluster.run_admin(&["inspect-mailbox", &recipient.account_id().to_string()]);
+        result["mailboxes"][0]["trimmed_sequence"] == 2000
+    });
+    assert!(
+        !conversation.sender.run_for(Duration::from_secs(3), |device| device.session.completed_sequence() > 2000).await
+    );
+
+    std::fs::remove_file(filler_path).unwrap();
+    conversation.sender.complete_sends().await;
+    conversation.assert_delivered().await;
+    cluster.nodes().iter().for_each(|node| node.check_running().unwrap());
+}

@@ -1,0 +1,10 @@
+//! Real `ruvo relay` processes under faults, observed by devices that speak the protocol, and the operator's commands.
+#![cfg(test)]
+
+mod commands;
+mod device;
+mod fixture;
+mod full_disk;
+mod recovery;
+mod restarts;
+mod scenarios;

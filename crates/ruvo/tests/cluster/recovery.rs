@@ -1,0 +1,135 @@
+//! Backup, restore and forced recovery: they may lose data, but never silently.
+
+use bytes::Bytes;
+use ruvo_cluster::LocalNode;
+use ruvo_protocol::AccountId;
+use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, Prekey, PublishPrekeys, ResyncReason, request, response};
+
+use crate::device::Device;
+use crate::fixture::{TestCluster, run_command, run_successfully, wait_for_value};
+
+async fn claim_prekey(device: &mut Device, account_id: AccountId) -> ClaimedPrekey {
+    let claim = ClaimPrekeys { account_id: account_id.to_bytes(), device_indexes: vec![1] };
+    match device.send_request(request::Kind::ClaimPrekeys(claim)).await {
+        Some(response::Kind::ClaimedPrekeys(mut claimed)) => claimed.prekeys.remove(0),
+        response => panic!("unexpected {response:?}"),
+    }
+}
+
+fn list_resync_reasons(device: &Device) -> Vec<ResyncReason> {
+    device.resyncs.iter().map(|resync| resync.reason()).collect()
+}
+
+fn restore_node(node: &LocalNode, backup_directory: &str) -> (i32, serde_json::Value) {
+    let config_path = node.config_path();
+    run_command(&["admin", "restore", "--backup", backup_directory, "--relay-config", config_path.to_str().unwrap()])
+}
+
+/// As in element-meta #2155, where a restored server skipped messages and issued one-time keys again.
+#[tokio::test]
+async fn restored_cluster_requires_a_resync_and_reissues_no_key() {
+    let cluster = TestCluster::start();
+    let shard_ids = cluster.list_shard_ids();
+    let mut recipient = cluster.create_device(shard_ids[0]).await;
+    let mut early_sender = cluster.create_device(shard_ids[1]).await;
+    let mut late_sender = cluster.create_device(shard_ids[2]).await;
+    let account_id = recipient.account_id();
+    let one_time_keys = vec![Prekey { key: Bytes::from_static(&[7; 32]), signature: Bytes::from_static(&[8; 64]) }];
+    let publication = PublishPrekeys { publication_sequence: 1, one_time_keys, fallback_key: None };
+    recipient.send_request(request::Kind::PublishPrekeys(publication)).await;
+    late_sender.disconnect().await;
+    early_sender.send_messages(&[late_sender.account_id()], 0..500).await;
+
+    let backup_path = cluster.directory().join("backup");
+    let backup_directory = backup_path.to_str().unwrap();
+    cluster.run_admin(&["backup", "--output", backup_directory]);
+    assert!(!claim_prekey(&mut early_sender, account_id).await.is_fallback);
+    early_sender.send_messages(&[account_id], 0..10).await;
+    recipient.assert_received(early_sender.account_id(), 0..10).await;
+
+    for node in cluster.nodes() {
+        node.wipe_disk().unwrap();
+        assert_eq!(restore_node(node, backup_directory).0, 0);
+    }
+    cluster.start_stopped_nodes();
+    for device in [&mut recipient, &mut early_sender, &mut late_sender] {
+        device.allows_epoch_change = true;
+    }
+    late_sender.send_messages(&[account_id], 0..20).await;
+    recipient.catch_up().await;
+    assert_eq!(list_resync_reasons(&recipient), [ResyncReason::EpochChanged]);
+    assert_eq!(recipient.received[&late_sender.account_id()], Vec::from_iter(0..20));
+    assert_eq!(late_sender.received[&early_sender.account_id()], Vec::from_iter(0..500));
+    assert!(claim_prekey(&mut late_sender, account_id).await.is_fallback);
+
+    // The restored source shard reuses the positions of the 10 lost operations, which must not count as duplicates.
+    early_sender.send_messages(&[account_id], 10..15).await;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&early_sender.account_id()], Vec::from_iter(0..15));
+}
+
+#[test]
+fn restore_refuses_a_used_disk_and_a_damaged_or_foreign_backup() {
+    let (cluster, other_cluster) = (TestCluster::start(), TestCluster::start());
+    let backup_path = cluster.directory().join("backup");
+    let backup_directory = backup_path.to_str().unwrap();
+    cluster.run_admin(&["backup", "--output", backup_directory]);
+    let assert_refused = |node: &LocalNode, expected_text: &str| {
+        let (exit_code, result) = restore_node(node, backup_directory);
+        assert!(exit_code != 0 && result["error"]["message"].as_str().unwrap().contains(expected_text), "{result}");
+    };
+
+    let node = &cluster.nodes()[0];
+    assert_refused(node, "locked");
+    node.kill().unwrap();
+    assert_refused(node, "empty");
+    other_cluster.nodes()[0].wipe_disk().unwrap();
+    assert_refused(&other_cluster.nodes()[0], "cluster_id");
+
+    node.wipe_disk().unwrap();
+    let shard_path = backup_path.join(format!("shard-{}", cluster.list_shard_ids()[3]));
+    let contents = std::fs::read(&shard_path).unwrap();
+    std::fs::write(&shard_path, &contents[..contents.len() - 1]).unwrap();
+    assert_refused(node, "truncated");
+    std::fs::write(&shard_path, contents).unwrap();
+    assert_eq!(restore_node(node, backup_directory).0, 0);
+    cluster.start_stopped_nodes();
+}
+
+#[tokio::test]
+async fn forced_recovery_ends_the_wait_for_a_dead_node() {
+    let cluster = TestCluster::start();
+    let shard_id = cluster.list_shard_ids()[0];
+    let (mut sender, mut recipient) = (cluster.create_device(shard_id).await, cluster.create_device(shard_id).await);
+    sender.send_messages(&[recipient.account_id()], 0..10).await;
+    recipient.assert_received(sender.account_id(), 0..10).await;
+    recipient.disconnect().await;
+    sender.send_messages(&[recipient.account_id()], 10..20).await;
+
+    let (config_path, shard_text) = (cluster.admin_config_path(), shard_id.to_string());
+    let arguments = ["admin", "--config", config_path.to_str().unwrap(), "recover-shard", &shard_text];
+    assert_eq!(run_command(&arguments).0, 1, "a healthy shard needs no recovery");
+
+    // With node 2 dead, nothing can prove that the rebooted nodes are current.
+    cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
+    cluster.nodes()[..2].iter().for_each(|node| node.start().unwrap());
+    let is_waiting_for_dead_node = |index: usize| {
+        cluster.run_admin(&["inspect-shard", &shard_text])["replicas"][index]["replica"]["waiting_for"] == 2
+    };
+    let plans = wait_for_value("a recovery plan", || {
+        let (exit_code, result) = run_command(&[&arguments[..], &["--dry-run"]].concat());
+        (exit_code == 0 && is_waiting_for_dead_node(0) && is_waiting_for_dead_node(1)).then_some(result)
+    });
+    assert_eq!(plans["dry_run"], true);
+    assert!(is_waiting_for_dead_node(0), "a dry run changes nothing");
+
+    let result = run_successfully(&arguments);
+    assert_eq!(result["plans"][0]["abandoned_nodes"], serde_json::json!([2]));
+    (sender.allows_epoch_change, recipient.allows_epoch_change) = (true, true);
+    sender.send_messages(&[recipient.account_id()], 20..30).await;
+    recipient.catch_up().await;
+    assert_eq!(list_resync_reasons(&recipient), [ResyncReason::EpochChanged]);
+    // Envelopes whose acknowledgement was not yet replicated arrive again.
+    assert!(recipient.received[&sender.account_id()].ends_with(&Vec::from_iter(10..30)));
+    cluster.start_stopped_nodes();
+}

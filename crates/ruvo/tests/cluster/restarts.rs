@@ -1,0 +1,155 @@
+//! P1 and P7: acknowledged operations survive crashes and reboots of all nodes, and lost, old and corrupt disks.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use ruvo_cluster::{ClusterError, LocalNode};
+use ruvo_protocol::AccountId;
+
+use crate::device::Device;
+use crate::fixture::TestCluster;
+
+type Fault = fn(&LocalNode) -> Result<(), ClusterError>;
+
+/// One sender, and one offline recipient on each shard.
+pub struct Conversation {
+    pub sender: Device,
+    pub recipients: Vec<Device>,
+    message_count: u64,
+}
+
+impl Conversation {
+    pub async fn create(cluster: &TestCluster) -> Self {
+        let shard_ids = cluster.list_shard_ids();
+        let mut recipients = join_all(shard_ids.iter().map(|&shard_id| cluster.create_device(shard_id))).await;
+        join_all(recipients.iter_mut().map(Device::disconnect)).await;
+        Self { sender: cluster.create_device(shard_ids[0]).await, recipients, message_count: 0 }
+    }
+
+    pub fn queue_messages(&mut self, count: u64) {
+        let account_ids: Vec<AccountId> = self.recipients.iter().map(Device::account_id).collect();
+        self.sender.queue_messages(&account_ids, self.message_count..self.message_count + count);
+        self.message_count += count;
+    }
+
+    pub async fn send_messages(&mut self, count: u64) {
+        self.queue_messages(count);
+        self.sender.complete_sends().await;
+    }
+
+    pub async fn assert_delivered(&mut self) {
+        let (sender, numbers) = (self.sender.account_id(), 0..self.message_count);
+        join_all(self.recipients.iter_mut().map(|device| device.assert_received(sender, numbers.clone()))).await;
+    }
+}
+
+/// Checkpoints often, so that the messages are partly in the store and partly in the WAL.
+fn start_cluster() -> TestCluster {
+    TestCluster::start_with(|options| {
+        options.spec.node.checkpoint_bytes = 256 << 10;
+        options.spec.node.checkpoint_delay = Duration::from_millis(20);
+    })
+}
+
+async fn check_fault_on_all_nodes(fault: Fault) {
+    let cluster = start_cluster();
+    let mut conversation = Conversation::create(&cluster).await;
+    for round in 0..3 {
+        // The sender never retries an acknowledged send, so only the disks have these.
+        conversation.send_messages(1000).await;
+        // The fault interrupts these.
+        let acknowledged_sequence = conversation.sender.session.completed_sequence();
+        conversation.queue_messages(1500);
+        conversation.sender.run_until(|device| device.session.completed_sequence() > acknowledged_sequence).await;
+        cluster.apply_to_nodes(fault).unwrap();
+        cluster.start_stopped_nodes();
+        conversation.sender.complete_sends().await;
+        if round > 0 {
+            conversation.assert_delivered().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn all_nodes_are_killed() {
+    check_fault_on_all_nodes(LocalNode::kill).await;
+}
+
+#[tokio::test]
+async fn all_nodes_reboot() {
+    check_fault_on_all_nodes(LocalNode::simulate_reboot).await;
+}
+
+#[tokio::test]
+async fn all_nodes_stop() {
+    check_fault_on_all_nodes(LocalNode::stop).await;
+}
+
+/// After every disk has failed in turn, all remaining data has been copied from a peer.
+async fn check_fault_on_each_disk(fault: Fault) {
+    let cluster = start_cluster();
+    let mut conversation = Conversation::create(&cluster).await;
+    for node in cluster.nodes() {
+        node.save_disk_copy().unwrap();
+        conversation.send_messages(1500).await;
+        fault(node).unwrap();
+        conversation.send_messages(100).await;
+        cluster.start_stopped_nodes();
+    }
+    conversation.assert_delivered().await;
+}
+
+#[tokio::test]
+async fn each_disk_is_wiped() {
+    check_fault_on_each_disk(LocalNode::wipe_disk).await;
+}
+
+#[tokio::test]
+async fn each_disk_is_replaced_by_an_old_copy() {
+    check_fault_on_each_disk(LocalNode::restore_disk_copy).await;
+}
+
+#[tokio::test]
+async fn each_disk_is_corrupted() {
+    check_fault_on_each_disk(LocalNode::corrupt_disk).await;
+}
+
+/// Nodes 0 and 1 acknowledge messages without node 2, and node 1 loses them. Nodes 1 and 2 must not form a majority.
+async fn check_lost_disk_beside_a_lagging_node(fault: Fault) {
+    let cluster = start_cluster();
+    let mut conversation = Conversation::create(&cluster).await;
+    let [intact_node, damaged_node, lagging_node] = cluster.nodes() else { unreachable!() };
+    damaged_node.save_disk_copy().unwrap();
+    lagging_node.kill().unwrap();
+    conversation.send_messages(200).await;
+    intact_node.kill().unwrap();
+    fault(damaged_node).unwrap();
+    damaged_node.start().unwrap();
+    lagging_node.start().unwrap();
+
+    let recipient = &mut conversation.recipients[0];
+    assert!(!recipient.run_for(Duration::from_secs(4), |device| device.session.is_established()).await);
+    assert!(cluster.get_status().unwrap().nodes.iter().all(|node| node.leader_count == 0));
+    cluster.start_stopped_nodes();
+    conversation.assert_delivered().await;
+}
+
+#[tokio::test]
+async fn wiped_disk_does_not_vote() {
+    check_lost_disk_beside_a_lagging_node(LocalNode::wipe_disk).await;
+}
+
+#[tokio::test]
+async fn old_disk_does_not_vote() {
+    check_lost_disk_beside_a_lagging_node(LocalNode::restore_disk_copy).await;
+}
+
+#[tokio::test]
+async fn old_disk_does_not_vote_after_a_reboot() {
+    check_lost_disk_beside_a_lagging_node(|node| node.restore_disk_copy().and_then(|()| node.simulate_reboot())).await;
+}
+
+#[tokio::test]
+async fn corrupt_disk_does_not_vote() {
+    check_lost_disk_beside_a_lagging_node(LocalNode::corrupt_disk).await;
+}
