@@ -180,8 +180,11 @@ impl Node {
                 check_link_id(&put.link_id)?;
                 check_limit("link record size", put.record.len(), MAX_LINK_RECORD_BYTES)?;
                 let lifetime_ms = self.cluster_map.retention.max(MIN_LINK_RECORD_LIFETIME).as_millis() as u64;
-                let expires_at_ms = self.now.wall_time_ms.saturating_add(lifetime_ms);
-                Kind::StoreLinkRecord(StoreLinkRecord { put: Some(put), expires_at_ms })
+                Kind::StoreLinkRecord(StoreLinkRecord {
+                    put: Some(put),
+                    node_time_ms: self.now.wall_time_ms,
+                    lifetime_ms,
+                })
             }
             request::Kind::GetLinkRecord(get) => {
                 check_link_id(&get.link_id)?;

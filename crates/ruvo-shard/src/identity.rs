@@ -108,7 +108,11 @@ impl Shard {
             Kind::RedeemToken(redeem) => self.redeem_token(device?.account_id, &redeem)?,
             Kind::PublishPrekeys(publish) => self.publish_prekeys(device?, origin.incarnation, publish)?,
             Kind::ClaimPrekeys(claim) => return self.claim_prekeys(&claim),
-            Kind::StoreLinkRecord(StoreLinkRecord { put, expires_at_ms }) => {
+            Kind::StoreLinkRecord(StoreLinkRecord { put, node_time_ms, lifetime_ms }) => {
+                if self.retention.latest_time_ms == 0 {
+                    return Err(Error::new(ErrorCode::Unavailable, "the shard has no time entry yet").into());
+                }
+                let expires_at_ms = node_time_ms.max(self.retention.latest_time_ms).saturating_add(lifetime_ms);
                 let put = put.ok_or_else(malformed)?;
                 let record = ExpiringRecord { account_id: origin.account_id, expires_at_ms, value: put.record };
                 if !self.put_expiring_record(Table::Link, &put.link_id, &record).map_err(Storage)? {
