@@ -1,6 +1,6 @@
 //! Compares each recipient's record with the operations that were addressed to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ruvo_protocol::AccountId;
@@ -50,6 +50,7 @@ pub struct Checker {
     operations: Vec<Operation>,
     /// By device number.
     addressed: Vec<Vec<Addressed>>,
+    repeatable_ids: BTreeSet<OperationId>,
     report: Report,
 }
 
@@ -87,6 +88,7 @@ impl Checker {
             addressed: vec![Vec::new(); account_ids.len()],
             account_ids,
             operations: Vec::new(),
+            repeatable_ids: BTreeSet::new(),
             report: Report::default(),
         }
     }
@@ -111,6 +113,12 @@ impl Checker {
                 self.addressed[device as usize].push(Addressed(operation_id << 1 | optional_bit));
             }
         }
+    }
+
+    /// Lets an operation arrive again, and so out of order, because its sender's shard changed its epoch before
+    /// acknowledging it.
+    pub fn permit_repeats(&mut self, operation_id: OperationId) {
+        self.repeatable_ids.insert(operation_id);
     }
 
     /// Checks the record of `device`, after all operations are added. Each copy of a cloned device has its own record.
@@ -155,6 +163,13 @@ impl Checker {
                 continue;
             };
             let Operation { sender, outcome, .. } = self.operations[id as usize];
+            receipt_indexes[index].get_or_insert(envelope_index);
+            if outcome == Outcome::Unknown {
+                self.report.received_unknown_ids.insert(id);
+            }
+            if self.repeatable_ids.contains(&id) {
+                continue;
+            }
             let last_id = last_ids.entry(sender).or_insert(id);
             if std::mem::replace(&mut is_received[index], true) {
                 self.report
@@ -165,10 +180,6 @@ impl Checker {
                 });
             }
             *last_id = id.max(*last_id);
-            receipt_indexes[index].get_or_insert(envelope_index);
-            if outcome == Outcome::Unknown {
-                self.report.received_unknown_ids.insert(id);
-            }
         }
         receipt_indexes
     }
@@ -181,8 +192,10 @@ impl Checker {
     ) -> Vec<Missing> {
         let entries = || self.addressed[device as usize].iter().zip(receipt_indexes);
         let get_key = |id: OperationId| (self.operations[id as usize].sender, id);
-        let receipts: Receipts =
-            entries().filter_map(|(entry, &index)| Some((get_key(entry.operation_id()), index?))).collect();
+        let receipts: Receipts = entries()
+            .filter_map(|(entry, &index)| Some((get_key(entry.operation_id()), index?)))
+            .filter(|((_, id), _)| !self.repeatable_ids.contains(id))
+            .collect();
         let last_epoch_change_ms = list_epoch_changes(record).map(|gap| gap.received_ms).max();
 
         let describe = |entry: &Addressed| {
@@ -235,9 +248,16 @@ impl Checker {
         }
 
         let mut has_changed_epoch = false;
+        let may_have_repeats = |gap| {
+            let ids = self.addressed[device as usize].iter().map(|entry| entry.operation_id());
+            ids.filter(|id| self.repeatable_ids.contains(id))
+                .any(|id| self.may_cover(gap, &self.operations[id as usize]))
+        };
+        let mut unjustified_gaps = Vec::new();
         for (gap, &free_count) in record.gaps.iter().zip(assignment.free_counts()) {
             // In a new epoch, a gap may consist of envelopes that the device received in the previous one.
-            let is_accounted_for = gap.missing_count > 0 && (free_count == 0 || has_changed_epoch);
+            let is_accounted_for =
+                gap.missing_count > 0 && (free_count == 0 || has_changed_epoch || may_have_repeats(gap));
             let is_justified = match gap.cause {
                 GapCause::Expired => is_accounted_for,
                 GapCause::Trimmed => is_accounted_for && (record.is_cloned || has_changed_epoch),
@@ -245,11 +265,12 @@ impl Checker {
                 GapCause::Other => false,
             };
             has_changed_epoch |= gap.cause == GapCause::EpochChanged;
-            if !is_justified {
-                self.report.add_violation(ViolationKind::SilentGap, || {
-                    format!("device {device} got an unjustified {gap:?}; no operation explains {free_count} of its envelopes")
-                });
-            }
+            unjustified_gaps.extend((!is_justified).then_some((gap, free_count)));
+        }
+        for (gap, free_count) in unjustified_gaps {
+            self.report.add_violation(ViolationKind::SilentGap, || {
+                format!("device {device} got an unjustified {gap:?}; {free_count} of its envelopes are unexplained")
+            });
         }
     }
 }

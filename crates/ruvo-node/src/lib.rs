@@ -33,7 +33,8 @@ pub use node::{Node, NodeError};
 pub use output::MAX_PEER_FRAME_BYTES;
 pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};
 
-#[allow(clippy::large_enum_variant)]
-mod peer_wire {
+/// The messages between nodes. The simulator decodes them to aim its faults.
+#[allow(missing_docs, clippy::large_enum_variant)]
+pub mod peer_wire {
     include!(concat!(env!("OUT_DIR"), "/ruvo.peer.v1.rs"));
 }

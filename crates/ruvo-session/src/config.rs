@@ -86,7 +86,8 @@ pub struct Credentials {
     pub incarnation: u64,
     /// The relay's current incarnation if this one replaces it, and otherwise 0. Keep it until the first `Welcome`.
     pub replaced_incarnation: u64,
-    /// The shard's epoch in this incarnation's first `Welcome`, if there was one.
+    /// The shard's epoch in this incarnation's first `Welcome`, if there was one. Store it before the first send, or a
+    /// restored copy may repeat its sends in an epoch that has forgotten them.
     pub epoch: Option<u64>,
     /// Creates the account at login. Keep it until the first `Welcome`.
     pub sign_up: Option<Box<SignUp>>,

@@ -5,6 +5,7 @@ mod bench;
 mod cluster;
 mod output;
 mod relay;
+mod simulate;
 
 use std::process::ExitCode;
 
@@ -35,6 +36,8 @@ enum Command {
     Relay(relay::RelayArguments),
     /// Create, inspect and repair a cluster, and issue its tokens and certificates.
     Admin(admin::AdminArguments),
+    /// Run nodes and devices under a seeded virtual clock, network and disk, and check the promises.
+    Simulate(simulate::SimulateArguments),
     /// Measure a cluster under a workload, and check its promises.
     Bench(bench::BenchArguments),
     /// One generator process of `ruvo bench`.
@@ -60,6 +63,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode, Failure> {
         Command::BenchWorker => Ok(ruvo_bench::run_worker().map(|()| ExitCode::SUCCESS)?),
         Command::Cluster(command) => cluster::run_command(command, output).map(|()| ExitCode::SUCCESS),
         Command::Relay(arguments) => relay::run_command(&arguments, output),
+        Command::Simulate(arguments) => simulate::run_command(&arguments, output),
         Command::Admin(arguments) => admin::run_command(arguments, output).map(|()| ExitCode::SUCCESS),
     }
 }

@@ -1,0 +1,266 @@
+//! The nodes and the network: what a runtime does for a node, with hooks for faults.
+
+mod device_network;
+mod fault_point;
+mod host;
+mod peer_network;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use ruvo_node::{ConnectionId, Effect, JobResult, Node, NodeError};
+use ruvo_protocol::{AccountId, NodeId};
+use ruvo_replication::OpenError;
+use ruvo_storage::{Job, SimulatedDisk};
+
+use self::device_network::DeviceLink;
+pub use self::device_network::Segment;
+pub use self::fault_point::FaultPoint;
+pub use self::host::{Host, Input};
+use self::peer_network::PeerLink;
+use crate::scenario::Scenario;
+use crate::scheduler::{Scheduler, Time};
+use crate::{CheckResult, ensure};
+
+pub enum ClusterTask {
+    /// Starts the node, unless it runs.
+    Start(NodeId),
+    RunRound(NodeId),
+    RunJob {
+        node_id: NodeId,
+        generation: u64,
+        job: Job<JobResult>,
+        end_time: Time,
+    },
+    FinishJob {
+        node_id: NodeId,
+        generation: u64,
+        result: Input,
+    },
+    /// The peers of a process that has ended notice it.
+    NoticeExit {
+        node_id: NodeId,
+        generation: u64,
+    },
+    ConnectPeers(NodeId, NodeId),
+    ReceiveFromPeer {
+        from: NodeId,
+        to: NodeId,
+    },
+    ReceiveLateFrame {
+        from: NodeId,
+        to: NodeId,
+        frame: Bytes,
+    },
+    ReceiveFromDevice(ConnectionId),
+}
+
+/// Something that the fault injector must handle before the next task.
+#[derive(Clone, Copy)]
+pub enum Interruption {
+    /// The node has reached the armed fault point.
+    PointReached(NodeId),
+    /// The node has exited, after an injected storage error or a shutdown.
+    Exited(NodeId),
+}
+
+pub struct Cluster {
+    scenario: Rc<Scenario>,
+    /// By node ID.
+    pub hosts: Vec<Host>,
+    /// By the node IDs of the sender and the receiver.
+    peer_links: Vec<PeerLink>,
+    /// By connection ID.
+    device_links: Vec<DeviceLink>,
+    /// The current connection of each device.
+    device_connections: BTreeMap<usize, ConnectionId>,
+    /// By node ID: the partitions that hold the traffic between the node and all devices.
+    pub device_partition_counts: Vec<u32>,
+    /// The probability that a frame between nodes is lost, duplicated or reordered.
+    pub frame_fault_probability: f64,
+    /// The point at which the next node to reach it is interrupted, and whether that fault ends its process.
+    pub armed_point: Option<(FaultPoint, bool)>,
+    pub interruption: Option<Interruption>,
+}
+
+impl Cluster {
+    /// Bootstraps every node and schedules its start.
+    pub fn bootstrap(scenario: Rc<Scenario>, scheduler: &mut Scheduler) -> Self {
+        let mut hosts = Vec::new();
+        for node_id in scenario.list_node_ids() {
+            let disk = SimulatedDisk::new(scheduler.random.draw_nonzero());
+            hosts.push(Host::bootstrap(
+                scenario.draw_node_config(node_id, &mut scheduler.random),
+                disk,
+                scenario.disk_latency,
+            ));
+            let delay = scheduler.random.draw_millis(1..=100);
+            scheduler.schedule_after(delay, ClusterTask::Start(node_id));
+        }
+        Self {
+            scenario,
+            peer_links: (0..hosts.len().pow(2)).map(|_| PeerLink::default()).collect(),
+            device_links: Vec::new(),
+            device_connections: BTreeMap::new(),
+            device_partition_counts: vec![0; hosts.len()],
+            frame_fault_probability: 0.0,
+            armed_point: None,
+            interruption: None,
+            hosts,
+        }
+    }
+
+    pub fn get_host(&mut self, node_id: NodeId) -> &mut Host {
+        &mut self.hosts[node_id.0 as usize]
+    }
+
+    pub fn run_task(&mut self, task: ClusterTask, scheduler: &mut Scheduler) -> CheckResult {
+        match task {
+            ClusterTask::Start(node_id) => return self.start_node(node_id, scheduler),
+            ClusterTask::RunRound(node_id) => return self.run_round(node_id, scheduler),
+            ClusterTask::RunJob { node_id, generation, job, end_time } => {
+                if self.is_running(node_id, generation) {
+                    let result = Input::JobResult(Box::new(self.run_job(node_id, job, scheduler)));
+                    scheduler.schedule_at(end_time, ClusterTask::FinishJob { node_id, generation, result });
+                }
+            }
+            ClusterTask::FinishJob { node_id, generation, result } => {
+                if self.is_running(node_id, generation) {
+                    self.get_host(node_id).push_input(result, scheduler);
+                }
+            }
+            ClusterTask::NoticeExit { node_id, generation } => {
+                if self.get_host(node_id).generation == generation {
+                    self.reset_peer_connections(node_id, scheduler);
+                }
+            }
+            ClusterTask::ConnectPeers(first, second) => self.finish_peer_connect(first, second, scheduler),
+            ClusterTask::ReceiveFromPeer { from, to } => self.receive_from_peer(from, to, scheduler),
+            ClusterTask::ReceiveLateFrame { from, to, frame } => self.receive_late_frame(from, to, frame, scheduler),
+            ClusterTask::ReceiveFromDevice(connection_id) => self.receive_from_device(connection_id, scheduler),
+        }
+        Ok(())
+    }
+
+    /// Ends the node's process. If `is_silent`, no connection is closed: the other ends have to find out.
+    pub fn stop_node(&mut self, node_id: NodeId, is_silent: bool, scheduler: &mut Scheduler) {
+        let host = self.get_host(node_id);
+        host.disk.crash_process();
+        host.may_fail = false;
+        let Some(process) = host.process.take() else { return };
+        add_node_counters(&process.node, scheduler);
+        let delay = if is_silent {
+            scheduler.random.draw_millis(500..=10_000)
+        } else {
+            scheduler.random.draw_micros(50..=5_000)
+        };
+        scheduler.schedule_after(delay, ClusterTask::NoticeExit { node_id, generation: host.generation });
+        self.drop_device_connections(node_id, is_silent, scheduler);
+    }
+
+    /// Describes a node that is not ready or has operations to forward, if there is one.
+    pub fn find_busy_node(&self) -> Option<String> {
+        self.hosts.iter().find_map(|host| {
+            let Some(process) = &host.process else { return Some(format!("the start of node {}", host.node_id())) };
+            let status = process.node.status();
+            let is_idle = status.ready && status.shards.iter().all(|shard| shard.outbox_operation_count == 0);
+            (!is_idle).then(|| format!("node {}: {:?}", host.node_id(), status.shards))
+        })
+    }
+
+    /// Returns the epoch of the home shard of `account_id`. Every node must be ready.
+    pub fn find_epoch(&self, account_id: AccountId) -> u64 {
+        let shard = self.scenario.cluster_map.find_shard(account_id.shard_hash());
+        let process = self.hosts[shard.replicas[0].0 as usize].process.as_ref().expect("every node runs");
+        let statuses = process.node.status().shards;
+        statuses.iter().find(|status| status.shard_id == shard.shard_id).expect("the node has a replica").epoch
+    }
+
+    pub fn collect_counters(&mut self, scheduler: &mut Scheduler) {
+        self.hosts
+            .iter()
+            .flat_map(|host| &host.process)
+            .for_each(|process| add_node_counters(&process.node, scheduler));
+    }
+
+    fn is_running(&mut self, node_id: NodeId, generation: u64) -> bool {
+        let host = self.get_host(node_id);
+        host.process.is_some() && host.generation == generation
+    }
+
+    fn reset_peer_connections(&mut self, node_id: NodeId, scheduler: &mut Scheduler) {
+        for peer_id in self.scenario.list_node_ids().filter(|&peer_id| peer_id != node_id) {
+            self.reset_peer_connection(node_id, peer_id, scheduler);
+        }
+    }
+
+    fn start_node(&mut self, node_id: NodeId, scheduler: &mut Scheduler) -> CheckResult {
+        if self.get_host(node_id).process.is_some() {
+            return Ok(());
+        }
+        let _span = tracing::error_span!("node", id = node_id.0).entered();
+        self.reset_peer_connections(node_id, scheduler);
+        self.prepare_disk_interruption(node_id, FaultPoint::DuringStart, 12, scheduler);
+        let host = self.get_host(node_id);
+        let storage = host.disk.open();
+        storage.iter().try_for_each(|storage| host.check_disk_condition(storage.condition()))?;
+        let result = storage.map_err(NodeError::from).and_then(|storage| host.start_process(storage, scheduler));
+        result.or_else(|error| self.handle_exit(node_id, &error))
+    }
+
+    fn run_round(&mut self, node_id: NodeId, scheduler: &mut Scheduler) -> CheckResult {
+        let _span = tracing::error_span!("node", id = node_id.0).entered();
+        match self.get_host(node_id).run_round(scheduler) {
+            Ok(true) => {}
+            Ok(false) => return Ok(()),
+            Err(error) => return self.handle_exit(node_id, &error),
+        }
+        while let Some(effect) = self.get_host(node_id).process.as_mut().and_then(|process| process.node.poll_effect())
+        {
+            let ends_process = self.intercept_effect(node_id, &effect);
+            if ends_process && scheduler.random.draw_bool(0.5) {
+                break;
+            }
+            match effect {
+                Effect::SendToDevice { connection_id, frame } => self.send_to_device(connection_id, frame, scheduler),
+                Effect::DeviceLoggedIn { .. } => {}
+                Effect::CloseDevice { connection_id } => self.close_connection_at_node(connection_id, scheduler),
+                Effect::SendToPeer { node_id: to, frame } => {
+                    ensure!(to != node_id, "node {node_id} sent a frame to itself");
+                    self.send_to_peer(node_id, to, frame, scheduler);
+                }
+                Effect::RunJob(job) => self.get_host(node_id).submit_job(job, scheduler),
+            }
+            if ends_process {
+                break;
+            }
+        }
+        if self
+            .get_host(node_id)
+            .process
+            .as_ref()
+            .is_some_and(|process| process.is_shutting_down && process.node.status().leader_count == 0)
+        {
+            self.interruption.get_or_insert(Interruption::Exited(node_id));
+        }
+        Ok(())
+    }
+
+    fn handle_exit(&mut self, node_id: NodeId, error: &NodeError) -> CheckResult {
+        tracing::debug!(%error, "exited");
+        let host = self.get_host(node_id);
+        let is_explained = matches!(error, NodeError::Storage(_) | NodeError::Replication(OpenError::Storage(_)))
+            && (host.may_fail || host.has_hidden_damage);
+        ensure!(is_explained, "node {node_id} exited without cause: {error}");
+        self.interruption.get_or_insert(Interruption::Exited(node_id));
+        Ok(())
+    }
+}
+
+fn add_node_counters(node: &Node, scheduler: &mut Scheduler) {
+    let counters = node.status().replication;
+    scheduler.add_count("elections", counters.won_election_count);
+    scheduler.add_count("snapshots", counters.installed_snapshot_count);
+    scheduler.add_count("wal_appends", counters.wal_append_count);
+}

@@ -1,0 +1,135 @@
+//! The moments at which a fault can be aimed.
+
+use prost::Message;
+use ruvo_node::peer_wire::{PeerFrame, peer_message};
+use ruvo_node::{Effect, JobResult};
+use ruvo_protocol::NodeId;
+use ruvo_protocol::wire::ServerFrame;
+use ruvo_protocol::wire::server_message::Kind;
+use ruvo_shard::format::{LogEntry, command};
+use ruvo_storage::{Job, JobQueue, StorageError};
+
+use super::{Cluster, Interruption};
+use crate::scheduler::Scheduler;
+
+/// A step of the protocol. A crash at a frame falls just before or just after it, and loses the rest of the round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultPoint {
+    /// Between the steps of opening the disk.
+    DuringStart,
+    /// Between the write, the sync and the counter update of an append, or before the node learns of its end.
+    DuringWalAppend,
+    /// The same for a checkpoint, a snapshot chunk or a release of WAL segments.
+    DuringStoreWrite,
+    /// During a read for a catch-up, a lagging replica or a snapshot.
+    DuringStoreRead,
+    /// After a send has committed everywhere.
+    AtSendAck,
+    /// After an envelope has committed, and before it is acknowledged and trimmed.
+    AtDeliver,
+    AtWelcome,
+    AtResyncRequired,
+    AtResponse,
+    /// After the source has committed an operation, and before the destination does.
+    AtForward,
+    /// After the destination has committed it, and before the source records that.
+    AtForwardAck,
+    /// While a follower passes its devices' sends and trims to the leader.
+    AtSubmission,
+}
+
+impl FaultPoint {
+    pub const ALL: [Self; 12] = [
+        Self::DuringStart,
+        Self::DuringWalAppend,
+        Self::DuringStoreWrite,
+        Self::DuringStoreRead,
+        Self::AtSendAck,
+        Self::AtDeliver,
+        Self::AtWelcome,
+        Self::AtResyncRequired,
+        Self::AtResponse,
+        Self::AtForward,
+        Self::AtForwardAck,
+        Self::AtSubmission,
+    ];
+
+    fn matches_effect(self, effect: &Effect) -> bool {
+        match effect {
+            Effect::SendToDevice { frame, .. } => {
+                let messages = ServerFrame::decode(frame.clone()).unwrap_or_default().messages;
+                messages.into_iter().flat_map(|message| message.kind).any(|kind| {
+                    matches!(
+                        (self, kind),
+                        (Self::AtSendAck, Kind::SendAck(_))
+                            | (Self::AtDeliver, Kind::Deliver(_))
+                            | (Self::AtWelcome, Kind::Welcome(_))
+                            | (Self::AtResyncRequired, Kind::ResyncRequired(_))
+                            | (Self::AtResponse, Kind::Response(_))
+                    )
+                })
+            }
+            Effect::SendToPeer { frame, .. } => {
+                let messages = PeerFrame::decode(frame.clone()).unwrap_or_default().messages;
+                messages.into_iter().flat_map(|message| message.kind).any(|kind| match kind {
+                    peer_message::Kind::ForwardAck(_) => self == Self::AtForwardAck,
+                    peer_message::Kind::Submit(submit) => {
+                        let commands = LogEntry::decode(submit.commands).unwrap_or_default().commands;
+                        commands.into_iter().flat_map(|command| command.kind).any(|kind| {
+                            matches!(
+                                (self, kind),
+                                (Self::AtForward, command::Kind::ApplyForward(_))
+                                    | (Self::AtSubmission, command::Kind::AcceptSend(_) | command::Kind::Trim(_))
+                            )
+                        })
+                    }
+                    _ => false,
+                })
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Cluster {
+    /// Interrupts the node if `effect` is at the armed point. Returns whether its process ends.
+    pub(super) fn intercept_effect(&mut self, node_id: NodeId, effect: &Effect) -> bool {
+        self.reach_point(node_id, |point| point.matches_effect(effect))
+    }
+
+    pub(super) fn run_job(
+        &mut self,
+        node_id: NodeId,
+        job: Job<JobResult>,
+        scheduler: &mut Scheduler,
+    ) -> Result<JobResult, StorageError> {
+        let point = match job.queue {
+            JobQueue::Wal => FaultPoint::DuringWalAppend,
+            JobQueue::StoreWrite => FaultPoint::DuringStoreWrite,
+            JobQueue::StoreRead => FaultPoint::DuringStoreRead,
+        };
+        self.prepare_disk_interruption(node_id, point, 5, scheduler);
+        job.run()
+    }
+
+    /// If the node's process ends at `point`, lets fewer than `max_step_count` further disk modifications succeed.
+    pub(super) fn prepare_disk_interruption(
+        &mut self,
+        node_id: NodeId,
+        point: FaultPoint,
+        max_step_count: usize,
+        scheduler: &mut Scheduler,
+    ) {
+        if self.reach_point(node_id, |armed_point| armed_point == point) {
+            let host = self.get_host(node_id);
+            host.may_fail = true;
+            host.disk.fail_after(scheduler.random.draw_index(max_step_count) as u64);
+        }
+    }
+
+    fn reach_point(&mut self, node_id: NodeId, is_reached: impl FnOnce(FaultPoint) -> bool) -> bool {
+        let Some((_, ends_process)) = self.armed_point.take_if(|(point, _)| is_reached(*point)) else { return false };
+        self.interruption = Some(Interruption::PointReached(node_id));
+        ends_process
+    }
+}

@@ -1,0 +1,207 @@
+//! One machine: its disk, its clock, and the node process that runs on it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ruvo_node::{ConnectionId, JobResult, Node, NodeConfig, NodeError};
+use ruvo_protocol::{NodeId, Now};
+use ruvo_storage::{DiskCondition, Job, JobQueue, SimulatedDisk, Storage, StorageError};
+
+use super::ClusterTask;
+use crate::scheduler::{Alarm, Scheduler, Time};
+use crate::{CheckResult, ensure};
+
+/// The wall clock at time 0.
+const START_WALL_TIME_MS: u64 = 1_800_000_000_000;
+const DISK_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const TOTAL_DISK_BYTES: u64 = 1 << 40;
+
+/// What a runtime reports to its node.
+pub enum Input {
+    DeviceConnected(ConnectionId),
+    DeviceFrame(ConnectionId, Bytes),
+    DeviceBlocked(ConnectionId),
+    DeviceDrained(ConnectionId),
+    DeviceClosed(ConnectionId),
+    PeerConnected(NodeId),
+    PeerFrame(NodeId, Bytes),
+    PeerDisconnected(NodeId),
+    JobResult(Box<Result<JobResult, StorageError>>),
+    Shutdown,
+}
+
+pub struct Host {
+    pub config: NodeConfig,
+    pub disk: SimulatedDisk,
+    pub process: Option<Process>,
+    /// Counts starts, so that a task of an earlier process has no effect.
+    pub generation: u64,
+    pub clock_offset_ms: i64,
+    pub disk_latency: Duration,
+    pub is_disk_full: bool,
+    /// Whether a fault explains a storage error.
+    pub may_fail: bool,
+    /// Whether the disk has damage that no start has reported yet.
+    pub has_hidden_damage: bool,
+    /// Whether the disk lost data, and the node has not been ready since.
+    pub has_lost_data: bool,
+    /// Whether the machine rebooted, and the node has not been ready since.
+    pub has_rebooted: bool,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub is_paused: bool,
+    pub is_shutting_down: bool,
+    storage: Storage,
+    inputs: VecDeque<Input>,
+    input_alarm: Alarm,
+    timeout_alarm: Alarm,
+    next_disk_report_time: Time,
+    /// When the `Wal` and `StoreWrite` queues finish their last job.
+    queue_idle_times: [Time; 2],
+}
+
+impl Host {
+    pub fn bootstrap(config: NodeConfig, disk: SimulatedDisk, disk_latency: Duration) -> Self {
+        let storage = disk.open().expect("a new disk opens");
+        Node::bootstrap(&config, &storage).expect("a new disk can be bootstrapped");
+        Self {
+            config,
+            disk,
+            process: None,
+            generation: 0,
+            clock_offset_ms: 0,
+            disk_latency,
+            is_disk_full: false,
+            may_fail: false,
+            has_hidden_damage: false,
+            has_lost_data: false,
+            has_rebooted: false,
+        }
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.config.node_id
+    }
+
+    /// Checks that a fault explains a disk that has lost data.
+    pub fn check_disk_condition(&mut self, condition: DiskCondition) -> CheckResult {
+        tracing::debug!(?condition, "starting");
+        if condition.is_data_lost() {
+            ensure!(
+                self.has_lost_data || self.has_hidden_damage,
+                "the undamaged disk of node {} is {condition:?}",
+                self.node_id()
+            );
+            self.has_lost_data = true;
+            // A disk that is behind keeps its files.
+            self.has_hidden_damage &= condition == DiskCondition::Behind;
+        }
+        Ok(())
+    }
+
+    pub fn start_process(&mut self, storage: Storage, scheduler: &mut Scheduler) -> Result<(), NodeError> {
+        scheduler.add_count(&format!("starts.{:?}", storage.condition()), 1);
+        let seed = std::array::from_fn(|_| scheduler.random.draw_nonzero() as u8);
+        let node = Node::open(self.config.clone(), storage.clone(), self.read_clocks(scheduler), seed)?;
+        self.generation += 1;
+        self.process = Some(Process {
+            node,
+            is_paused: false,
+            is_shutting_down: false,
+            storage,
+            inputs: VecDeque::new(),
+            input_alarm: Alarm::default(),
+            timeout_alarm: Alarm::default(),
+            next_disk_report_time: Time::ZERO,
+            queue_idle_times: [Time::ZERO; 2],
+        });
+        self.set_paused(false, scheduler);
+        Ok(())
+    }
+
+    /// Queues `input` for the next round, which starts after a short delay so that some rounds have many inputs.
+    pub fn push_input(&mut self, input: Input, scheduler: &mut Scheduler) {
+        let Some(process) = &mut self.process else { return };
+        if process.inputs.is_empty() {
+            let time = scheduler.now + scheduler.random.draw_micros(10..=2_000);
+            process.input_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
+        }
+        process.inputs.push_back(input);
+    }
+
+    pub fn set_paused(&mut self, is_paused: bool, scheduler: &mut Scheduler) {
+        if let Some(process) = &mut self.process {
+            process.is_paused = is_paused;
+            process.input_alarm.set(scheduler.now, ClusterTask::RunRound(self.config.node_id), scheduler);
+        }
+    }
+
+    /// Passes the queued inputs to the node and flushes it, if an alarm is due. Returns whether it did.
+    pub fn run_round(&mut self, scheduler: &mut Scheduler) -> Result<bool, NodeError> {
+        let now = self.read_clocks(scheduler);
+        let Some(process) = &mut self.process else { return Ok(false) };
+        let is_due = process.input_alarm.take_if_due(scheduler.now) | process.timeout_alarm.take_if_due(scheduler.now);
+        if !is_due || process.is_paused {
+            return Ok(false);
+        }
+        let node = &mut process.node;
+        if scheduler.now >= process.next_disk_report_time {
+            process.next_disk_report_time = scheduler.now + DISK_REPORT_INTERVAL;
+            node.handle_disk_space(if self.is_disk_full { 0 } else { TOTAL_DISK_BYTES }, TOTAL_DISK_BYTES);
+        }
+        for input in process.inputs.drain(..) {
+            match input {
+                Input::DeviceConnected(connection_id) => node.handle_device_connected(connection_id, now),
+                Input::DeviceFrame(connection_id, frame) => node.handle_device_frame(connection_id, frame, now),
+                Input::DeviceBlocked(connection_id) => node.handle_device_blocked(connection_id),
+                Input::DeviceDrained(connection_id) => node.handle_device_drained(connection_id),
+                Input::DeviceClosed(connection_id) => node.handle_device_closed(connection_id),
+                Input::PeerConnected(node_id) => node.handle_peer_connected(node_id, now),
+                Input::PeerFrame(node_id, frame) => node.handle_peer_frame(node_id, frame, now),
+                Input::PeerDisconnected(node_id) => node.handle_peer_disconnected(node_id, now),
+                Input::JobResult(result) => node.handle_job_result(*result, now),
+                Input::Shutdown => {
+                    process.is_shutting_down = true;
+                    node.begin_shutdown();
+                }
+            }
+        }
+        if node.poll_timeout() <= now.instant {
+            node.handle_timeout(now);
+        }
+        node.flush(now).inspect_err(|error| {
+            if let NodeError::Storage(error) = error {
+                process.storage.record_failure(error);
+            }
+        })?;
+        let time = scheduler.convert_instant(node.poll_timeout()).max(scheduler.now + Duration::from_micros(50));
+        process.timeout_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
+        Ok(true)
+    }
+
+    /// Schedules `job`. Its result follows later, so that a crash can fall between the two.
+    pub fn submit_job(&mut self, job: Job<JobResult>, scheduler: &mut Scheduler) {
+        let Some(process) = &mut self.process else { return };
+        let mut now = scheduler.now;
+        let (idle_time, latency) = match job.queue {
+            JobQueue::Wal => (&mut process.queue_idle_times[0], self.disk_latency),
+            JobQueue::StoreWrite => {
+                (&mut process.queue_idle_times[1], self.disk_latency * scheduler.random.draw_size(1..=16) as u32)
+            }
+            JobQueue::StoreRead => (&mut now, self.disk_latency * scheduler.random.draw_size(1..=8) as u32),
+        };
+        let start_time = scheduler.now.max(*idle_time) + scheduler.random.draw_around(latency / 2);
+        let end_time = start_time + scheduler.random.draw_around(latency / 2);
+        *idle_time = end_time;
+        let (node_id, generation) = (self.config.node_id, self.generation);
+        scheduler.schedule_at(start_time, ClusterTask::RunJob { node_id, generation, job, end_time });
+    }
+
+    fn read_clocks(&self, scheduler: &Scheduler) -> Now {
+        let wall_time_ms = START_WALL_TIME_MS + scheduler.now.as_millis() as u64;
+        Now { instant: scheduler.instant(), wall_time_ms: wall_time_ms.saturating_add_signed(self.clock_offset_ms) }
+    }
+}

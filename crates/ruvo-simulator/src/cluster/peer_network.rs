@@ -1,0 +1,120 @@
+//! The connections between nodes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ruvo_protocol::NodeId;
+
+use super::host::Input;
+use super::{Cluster, ClusterTask};
+use crate::channel::Channel;
+use crate::scheduler::Scheduler;
+
+/// One direction of the connection between two nodes. Both directions open and close together.
+#[derive(Default)]
+pub struct PeerLink {
+    channel: Channel<Bytes>,
+    /// The frames that wait for the connection to open.
+    unsent_frames: Vec<Bytes>,
+    is_open: bool,
+    is_connecting: bool,
+    /// The partitions that hold this direction's frames.
+    pub partition_count: u32,
+}
+
+impl Cluster {
+    pub fn get_peer_link(&mut self, from: NodeId, to: NodeId) -> &mut PeerLink {
+        &mut self.peer_links[from.0 as usize * self.hosts.len() + to.0 as usize]
+    }
+
+    /// Closes the connection, loses its frames, and tells both nodes.
+    pub fn reset_peer_connection(&mut self, first: NodeId, second: NodeId, scheduler: &mut Scheduler) {
+        for (from, to) in [(first, second), (second, first)] {
+            let link = self.get_peer_link(from, to);
+            link.channel.clear();
+            let had_frames = !std::mem::take(&mut link.unsent_frames).is_empty();
+            if std::mem::take(&mut link.is_open) || had_frames {
+                self.get_host(from).push_input(Input::PeerDisconnected(to), scheduler);
+            }
+        }
+        if self.scenario.are_replication_peers(first, second) {
+            let delay = scheduler.random.draw_millis(10..=200);
+            self.begin_peer_connect(first.min(second), first.max(second), delay, scheduler);
+        }
+    }
+
+    pub(super) fn send_to_peer(&mut self, from: NodeId, to: NodeId, frame: Bytes, scheduler: &mut Scheduler) {
+        scheduler.record_trace((from, to, &frame));
+        if !self.get_peer_link(from, to).is_open {
+            self.get_peer_link(from, to).unsent_frames.push(frame);
+            return self.begin_peer_connect(from, to, self.scenario.peer_latency * 4, scheduler);
+        }
+        if scheduler.random.draw_bool(self.frame_fault_probability) {
+            // TCP does none of this. The protocols must not depend on that, since a frame can outlive its connection.
+            let (name, is_sent_now, is_sent_later) = scheduler.random.choose(&[
+                ("peer_frames.lost", false, false),
+                ("peer_frames.duplicated", true, true),
+                ("peer_frames.reordered", false, true),
+            ]);
+            scheduler.add_count(name, 1);
+            if is_sent_later {
+                let delay = scheduler.random.draw_micros(500..=3_000_000);
+                scheduler.schedule_after(delay, ClusterTask::ReceiveLateFrame { from, to, frame: frame.clone() });
+            }
+            if !is_sent_now {
+                return;
+            }
+        }
+        let latency = scheduler.random.draw_around(self.scenario.peer_latency);
+        self.get_peer_link(from, to).channel.send_in_order(
+            frame,
+            latency,
+            ClusterTask::ReceiveFromPeer { from, to },
+            scheduler,
+        );
+    }
+
+    pub(super) fn receive_from_peer(&mut self, from: NodeId, to: NodeId, scheduler: &mut Scheduler) {
+        while self.get_peer_link(from, to).partition_count == 0
+            && let Some(frame) = self.get_peer_link(from, to).channel.receive(scheduler.now)
+        {
+            self.get_host(to).push_input(Input::PeerFrame(from, frame), scheduler);
+        }
+    }
+
+    pub(super) fn receive_late_frame(&mut self, from: NodeId, to: NodeId, frame: Bytes, scheduler: &mut Scheduler) {
+        let link = self.get_peer_link(from, to);
+        if link.is_open && link.partition_count == 0 {
+            self.get_host(to).push_input(Input::PeerFrame(from, frame), scheduler);
+        }
+    }
+
+    pub(super) fn finish_peer_connect(&mut self, first: NodeId, second: NodeId, scheduler: &mut Scheduler) {
+        let link = self.get_peer_link(first, second);
+        link.is_connecting = false;
+        if link.is_open {
+            return;
+        }
+        let directions = [(first, second), (second, first)];
+        let is_possible = directions.iter().all(|&(from, to)| {
+            self.get_peer_link(from, to).partition_count == 0
+                && self.get_host(from).process.as_ref().is_some_and(|process| !process.is_paused)
+        });
+        if !is_possible {
+            return self.reset_peer_connection(first, second, scheduler);
+        }
+        for (from, to) in directions {
+            self.get_peer_link(from, to).is_open = true;
+            self.get_host(from).push_input(Input::PeerConnected(to), scheduler);
+            for frame in std::mem::take(&mut self.get_peer_link(from, to).unsent_frames) {
+                self.send_to_peer(from, to, frame, scheduler);
+            }
+        }
+    }
+
+    fn begin_peer_connect(&mut self, from: NodeId, to: NodeId, delay: Duration, scheduler: &mut Scheduler) {
+        if !std::mem::replace(&mut self.get_peer_link(from, to).is_connecting, true) {
+            scheduler.schedule_after(delay, ClusterTask::ConnectPeers(from, to));
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! All devices: their creation, their tasks, and the end of a seed.
+
+mod device;
+mod ledger;
+mod requests;
+mod workload;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use ruvo_checker::{DeviceNumber, MailboxRecord};
+use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
+use ruvo_session::{Action, Credentials, SessionConfig};
+
+use self::device::{Context, Device, DeviceStore};
+use self::ledger::{AccountModel, FinalRecord, Ledger, MailboxKey};
+pub use self::workload::Activity;
+use crate::CheckResult;
+use crate::cluster::{Cluster, Segment};
+use crate::scenario::Scenario;
+use crate::scheduler::{Alarm, Scheduler};
+
+pub enum DeviceTask {
+    PerformActivity,
+    /// A device that the relay has added to its account starts for the first time.
+    Install(MailboxKey),
+    /// An older copy of a device's store starts.
+    Restore(MailboxKey, Box<DeviceStore>),
+    Link(usize),
+    Vanish(usize),
+    Timeout(usize),
+    Store(usize),
+}
+
+pub struct Devices {
+    scenario: Rc<Scenario>,
+    config: Arc<SessionConfig>,
+    /// By device number.
+    devices: Vec<Device>,
+    ledger: Ledger,
+    is_workload_running: bool,
+}
+
+impl Devices {
+    /// Schedules the sign-ups, some links and the workload.
+    pub fn start(scenario: Rc<Scenario>, scheduler: &mut Scheduler) -> Self {
+        let config = Arc::new(scenario.session_config.clone());
+        let mut devices =
+            Self { scenario, config, devices: Vec::new(), ledger: Ledger::default(), is_workload_running: true };
+        for account_index in 0..=devices.scenario.account_count {
+            let has_devices = account_index < devices.scenario.account_count;
+            let identity = TestAccount::new(scheduler.random.draw_nonzero().into());
+            let mailboxes = BTreeMap::new();
+            devices.ledger.accounts.push(AccountModel {
+                identity,
+                confirmed_version: 0,
+                pending_change: None,
+                final_epoch: 0,
+                has_devices,
+                mailboxes,
+            });
+            if has_devices {
+                devices.install_device(MailboxKey { account_index, device_index: FIRST_DEVICE_INDEX }, scheduler);
+                for _ in 0..scheduler.random.draw_index(3) {
+                    let delay = scheduler.random.draw_millis(300..=3_000);
+                    scheduler.schedule_after(delay, DeviceTask::Link(account_index));
+                }
+            }
+        }
+        scheduler.schedule_after(devices.scenario.activity_interval, DeviceTask::PerformActivity);
+        devices
+    }
+
+    pub fn run_task(&mut self, task: DeviceTask, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        let index = match task {
+            DeviceTask::Timeout(index) => {
+                let device = &mut self.devices[index];
+                let process = device.process.as_mut().filter(|_| device.timeout_alarm.take_if_due(scheduler.now));
+                process.map(|process| process.session.handle_timeout(scheduler.instant())).map(|()| index)
+            }
+            DeviceTask::Store(index) => {
+                let device = &mut self.devices[index];
+                device.store_alarm.take_if_due(scheduler.now).then(|| device.store_events(scheduler)).map(|()| index)
+            }
+            _ if !self.is_workload_running => None,
+            DeviceTask::PerformActivity => {
+                let delay = scheduler.random.draw_around(self.scenario.activity_interval);
+                scheduler.schedule_after(delay, DeviceTask::PerformActivity);
+                self.perform_activity(cluster, scheduler)
+            }
+            DeviceTask::Install(mailbox) => {
+                self.install_device(mailbox, scheduler);
+                None
+            }
+            DeviceTask::Restore(mailbox, store) => {
+                self.add_device(mailbox, *store, scheduler);
+                None
+            }
+            DeviceTask::Link(index) => {
+                self.link_device(index, scheduler);
+                Some(index)
+            }
+            DeviceTask::Vanish(index) => {
+                self.remove_device(index, cluster, scheduler);
+                None
+            }
+        };
+        index.map_or(Ok(()), |index| self.drive_device(index, cluster, scheduler))
+    }
+
+    /// Passes what has arrived on the device's connection to its session.
+    pub fn receive_segments(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        while let Some(segment) = cluster.receive_at_device(index, scheduler) {
+            let Some(process) = &mut self.devices[index].process else { break };
+            match segment {
+                Segment::Frame(frame) => process.session.handle_frame(frame, scheduler.instant()),
+                Segment::Open | Segment::Close => {
+                    process.session.handle_connection_lost(String::new(), scheduler.instant())
+                }
+            }
+            self.drive_device(index, cluster, scheduler)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the workload, keeps one copy of each device, and brings it online.
+    pub fn stop_workload(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        self.is_workload_running = false;
+        let mut mailboxes = BTreeSet::new();
+        for index in (0..self.devices.len()).rev() {
+            let device = &mut self.devices[index];
+            let Some(process) = &mut device.process else { continue };
+            if mailboxes.insert(device.mailbox) {
+                device.is_online = true;
+                process.session.connect(scheduler.instant());
+                self.drive_device(index, cluster, scheduler)?;
+            } else {
+                self.remove_device(index, cluster, scheduler);
+            }
+        }
+        Ok(())
+    }
+
+    /// Describes a device that has an incomplete send or request, if there is one.
+    pub fn find_busy_device(&self) -> Option<String> {
+        self.devices.iter().find_map(|device| {
+            let session = &device.process.as_ref()?.session;
+            let is_idle = session.completed_sequence() == session.last_sequence() && session.request_count() == 0;
+            (!is_idle || !session.is_established()).then(|| describe_device(device))
+        })
+    }
+
+    /// Notes the epoch of each account's home shard, once every node is ready.
+    pub fn record_final_epochs(&mut self, cluster: &Cluster) {
+        for account in &mut self.ledger.accounts {
+            account.final_epoch = cluster.find_epoch(account.identity.account_id());
+        }
+    }
+
+    /// Makes every device drain its mailbox. Describes one that has not finished, if there is one.
+    pub fn drain_mailboxes(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult<Option<String>> {
+        let mut description = None;
+        for index in 0..self.devices.len() {
+            let device = &mut self.devices[index];
+            let Some(process) = device.process.as_ref().filter(|_| !device.store.record.is_drained) else { continue };
+            if process.final_check_id.is_none() {
+                let check_id = device.check_mailbox(&mut self.ledger);
+                device.process.iter_mut().for_each(|process| process.final_check_id = check_id);
+            }
+            description.get_or_insert_with(|| describe_device(device));
+            self.drive_device(index, cluster, scheduler)?;
+        }
+        Ok(description)
+    }
+
+    /// Checks every device's record against the promises.
+    pub fn check_records(&mut self, scheduler: &mut Scheduler) -> CheckResult {
+        let mut records = Vec::new();
+        for device in &mut self.devices {
+            device.store_events(scheduler);
+            let mut record = std::mem::take(&mut device.store.record);
+            record.is_cloned = self.ledger.get_mailbox(device.mailbox).is_cloned;
+            record.may_change_epoch = self.scenario.may_change_epoch;
+            records.push(FinalRecord { mailbox: device.mailbox, record });
+        }
+        self.ledger.check_records(self.scenario.cluster_map.retention, &records)
+    }
+
+    fn install_device(&mut self, mailbox: MailboxKey, scheduler: &mut Scheduler) {
+        self.ledger.get_mailbox(mailbox);
+        let account = &self.ledger.accounts[mailbox.account_index].identity;
+        let mut credentials =
+            Credentials::new(account.build_identity(mailbox.device_index), scheduler.random.draw_nonzero());
+        if mailbox.device_index == FIRST_DEVICE_INDEX {
+            credentials.sign_up = Some(account.build_sign_up(self.scenario.issue_token(&mut scheduler.random)));
+        }
+        let store = DeviceStore { credentials, sends: Default::default(), record: MailboxRecord::default() };
+        self.add_device(mailbox, store, scheduler);
+    }
+
+    fn add_device(&mut self, mailbox: MailboxKey, store: DeviceStore, scheduler: &mut Scheduler) {
+        let index = self.devices.len();
+        tracing::debug!(device = index, ?mailbox, account_id = %self.ledger.get_account_id(mailbox.account_index), "added");
+        let online_probability = scheduler.random.choose(&[0.0, 0.3, 0.8, 1.0, 1.0]);
+        let mut device = Device {
+            number: index as DeviceNumber,
+            mailbox,
+            store,
+            process: None,
+            is_online: mailbox.device_index == FIRST_DEVICE_INDEX || online_probability > 0.0,
+            online_probability,
+            timeout_alarm: Alarm::default(),
+            store_alarm: Alarm::default(),
+        };
+        device.timeout_alarm.set(scheduler.now, DeviceTask::Timeout(index), scheduler);
+        self.devices.push(device);
+        self.restart_device(index, scheduler);
+    }
+
+    fn remove_device(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+        tracing::debug!(device = index, "vanished");
+        self.devices[index].store_events(scheduler);
+        self.devices[index].process = None;
+        cluster.close_device_connection(index, scheduler);
+    }
+
+    fn restart_device(&mut self, index: usize, scheduler: &mut Scheduler) {
+        let (device, mut context) = self.borrow_device(index, scheduler);
+        device.restart(&mut context);
+    }
+
+    fn borrow_device<'a>(&'a mut self, index: usize, scheduler: &'a mut Scheduler) -> (&'a mut Device, Context<'a>) {
+        let may_change_epoch = self.scenario.may_change_epoch;
+        (
+            &mut self.devices[index],
+            Context { ledger: &mut self.ledger, scheduler, config: &self.config, may_change_epoch },
+        )
+    }
+
+    /// Handles the session's events, executes its actions and sets its alarms.
+    fn drive_device(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        let store_delay = self.scenario.device_store_delay;
+        let (device, mut context) = self.borrow_device(index, scheduler);
+        let has_ended = device.handle_events(&mut context).map_err(|message| format!("device {index}: {message}"))?;
+        let Context { ledger, scheduler, .. } = context;
+        if has_ended {
+            cluster.close_device_connection(index, scheduler);
+        }
+        while let Some(action) =
+            device.process.as_mut().and_then(|process| process.session.poll_action(scheduler.instant()))
+        {
+            match action {
+                Action::Connect(address) => {
+                    device.record_connect(ledger);
+                    cluster.open_device_connection(index, &address, scheduler);
+                }
+                Action::Transmit(frame) => cluster.send_from_device(index, frame, scheduler),
+                Action::Close => cluster.close_device_connection(index, scheduler),
+            }
+        }
+        let Some(process) = &device.process else { return Ok(()) };
+        if let Some(instant) = process.session.poll_timeout() {
+            device.timeout_alarm.set(scheduler.convert_instant(instant), DeviceTask::Timeout(index), scheduler);
+        }
+        if process.has_unstored_events() {
+            let time = scheduler.now + scheduler.random.draw_around(store_delay);
+            device.store_alarm.set(time, DeviceTask::Store(index), scheduler);
+        }
+        Ok(())
+    }
+}
+
+fn describe_device(device: &Device) -> String {
+    let state = device.process.as_ref().map_or_else(String::new, |process| {
+        let session = &process.session;
+        let sequences = (session.completed_sequence(), session.accepted_sequence(), session.last_sequence());
+        let (address, is_established, request_count) = (session.current_address(), session.is_established(), session.request_count());
+        format!("address {address:?}, is_established {is_established}, request_count {request_count}, completed, accepted and last send {sequences:?}")
+    });
+    format!("device {} ({state})", device.number)
+}

@@ -1,0 +1,239 @@
+//! What all devices have done and been told, from which follows what the relay owes them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ruvo_checker::payload::{Stamp, write_header};
+use ruvo_checker::{Checker, DeviceNumber, MailboxRecord, Obligation, Operation, OperationId, Outcome};
+use ruvo_protocol::wire::{Envelope, SendResult, request};
+use ruvo_protocol::{AccountId, DeviceIndex};
+use ruvo_session::test_identity::TestAccount;
+
+use crate::{CheckResult, ensure};
+
+/// An account, by its index in the ledger, and one of its devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MailboxKey {
+    pub account_index: usize,
+    pub device_index: DeviceIndex,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub accounts: Vec<AccountModel>,
+    pub operations: Vec<OperationModel>,
+    /// The one-time keys that the relay has handed out.
+    pub claimed_keys: BTreeSet<Bytes>,
+    /// The link records that the relay has confirmed, by ID. Each record equals its ID.
+    pub link_ids: Vec<Bytes>,
+}
+
+pub struct AccountModel {
+    /// Its device list includes `pending_change`.
+    pub identity: TestAccount,
+    /// The highest device list version that the relay has confirmed, or 0 before the sign-up.
+    pub confirmed_version: u32,
+    /// The request that leads to the version after `confirmed_version`.
+    pub pending_change: Option<request::Kind>,
+    /// The epoch of the home shard at the end of the seed.
+    pub final_epoch: u64,
+    /// False for an account that never signs up.
+    pub has_devices: bool,
+    pub mailboxes: BTreeMap<DeviceIndex, MailboxModel>,
+}
+
+#[derive(Default)]
+pub struct MailboxModel {
+    /// The device list version that revokes the device, whether or not it is confirmed.
+    pub revoked_version: Option<u32>,
+    pub is_cloned: bool,
+    /// The acknowledged operations that the mailbox must have, and so a lower bound on its last sequence.
+    pub acknowledged_count: u64,
+    /// What any copy of the device has received at each sequence.
+    operation_ids: BTreeMap<u64, OperationId>,
+}
+
+pub struct OperationModel {
+    pub operation: Operation,
+    pub sender: MailboxKey,
+    /// The epoch of the sender's last login when it created the operation, or 0.
+    pub sender_epoch: u64,
+    pub recipients: Vec<RecipientModel>,
+    /// The send breaks a rule, so that the relay must refuse it permanently.
+    pub is_invalid: bool,
+    pub is_complete: bool,
+}
+
+pub struct RecipientModel {
+    pub account_index: usize,
+    pub named_version: u32,
+    pub header_indexes: Vec<DeviceIndex>,
+    pub is_explicit: bool,
+    /// The device list had at least this version when the operation was created.
+    pub min_version: u32,
+    /// And at most this one when the operation completed.
+    pub max_version: u32,
+}
+
+/// One copy of a device, at the end of a seed.
+pub struct FinalRecord {
+    pub mailbox: MailboxKey,
+    pub record: MailboxRecord,
+}
+
+impl AccountModel {
+    pub fn requested_version(&self) -> u32 {
+        self.identity.device_list().version()
+    }
+}
+
+/// Returns the header that the sender of `operation_id` attaches for the device with `device_index`.
+pub fn build_header(operation_id: OperationId, device_index: DeviceIndex) -> Bytes {
+    let mut header = Vec::new();
+    write_header(operation_id, device_index.0, |_| 1 + operation_id as usize % 40, &mut header);
+    header.into()
+}
+
+impl Ledger {
+    pub fn get_account_id(&self, account_index: usize) -> AccountId {
+        self.accounts[account_index].identity.account_id()
+    }
+
+    pub fn get_mailbox(&mut self, key: MailboxKey) -> &mut MailboxModel {
+        self.accounts[key.account_index].mailboxes.entry(key.device_index).or_default()
+    }
+
+    /// Whether the relay has confirmed the revocation of the device.
+    pub fn is_revoked(&mut self, key: MailboxKey) -> bool {
+        let confirmed_version = self.accounts[key.account_index].confirmed_version;
+        self.get_mailbox(key).revoked_version.is_some_and(|version| version <= confirmed_version)
+    }
+
+    /// Records that the relay has promised to complete the operation without further action by its sender.
+    pub fn record_acceptance(&mut self, operation_id: OperationId) -> CheckResult {
+        let model = &mut self.operations[operation_id as usize];
+        if !model.is_invalid {
+            ensure!(
+                model.operation.outcome != Outcome::Refused,
+                "operation {operation_id} of a revoked device was accepted"
+            );
+            model.operation.outcome = Outcome::Acknowledged;
+        }
+        Ok(())
+    }
+
+    /// Records and checks the outcome of a send. A sender that restarts may learn it again.
+    pub fn record_completion(&mut self, operation_id: OperationId, result: Option<&SendResult>) -> CheckResult {
+        self.record_acceptance(operation_id)?;
+        // Another copy of the sender may have confirmed the result, and so discarded it.
+        if !self.get_mailbox(self.operations[operation_id as usize].sender).is_cloned {
+            self.check_result(operation_id, result.unwrap_or(&SendResult::default()))?;
+        }
+        let model = &mut self.operations[operation_id as usize];
+        if std::mem::replace(&mut model.is_complete, true) || model.is_invalid {
+            return Ok(());
+        }
+        for recipient in &mut model.recipients {
+            recipient.max_version = self.accounts[recipient.account_index].requested_version();
+        }
+        for (key, obligation) in self.list_addressees(operation_id) {
+            self.get_mailbox(key).acknowledged_count += u64::from(obligation == Obligation::Required);
+        }
+        Ok(())
+    }
+
+    /// Checks an envelope's bytes, its sender, and that its sequence always holds the same operation.
+    pub fn check_envelope(&mut self, key: MailboxKey, sequence: u64, envelope: &Envelope) -> CheckResult<OperationId> {
+        let stamp = Stamp::parse_body(&envelope.body, &mut Vec::new());
+        let operation_id = stamp.ok_or_else(|| format!("envelope {sequence} has a corrupted body"))?.operation_id;
+        let OperationModel { sender, recipients, .. } = &self.operations[operation_id as usize];
+        let is_named = |recipient: &RecipientModel| {
+            recipient.account_index == key.account_index && recipient.header_indexes.contains(&key.device_index)
+        };
+        let header =
+            if recipients.iter().any(is_named) { build_header(operation_id, key.device_index) } else { Bytes::new() };
+        ensure!(
+            envelope.header == header
+                && envelope.sender_account_id == self.get_account_id(sender.account_index).0[..]
+                && envelope.sender_device_index == sender.device_index.0,
+            "envelope {sequence}, of operation {operation_id}, has a wrong header or sender"
+        );
+        let earlier_id = *self.get_mailbox(key).operation_ids.entry(sequence).or_insert(operation_id);
+        ensure!(earlier_id == operation_id, "envelope {sequence} was operation {earlier_id} and is now {operation_id}");
+        Ok(operation_id)
+    }
+
+    /// Checks the records of all copies of all devices, which are in the order of their device numbers.
+    pub fn check_records(&self, retention: Duration, records: &[FinalRecord]) -> CheckResult {
+        let account_ids = records.iter().map(|copy| self.get_account_id(copy.mailbox.account_index)).collect();
+        let mut checker = Checker::new(retention, account_ids);
+        for (operation_id, model) in (0..).zip(&self.operations) {
+            let addressees: BTreeMap<_, _> = self.list_addressees(operation_id).into_iter().collect();
+            let copies =
+                (0..).zip(records).filter_map(|(number, copy)| Some((number, *addressees.get(&copy.mailbox)?)));
+            checker.add_operation(operation_id, model.operation, copies);
+            // A new source epoch starts a new watermark, so what its outbox holds is forwarded again.
+            if !model.is_complete && model.sender_epoch != self.accounts[model.sender.account_index].final_epoch {
+                checker.permit_repeats(operation_id);
+            }
+        }
+        for (number, copy) in records.iter().enumerate() {
+            checker.check_mailbox(number as DeviceNumber, &copy.record);
+        }
+        let verdict = checker.finish().conclude();
+        ensure!(verdict.examples.is_empty(), "{}", verdict.examples.join("; "));
+        Ok(())
+    }
+
+    fn list_addressees(&self, operation_id: OperationId) -> Vec<(MailboxKey, Obligation)> {
+        let model = &self.operations[operation_id as usize];
+        let mut addressees = Vec::new();
+        for recipient in &model.recipients {
+            for (&device_index, mailbox) in &self.accounts[recipient.account_index].mailboxes {
+                let key = MailboxKey { account_index: recipient.account_index, device_index };
+                let is_selected = !recipient.is_explicit || recipient.header_indexes.contains(&device_index);
+                let was_revoked = mailbox.revoked_version.is_some_and(|version| version <= recipient.min_version);
+                // A device's index is the version that added it.
+                if is_selected && !was_revoked && key != model.sender && device_index.0 <= recipient.max_version {
+                    let was_linked = device_index.0 <= recipient.min_version;
+                    let may_be_revoked =
+                        mailbox.revoked_version.is_some_and(|version| version <= recipient.max_version);
+                    let is_required = was_linked && !may_be_revoked;
+                    addressees.push((key, if is_required { Obligation::Required } else { Obligation::Optional }));
+                }
+            }
+        }
+        addressees
+    }
+
+    fn check_result(&self, operation_id: OperationId, result: &SendResult) -> CheckResult {
+        let model = &self.operations[operation_id as usize];
+        ensure!(
+            result.refusal.is_some() == model.is_invalid,
+            "operation {operation_id} has the wrong result {result:?}"
+        );
+        for recipient in model.recipients.iter().filter(|_| !model.is_invalid) {
+            let account = &self.accounts[recipient.account_index];
+            let reports =
+                result.recipients.iter().filter(|report| report.account_id == account.identity.account_id().0[..]);
+            let versions: Vec<_> = reports.map(|report| report.device_list_version).collect();
+            let is_right = match versions[..] {
+                [] => account.has_devices && recipient.min_version <= recipient.named_version,
+                [version] => {
+                    (recipient.min_version..=account.requested_version()).contains(&version)
+                        && (version == 0 || version > recipient.named_version)
+                }
+                _ => false,
+            };
+            ensure!(
+                is_right,
+                "operation {operation_id} named version {} of account {}, which had at least {}, and got {versions:?}",
+                recipient.named_version,
+                recipient.account_index,
+                recipient.min_version
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! The requests that devices make, and the answers that they accept.
+
+use bytes::Bytes;
+use ruvo_protocol::DeviceIndex;
+use ruvo_protocol::wire::{
+    self, ClaimPrekeys, ErrorCode, GetDeviceList, GetLinkRecord, Prekey, PublishPrekeys, PutLinkRecord, request,
+    response,
+};
+
+use super::DeviceTask;
+use super::ledger::{Ledger, MailboxKey};
+use crate::scheduler::Scheduler;
+use crate::{CheckResult, ensure};
+
+/// Keeps an account within what a short seed can exercise.
+const MAX_ACTIVE_DEVICE_COUNT: usize = 4;
+
+/// What the response to a request must say.
+#[derive(Debug)]
+pub enum Expectation {
+    DeviceListChange { account_index: usize, version: u32 },
+    DeviceList { account_index: usize, min_version: u32 },
+    ClaimedPrekeys { account_exists: bool },
+    PublishedPrekeys,
+    StoredLinkRecord { link_id: Bytes },
+    LinkRecord { link_id: Bytes },
+}
+
+/// Returns the account's pending device list change, after starting one that `sender` signs if there is none.
+pub fn build_device_list_change(
+    sender: MailboxKey,
+    ledger: &mut Ledger,
+    scheduler: &mut Scheduler,
+) -> Option<(request::Kind, Expectation)> {
+    let account = &mut ledger.accounts[sender.account_index];
+    if account.pending_change.is_none() && account.confirmed_version > 0 {
+        let indexes: Vec<_> = account.identity.device_list().active_devices().map(|device| device.index).collect();
+        let target = scheduler.random.choose(&indexes);
+        let signer = scheduler.random.draw_bool(0.8).then_some(sender.device_index);
+        // Both fail if the signer is revoked.
+        if target != sender.device_index && indexes.len() > 1 && scheduler.random.draw_bool(0.4) {
+            account.pending_change = Some(account.identity.revoke_device(signer, target).ok()?);
+            account.mailboxes.entry(target).or_default().revoked_version = Some(account.confirmed_version + 1);
+        } else if indexes.len() < MAX_ACTIVE_DEVICE_COUNT {
+            let (device_index, request) = account.identity.add_device(signer).ok()?;
+            account.pending_change = Some(request);
+            account.mailboxes.entry(device_index).or_default();
+        }
+    }
+    let expectation =
+        Expectation::DeviceListChange { account_index: sender.account_index, version: account.requested_version() };
+    Some((account.pending_change.clone()?, expectation))
+}
+
+/// Returns a random request that does not change a device list.
+pub fn build_request(ledger: &Ledger, scheduler: &mut Scheduler) -> (request::Kind, Expectation) {
+    let random = &mut scheduler.random;
+    let account_index = random.draw_index(ledger.accounts.len());
+    let account = &ledger.accounts[account_index];
+    let account_id = account.identity.account_id().to_bytes();
+    let kind_index = random.draw_index(5);
+    match (kind_index, ledger.link_ids.last()) {
+        (0, _) => (
+            request::Kind::GetDeviceList(GetDeviceList { account_id, known_version: 0 }),
+            Expectation::DeviceList { account_index, min_version: account.confirmed_version },
+        ),
+        (1, _) => {
+            let one_time_keys = (0..3).map(|_| Prekey { key: random.draw_id(), signature: Bytes::new() }).collect();
+            let publish =
+                PublishPrekeys { publication_sequence: scheduler.task_count, one_time_keys, fallback_key: None };
+            (request::Kind::PublishPrekeys(publish), Expectation::PublishedPrekeys)
+        }
+        (2, _) => {
+            let device_indexes = account.identity.device_list().active_devices().map(|device| device.index.0).collect();
+            let expectation = Expectation::ClaimedPrekeys { account_exists: account.confirmed_version > 0 };
+            (request::Kind::ClaimPrekeys(ClaimPrekeys { account_id, device_indexes }), expectation)
+        }
+        (3, Some(link_id)) => (
+            request::Kind::GetLinkRecord(GetLinkRecord { link_id: link_id.clone() }),
+            Expectation::LinkRecord { link_id: link_id.clone() },
+        ),
+        _ => {
+            let link_id = random.draw_id();
+            let put = PutLinkRecord { link_id: link_id.clone(), record: link_id.clone() };
+            (request::Kind::PutLinkRecord(put), Expectation::StoredLinkRecord { link_id })
+        }
+    }
+}
+
+impl Expectation {
+    pub fn check_response(
+        self,
+        result: Result<Option<response::Kind>, wire::Error>,
+        ledger: &mut Ledger,
+        scheduler: &mut Scheduler,
+    ) -> CheckResult {
+        scheduler.add_count("responses", 1);
+        match (self, result) {
+            (Self::DeviceListChange { account_index, version }, Ok(None)) => {
+                let account = &mut ledger.accounts[account_index];
+                if version > account.confirmed_version {
+                    (account.confirmed_version, account.pending_change) = (version, None);
+                    let device_index = DeviceIndex(version);
+                    if account.mailboxes.contains_key(&device_index) {
+                        let delay = scheduler.random.draw_millis(1..=500);
+                        scheduler
+                            .schedule_after(delay, DeviceTask::Install(MailboxKey { account_index, device_index }));
+                    }
+                }
+            }
+            (Self::DeviceList { account_index, min_version }, Ok(Some(response::Kind::DeviceList(list)))) => {
+                let versions = min_version..=ledger.accounts[account_index].requested_version();
+                let is_right = versions.contains(&list.version) && list.entries.len() == list.version as usize;
+                ensure!(
+                    is_right,
+                    "account {account_index} has device list version {}, expected {versions:?}",
+                    list.version
+                );
+            }
+            (Self::DeviceList { min_version: 0, .. } | Self::ClaimedPrekeys { account_exists: false }, Err(error))
+                if error.code() == ErrorCode::UnknownAccount => {}
+            (Self::ClaimedPrekeys { .. }, Ok(Some(response::Kind::ClaimedPrekeys(claimed)))) => {
+                for prekey in
+                    claimed.prekeys.into_iter().filter(|claim| !claim.is_fallback).flat_map(|claim| claim.prekey)
+                {
+                    ensure!(ledger.claimed_keys.insert(prekey.key), "a one-time key was claimed twice");
+                }
+            }
+            (Self::PublishedPrekeys, Ok(None)) => {}
+            (Self::StoredLinkRecord { link_id }, Ok(None)) => ledger.link_ids.push(link_id),
+            (Self::LinkRecord { link_id }, Ok(Some(response::Kind::Record(record)))) if record == link_id => {}
+            (expectation, result) => return Err(format!("a request got {result:?}, expected {expectation:?}")),
+        }
+        Ok(())
+    }
+}

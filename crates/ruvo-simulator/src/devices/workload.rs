@@ -1,0 +1,157 @@
+//! What users do while faults occur.
+
+use ruvo_checker::payload::{MIN_BODY_BYTES, Stamp};
+use ruvo_checker::{Operation, OperationId, Outcome};
+use ruvo_protocol::wire::{DeviceHeader, Recipient};
+
+use super::device::{Device, StoredSend};
+use super::ledger::{Ledger, OperationModel, RecipientModel, build_header};
+use super::{DeviceTask, Devices, requests};
+use crate::cluster::Cluster;
+use crate::scheduler::{Random, Scheduler};
+
+/// Bounds the copies of all devices, and so the cost of a seed.
+const MAX_DEVICE_COUNT: usize = 24;
+
+/// Something that happens to one device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    Send,
+    SendBurst,
+    CheckMailbox,
+    Request,
+    /// Links or revokes a device.
+    ChangeDeviceList,
+    /// Goes online or offline.
+    ChangePresence,
+    /// The connection is reset, or silently loses all further traffic.
+    LoseConnection,
+    /// The app is killed, and loses what it has not stored.
+    Restart,
+    /// A copy of the store starts later as a second device.
+    Clone,
+    /// The device never connects again.
+    Vanish,
+}
+
+impl Devices {
+    pub(super) fn perform_activity(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> Option<usize> {
+        let activity = scheduler.random.choose_weighted(&self.scenario.activity_weights)?;
+        let index = scheduler.random.draw_index(self.devices.len());
+        let has_room = self.devices.len() < MAX_DEVICE_COUNT;
+        let device = &mut self.devices[index];
+        let process = device.process.as_mut()?;
+        tracing::debug!(device = index, ?activity);
+        let mut request = None;
+        match activity {
+            Activity::Send | Activity::SendBurst => {
+                let send_count = if activity == Activity::Send { 1 } else { scheduler.random.draw_size(2..=24) };
+                for _ in 0..send_count {
+                    queue_operation(device, self.scenario.max_body_bytes, &mut self.ledger, scheduler);
+                }
+            }
+            Activity::CheckMailbox => drop(device.check_mailbox(&mut self.ledger)),
+            Activity::Request => request = Some(requests::build_request(&self.ledger, scheduler)),
+            Activity::ChangeDeviceList if has_room => {
+                request = requests::build_device_list_change(device.mailbox, &mut self.ledger, scheduler);
+            }
+            Activity::ChangePresence => {
+                device.is_online = scheduler.random.draw_bool(device.online_probability);
+                if device.is_online {
+                    process.session.connect(scheduler.instant())
+                } else {
+                    process.session.disconnect()
+                }
+            }
+            Activity::LoseConnection => cluster.break_device_connection(index, scheduler),
+            Activity::Restart => {
+                device.store.credentials.subscribe = scheduler.random.draw_bool(0.8);
+                cluster.close_device_connection(index, scheduler);
+                self.restart_device(index, scheduler);
+            }
+            // The SDK numbers a send at upload, so its store never has one without the epoch of its incarnation.
+            Activity::Clone
+                if has_room && (device.store.credentials.epoch.is_some() || device.store.sends.is_empty()) =>
+            {
+                self.ledger.get_mailbox(device.mailbox).is_cloned = true;
+                let task = DeviceTask::Restore(device.mailbox, Box::new(device.store.clone()));
+                let delay = scheduler.random.draw_millis(10..=4_000);
+                scheduler.schedule_after(delay, task);
+            }
+            Activity::Vanish => {
+                // Its last operation is in flight, so that only the relay can complete the fan-out.
+                queue_operation(device, self.scenario.max_body_bytes, &mut self.ledger, scheduler);
+                let delay = scheduler.random.draw_micros(100..=20_000);
+                scheduler.schedule_after(delay, DeviceTask::Vanish(index));
+            }
+            Activity::ChangeDeviceList | Activity::Clone => {}
+        }
+        if let Some((kind, expectation)) = request {
+            let process = self.devices[index].process.as_mut()?;
+            process.expectations.insert(process.session.send_request(kind), expectation);
+        }
+        Some(index)
+    }
+
+    /// Makes the device add a device to its account.
+    pub(super) fn link_device(&mut self, index: usize, scheduler: &mut Scheduler) {
+        let device = &mut self.devices[index];
+        if let Some(process) = &mut device.process
+            && let Some((kind, expectation)) =
+                requests::build_device_list_change(device.mailbox, &mut self.ledger, scheduler)
+        {
+            process.expectations.insert(process.session.send_request(kind), expectation);
+        }
+    }
+}
+
+/// Creates an operation for random recipients, stores it and queues it.
+fn queue_operation(device: &mut Device, max_body_bytes: u64, ledger: &mut Ledger, scheduler: &mut Scheduler) {
+    let Some(process) = &mut device.process else { return };
+    let random = &mut scheduler.random;
+    let operation_id = ledger.operations.len() as OperationId;
+    let share = random.choose(&[0.15, 0.3, 0.6, 1.0]);
+    let account_indexes: Vec<_> = (0..ledger.accounts.len()).filter(|_| random.draw_bool(share)).collect();
+    let models: Vec<_> = account_indexes.into_iter().map(|index| draw_recipient(index, ledger, random)).collect();
+    let build_recipient = |model: &RecipientModel| Recipient {
+        account_id: ledger.get_account_id(model.account_index).to_bytes(),
+        device_list_version: model.named_version,
+        headers: (model.header_indexes.iter())
+            .map(|&index| DeviceHeader { device_index: index.0, header: build_header(operation_id, index) })
+            .collect(),
+        explicit_devices: model.is_explicit,
+    };
+    let mut recipients: Vec<_> = models.iter().map(build_recipient).collect();
+    let is_invalid = !recipients.is_empty() && random.draw_bool(0.02);
+    if is_invalid {
+        recipients.push(recipients[0].clone());
+    }
+
+    let stamp = Stamp { operation_id, sender: device.number, scheduled_us: 0, latency_class: 0 };
+    let body = stamp.build_body(random.draw_size(MIN_BODY_BYTES as u64..=max_body_bytes) as usize);
+    let send = process.session.build_send(recipients, body.into());
+    tracing::debug!(device = device.number, operation_id, send.send_sequence, "created");
+    process.session.queue_send(send.clone()).expect("the send is small and follows the last one");
+    device.store.sends.push_back(StoredSend { send, operation_id, is_complete: false });
+
+    let outcome = if is_invalid || ledger.is_revoked(device.mailbox) { Outcome::Refused } else { Outcome::Unknown };
+    let operation = Operation { sender: device.number, sent_ms: scheduler.now.as_millis() as u32, outcome };
+    ledger.operations.push(OperationModel {
+        operation,
+        sender: device.mailbox,
+        sender_epoch: device.store.credentials.epoch.unwrap_or(0),
+        recipients: models,
+        is_invalid,
+        is_complete: false,
+    });
+}
+
+fn draw_recipient(account_index: usize, ledger: &Ledger, random: &mut Random) -> RecipientModel {
+    let account = &ledger.accounts[account_index];
+    let min_version = account.confirmed_version;
+    let named_version = min_version.saturating_sub(random.draw_bool(0.2).into());
+    let known_indexes = account.mailboxes.keys().copied().filter(|index| index.0 <= named_version);
+    let header_indexes = known_indexes.filter(|_| random.draw_bool(0.6)).collect();
+    let is_explicit = random.draw_bool(0.1);
+    RecipientModel { account_index, named_version, header_indexes, is_explicit, min_version, max_version: u32::MAX }
+}

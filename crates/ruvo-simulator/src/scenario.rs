@@ -1,0 +1,190 @@
+//! What a seed draws before it starts: the cluster, its limits, the workload and the kinds of faults.
+
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use ruvo_controller::{ClusterMap, NodeInfo, plan_shards};
+use ruvo_node::{NodeConfig, NodeOptions};
+use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
+use ruvo_protocol::{ClusterId, NodeId};
+use ruvo_session::{SessionConfig, SessionOptions};
+
+use crate::devices::Activity;
+use crate::faults::Fault;
+use crate::scheduler::Random;
+
+const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
+const LONG_RETENTION: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+const ACTIVITY_WEIGHTS: [(Activity, u32); 10] = [
+    (Activity::Send, 100),
+    (Activity::SendBurst, 8),
+    (Activity::CheckMailbox, 15),
+    (Activity::Request, 15),
+    (Activity::ChangeDeviceList, 4),
+    (Activity::ChangePresence, 20),
+    (Activity::LoseConnection, 6),
+    (Activity::Restart, 6),
+    (Activity::Clone, 1),
+    (Activity::Vanish, 1),
+];
+
+const FAULT_WEIGHTS: [(Fault, u32); 18] = [
+    (Fault::Kill, 6),
+    (Fault::Shutdown, 1),
+    (Fault::Reboot, 2),
+    (Fault::PowerLoss, 5),
+    (Fault::CorrelatedPowerLoss, 2),
+    (Fault::Pause, 4),
+    (Fault::Isolate, 6),
+    (Fault::Partition, 4),
+    (Fault::ResetPeerConnection, 3),
+    (Fault::UnreliableNetwork, 4),
+    (Fault::ClockJump, 2),
+    (Fault::SlowDisk, 3),
+    (Fault::FullDisk, 1),
+    (Fault::FailedWrite, 2),
+    (Fault::WipeDisk, 2),
+    (Fault::RollBackDisk, 3),
+    (Fault::FlipBit, 1),
+    (Fault::TruncateFile, 1),
+];
+
+/// The fixed parameters of one seed. Durations other than `fault_duration` are means.
+#[derive(Debug)]
+pub struct Scenario {
+    pub cluster_map: ClusterMap,
+    operator_key: SigningKey,
+    pub peer_latency: Duration,
+    pub disk_latency: Duration,
+
+    pub session_config: SessionConfig,
+    pub account_count: usize,
+    pub activity_interval: Duration,
+    pub activity_weights: Vec<(Activity, u32)>,
+    pub max_body_bytes: u64,
+    pub device_latency: Duration,
+    pub device_store_delay: Duration,
+    pub socket_buffer_bytes: usize,
+
+    pub fault_duration: Duration,
+    pub fault_interval: Duration,
+    pub fault_weights: Vec<(Fault, u32)>,
+    pub wrong_clock_node_id: NodeId,
+    /// Whether nodes reboot while another one has a damaged disk.
+    pub may_change_epoch: bool,
+}
+
+impl Scenario {
+    pub fn generate(random: &mut Random) -> Self {
+        let (node_count, shards_per_node) =
+            random.choose(&[(3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1), (6, 1)]);
+        let nodes: Vec<_> = (0..node_count).map(build_node_info).collect();
+        let operator_key = SigningKey::from_bytes(&[2; 32]);
+        let session_config = SessionConfig {
+            cluster_id: CLUSTER_ID,
+            addresses: nodes.iter().map(|node| node.device_address.clone()).collect(),
+            options: draw_session_options(random),
+        };
+        let cluster_map = ClusterMap {
+            cluster_id: CLUSTER_ID,
+            retention: if random.draw_bool(0.4) { random.draw_millis(1_000..=4_000) } else { LONG_RETENTION },
+            token_public_key: operator_key.verifying_key().to_bytes(),
+            shards: plan_shards(&nodes, shards_per_node),
+            nodes,
+        };
+        Self {
+            cluster_map,
+            operator_key,
+            peer_latency: random.draw_micros(100..=10_000),
+            disk_latency: random.draw_micros(100..=10_000),
+            session_config,
+            account_count: 2 + random.draw_index(5),
+            activity_interval: random.draw_millis(15..=120),
+            activity_weights: draw_weights(&ACTIVITY_WEIGHTS, 0.2, random),
+            max_body_bytes: random.draw_size(32..=8_192),
+            device_latency: random.draw_micros(200..=40_000),
+            device_store_delay: random.draw_micros(100..=300_000),
+            socket_buffer_bytes: random.draw_size(64..=1 << 18) as usize,
+            fault_duration: random.draw_millis(6_000..=24_000),
+            fault_interval: random.draw_millis(400..=3_200),
+            fault_weights: draw_weights(&FAULT_WEIGHTS, 0.4, random),
+            wrong_clock_node_id: NodeId(random.draw_index(node_count as usize) as u32),
+            may_change_epoch: random.draw_bool(0.25),
+        }
+    }
+
+    pub fn list_node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.cluster_map.nodes.len() as u32).map(NodeId)
+    }
+
+    pub fn are_replication_peers(&self, first: NodeId, second: NodeId) -> bool {
+        self.cluster_map.list_node_shards(first).any(|shard| shard.replicas.contains(&second))
+    }
+
+    /// Draws limits so small that checkpoints, snapshots, evictions and refusals occur within seconds.
+    pub fn draw_node_config(&self, node_id: NodeId, random: &mut Random) -> NodeConfig {
+        let mut options = NodeOptions {
+            account_cache_capacity: random.draw_size(1..=64) as usize,
+            checkpoint_bytes: random.draw_size(2 << 10..=256 << 10) as usize,
+            checkpoint_delay: random.draw_millis(1..=1_500),
+            max_checkpoint_interval: random.draw_millis(200..=10_000),
+            page_bytes: random.draw_size(64..=64 << 10) as usize,
+            max_sending_connection_count: random.draw_size(1..=128) as usize,
+            ..NodeOptions::default()
+        };
+        let replication = &mut options.replication;
+        replication.max_cached_bytes = random.draw_size(256..=1 << 20);
+        replication.max_uncommitted_bytes = random.draw_size(2 << 10..=1 << 20);
+        replication.max_unwritten_bytes = random.draw_size(4 << 10..=1 << 20);
+        replication.max_applied_bytes_per_flush = random.draw_size(64..=1 << 20);
+        replication.max_append_bytes = random.draw_size(256..=256 << 10);
+        replication.checkpoint_distance_bytes = random.draw_size(4 << 10..=1 << 20);
+        replication.max_retained_wal_bytes = random.draw_size(2 << 10..=1 << 20);
+        replication.max_retained_entry_count = random.draw_size(8..=8_192) as usize;
+        replication.snapshot_chunk_bytes = random.draw_size(256..=256 << 10);
+        replication.snapshot_bytes_per_second = random.draw_size(256 << 10..=16 << 20);
+        replication.max_incoming_snapshot_count = 1 + random.draw_index(3);
+        NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options }
+    }
+
+    /// Returns a token that outlasts every clock jump.
+    pub fn issue_token(&self, random: &mut Random) -> SignUpToken {
+        let claims = SignUpClaims {
+            token_id: random.draw_id(),
+            cluster_id: CLUSTER_ID.to_bytes(),
+            expires_at_ms: u64::MAX / 2,
+            reusable: random.draw_bool(0.5),
+        };
+        SignUpToken::issue(&claims, &self.operator_key)
+    }
+}
+
+fn build_node_info(index: u32) -> NodeInfo {
+    let address = format!("node-{index}:1");
+    NodeInfo {
+        node_id: NodeId(index),
+        zone: format!("zone-{}", index % 3),
+        device_address: address.clone(),
+        peer_address: address,
+    }
+}
+
+fn draw_session_options(random: &mut Random) -> SessionOptions {
+    let defaults = SessionOptions::default();
+    SessionOptions {
+        credit_bytes: random.draw_size(256..=1 << 20),
+        ack_delay: random.draw_millis(1..=1_000),
+        // Reconnecting would hide a node that forgets to answer.
+        stall_timeout: if random.draw_bool(0.8) { LONG_RETENTION } else { random.draw_millis(2_000..=20_000) },
+        ..defaults
+    }
+}
+
+/// Disables some kinds and stresses others. A seed with few kinds reaches states that a uniform mix rarely does.
+fn draw_weights<T: Copy>(weights: &[(T, u32)], disabled_share: f64, random: &mut Random) -> Vec<(T, u32)> {
+    let draw_weight = |&(kind, weight): &(T, u32)| {
+        (!random.draw_bool(disabled_share)).then(|| (kind, weight * random.choose(&[1, 1, 2, 4])))
+    };
+    weights.iter().filter_map(draw_weight).collect()
+}

@@ -1,0 +1,124 @@
+//! One seed: a phase with faults, a phase in which everything must complete, and the final check.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::cluster::{Cluster, ClusterTask};
+use crate::devices::{DeviceTask, Devices};
+use crate::faults::{FaultInjector, FaultTask};
+use crate::scenario::Scenario;
+use crate::scheduler::{Random, Scheduler, Time};
+use crate::{CheckResult, ensure};
+
+/// How long each step of the recovery may take once the faults have stopped.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(40);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// About 100 times the usual count. A seed beyond it is in a loop that takes almost no virtual time.
+const MAX_TASK_COUNT: u64 = 5_000_000;
+
+/// Something that happens at a given time.
+pub enum Task {
+    Cluster(ClusterTask),
+    Device(DeviceTask),
+    Fault(FaultTask),
+    /// Something has arrived on the connection of the device with this index.
+    ReceiveAtDevice(usize),
+}
+
+impl From<ClusterTask> for Task {
+    fn from(task: ClusterTask) -> Self {
+        Self::Cluster(task)
+    }
+}
+
+impl From<DeviceTask> for Task {
+    fn from(task: DeviceTask) -> Self {
+        Self::Device(task)
+    }
+}
+
+impl From<FaultTask> for Task {
+    fn from(task: FaultTask) -> Self {
+        Self::Fault(task)
+    }
+}
+
+pub struct Simulation {
+    scenario: Rc<Scenario>,
+    scheduler: Scheduler,
+    cluster: Cluster,
+    devices: Devices,
+    faults: FaultInjector,
+}
+
+impl Simulation {
+    /// Returns the seed's result, trace hash and counters.
+    pub fn run(seed: u64) -> (CheckResult, u64, BTreeMap<String, u64>) {
+        let mut random = Random::new(seed);
+        let scenario = Rc::new(Scenario::generate(&mut random));
+        tracing::debug!("{scenario:#?}");
+        let mut scheduler = Scheduler::new(random);
+        let cluster = Cluster::bootstrap(Rc::clone(&scenario), &mut scheduler);
+        let devices = Devices::start(Rc::clone(&scenario), &mut scheduler);
+        let faults = FaultInjector::start(Rc::clone(&scenario), &mut scheduler);
+        let mut simulation = Self { scenario, scheduler, cluster, devices, faults };
+
+        let result = simulation.run_phases();
+        let Self { mut scheduler, mut cluster, .. } = simulation;
+        cluster.collect_counters(&mut scheduler);
+        scheduler.add_count("virtual_ms", scheduler.now.as_millis() as u64);
+        scheduler.add_count("tasks", scheduler.task_count);
+        (
+            result.map_err(|message| format!("at {:?}: {message}", scheduler.now)),
+            scheduler.trace_hash,
+            scheduler.counters,
+        )
+    }
+
+    fn run_phases(&mut self) -> CheckResult {
+        self.run_until(self.scenario.fault_duration)?;
+        tracing::debug!("the faults stop");
+        self.faults.stop(&mut self.cluster, &mut self.scheduler);
+        self.devices.stop_workload(&mut self.cluster, &mut self.scheduler)?;
+        // The outboxes must be empty too, because they hold the operations of senders that have vanished.
+        self.wait_until_complete("recovery", |this| {
+            Ok(this.cluster.find_busy_node().or_else(|| this.devices.find_busy_device()))
+        })?;
+        self.devices.record_final_epochs(&self.cluster);
+        self.wait_until_complete("delivery", |this| {
+            this.devices.drain_mailboxes(&mut this.cluster, &mut this.scheduler)
+        })?;
+        self.devices.check_records(&mut self.scheduler)
+    }
+
+    /// Runs until `find_obstacle` returns `None`.
+    fn wait_until_complete(
+        &mut self,
+        step_name: &str,
+        mut find_obstacle: impl FnMut(&mut Self) -> CheckResult<Option<String>>,
+    ) -> CheckResult {
+        let deadline = self.scheduler.now + LIVENESS_TIMEOUT;
+        while let Some(obstacle) = find_obstacle(self)? {
+            ensure!(self.scheduler.now < deadline, "{step_name} has waited {LIVENESS_TIMEOUT:?} for {obstacle}");
+            self.run_until(self.scheduler.now + POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    fn run_until(&mut self, limit: Time) -> CheckResult {
+        let Self { scheduler, cluster, devices, faults, .. } = self;
+        while let Some(task) = scheduler.pop_task(limit) {
+            ensure!(scheduler.task_count <= MAX_TASK_COUNT, "the seed has scheduled more than {MAX_TASK_COUNT} tasks");
+            let _span = tracing::error_span!("task", time = ?scheduler.now).entered();
+            match task {
+                Task::Cluster(task) => cluster.run_task(task, scheduler)?,
+                Task::Device(task) => devices.run_task(task, cluster, scheduler)?,
+                Task::Fault(task) => faults.run_task(task, cluster, scheduler),
+                Task::ReceiveAtDevice(index) => devices.receive_segments(index, cluster, scheduler)?,
+            }
+            faults.handle_interruption(cluster, scheduler);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,50 @@
+//! `ruvo simulate`.
+
+use std::fmt::Write;
+use std::process::ExitCode;
+
+use anyhow::anyhow;
+use ruvo_simulator::Summary;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::output::{Failure, Output};
+
+#[derive(clap::Args)]
+pub struct SimulateArguments {
+    /// The first seed.
+    #[arg(long)]
+    seed: u64,
+    /// The number of consecutive seeds. They run on all cores, or on RAYON_NUM_THREADS.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    seed_count: u64,
+    /// Log the scenario, every fault and every event of the devices to standard error.
+    #[arg(long, conflicts_with = "seed_count")]
+    trace: bool,
+}
+
+pub fn run_command(arguments: &SimulateArguments, output: Output) -> Result<ExitCode, Failure> {
+    let SimulateArguments { seed, seed_count, trace } = *arguments;
+    let end = seed.checked_add(seed_count).ok_or_else(|| Failure {
+        code: "usage".to_owned(),
+        error: anyhow!("--seed {seed} plus --seed-count {seed_count} exceeds {}", u64::MAX),
+    })?;
+    if trace {
+        let subscriber = tracing_subscriber::fmt().with_max_level(LevelFilter::DEBUG).without_time();
+        subscriber.with_ansi(false).with_target(false).with_writer(std::io::stderr).init();
+    }
+    let summary = ruvo_simulator::run_seeds(seed..end);
+    for failure in &summary.failures {
+        eprintln!("error: seed {} failed {}", failure.seed, failure.message);
+    }
+    output.print_result(&summary, || format_summary(&summary))?;
+    Ok(if summary.failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn format_summary(summary: &Summary) -> String {
+    let mut text = String::new();
+    for (name, count) in &summary.counters {
+        let _ = writeln!(text, "{count:>14}  {name}");
+    }
+    let Summary { seed_count, failure_count, trace_hash, .. } = summary;
+    text + &format!("{failure_count} of {seed_count} seeds failed; trace_hash {trace_hash:016x}")
+}
