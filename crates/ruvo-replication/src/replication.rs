@@ -154,7 +154,7 @@ impl Replication {
             self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
         }
 
-        if let Some(position) = self.replicas.values().map(Replica::find_oldest_record).min() {
+        if let Some(position) = self.replicas.values().map(Replica::oldest_record).min() {
             let job = self.context.wal_writer.start_release(position);
             self.context.run_job(job);
         }

@@ -17,7 +17,6 @@ use bytes::Bytes;
 use raft::eraftpb::HardState;
 use raft::{Raft, StateRole};
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_storage::WalPosition;
 
 pub(crate) use self::apply::EntryReader;
 use self::election::ElectionTimer;
@@ -45,8 +44,6 @@ pub(crate) struct Replica {
     /// Whether the next flush visits this replica.
     pub is_touched: bool,
     persistence: Persistence,
-    /// The latest WAL record with the hard state.
-    hard_state_record: WalPosition,
 
     /// The state after the last event that was emitted.
     applied: Checkpoint,
@@ -82,11 +79,11 @@ impl Replica {
         let (term, vote, commit) = (hard_state.term, hard_state.vote, hard_state.commit_index);
         let mut replica = Self {
             shard,
-            persistence: Persistence::new(term, vote, log.last_index()),
+            persistence: Persistence::new(term, vote, log.last_index(), record),
             raft: create_raft(&members, log, HardState { term, vote, commit, ..HardState::default() }, context),
             members,
             is_touched: false,
-            hard_state_record: record,
+
             applied: checkpoint,
             polled: checkpoint,
             is_apply_paused: false,

@@ -29,6 +29,9 @@ pub(super) struct Persistence {
     /// The append that makes every change so far durable.
     required_sequence: u64,
     held_messages: VecDeque<HeldMessage>,
+    /// The latest record with the hard state.
+    hard_state_record: WalPosition,
+    oldest_record: WalPosition,
 }
 
 struct HeldMessage {
@@ -38,13 +41,15 @@ struct HeldMessage {
 }
 
 impl Persistence {
-    pub fn new(term: u64, vote: u64, last_index: u64) -> Self {
+    pub fn new(term: u64, vote: u64, last_index: u64, hard_state_record: WalPosition) -> Self {
         Self {
             recorded_vote: (term, vote),
             written_index: last_index,
             is_dirty: false,
             required_sequence: 0,
             held_messages: VecDeque::new(),
+            hard_state_record,
+            oldest_record: WalPosition::default(),
         }
     }
 }
@@ -76,7 +81,7 @@ impl Replica {
 
     /// Handles the completed append of `update`, whose entries are the next ones of `cursor`.
     pub fn handle_durable_update(&mut self, update: &ReplicaUpdate, cursor: &mut EntryCursor, context: &mut Context) {
-        self.hard_state_record = cursor.record;
+        self.persistence.hard_state_record = cursor.record;
         // A conflict or a snapshot may have replaced entries since the append started.
         let is_same_log = update.state_id == self.checkpoint.state_id;
         let mut durable_index = None;
@@ -100,9 +105,8 @@ impl Replica {
     }
 
     /// The first WAL record that a restart or a lagging follower needs.
-    pub fn find_oldest_record(&self) -> WalPosition {
-        let first_location = self.log().get_location(self.log().base().index + 1);
-        first_location.map_or(self.hard_state_record, |location| location.record)
+    pub fn oldest_record(&self) -> WalPosition {
+        self.persistence.oldest_record
     }
 
     pub(super) fn is_durable(&self, context: &Context) -> bool {
@@ -180,9 +184,10 @@ impl Replica {
             && is_entry_old(self.checkpoint.position.index + 1);
         // An idle replica, or one without a quorum, copies what it cannot checkpoint to the end of the WAL.
         let has_old_uncommitted_entry = is_entry_old(self.commit_index() + 1) && self.is_durable(context);
-        let needs_rewrite = has_old_uncommitted_entry || is_old(self.hard_state_record);
+        let needs_rewrite = has_old_uncommitted_entry || is_old(self.persistence.hard_state_record);
 
         self.raft.mut_store().compact_through(index);
+        self.update_oldest_record();
         if has_old_uncommitted_entry {
             self.persistence.written_index = self.persistence.written_index.min(self.commit_index());
         }
@@ -206,6 +211,16 @@ impl Replica {
         log.evict_through(evictable_index, options.max_cached_bytes.saturating_sub(other_bytes).max(fair_bytes));
         self.accounted_cache_bytes = log.cached_bytes();
         budgets.cached_bytes = other_bytes + self.accounted_cache_bytes;
+    }
+
+    fn update_oldest_record(&mut self) {
+        let log = self.raft.store();
+        match log.get_location(log.base().index + 1) {
+            Some(location) => self.persistence.oldest_record = location.record,
+            None if log.entry_count() == 0 => self.persistence.oldest_record = self.persistence.hard_state_record,
+            // The first entry is not durable. If it replaces another one, a restart still needs that one.
+            None => {}
+        }
     }
 
     fn schedule_write(&mut self, context: &mut Context) {

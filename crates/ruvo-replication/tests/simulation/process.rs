@@ -18,6 +18,7 @@ pub struct Process {
     pub pending_reads: BTreeMap<u64, BTreeMap<u64, usize>>,
     /// When each ordered queue has finished its jobs.
     pub queue_end_ms: BTreeMap<JobQueue, u64>,
+    commit_indexes: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Default)]
@@ -52,6 +53,7 @@ impl Process {
             shards: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
             queue_end_ms: BTreeMap::new(),
+            commit_indexes: BTreeMap::new(),
         }
     }
 
@@ -96,8 +98,11 @@ impl Process {
             }
         }
         for (&shard, state) in &mut self.shards {
+            let status = self.replication.replica_status(shard);
+            let previous_index = self.commit_indexes.insert(shard, status.commit_index).unwrap_or(0);
+            assert!(status.commit_index >= previous_index || checker.permits_epoch_change, "commit_index decreased");
             // The entries that precede an epoch change may differ from those that lost disks had.
-            if !checker.permits_epoch_change || self.replication.replica_status(shard).is_current {
+            if !checker.permits_epoch_change || status.is_current {
                 checker.check_history(shard, &state.history, state.checked_count);
                 state.checked_count = state.history.values.len();
             }

@@ -198,6 +198,15 @@ fn a_snapshot_that_outlasts_the_retention_limit_completes() {
 }
 
 #[test]
+fn a_vote_counts_only_when_it_is_durable() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.machines[2].max_job_ms = u32::MAX.into();
+    cluster.stop_node(0, true);
+    cluster.run_for(5000);
+    assert_eq!(cluster.get_process(1).replication.counters().won_election_count, 1);
+}
+
+#[test]
 fn power_loss_on_every_node_keeps_the_epoch() {
     let mut cluster = start_cluster(1, Options::default());
     for node in 0..3 {
