@@ -1,3 +1,42 @@
-//! The device SDK.
+//! Ruvo's device SDK: end-to-end encrypted conversations whose history is the same on every device of an account.
+//!
+//! A [`Client`] is one device, stored in one directory. A change takes effect locally at once and waits in a durable
+//! outbox, so every call without a timeout works offline. The history is a function of the set of operations that a
+//! device has: concurrent edits have one winner, and a delete wins over every edit. A device that lacks operations,
+//! because it is new, was restored or was offline for too long, fetches them from other devices by itself, and shows
+//! [`Conversation::has_gap`] until it has them.
+//!
+//! ```no_run
+#![doc = include_str!("../examples/edit_and_delete.rs")]
+//! ```
 
+mod client;
+mod crypto;
+mod device;
+mod directory;
+mod error;
+mod event;
+#[doc(hidden)]
 pub mod history_store;
+mod link;
+mod profile;
+mod recovery;
+mod store;
+
+pub use client::{Client, SyncReport};
+pub use device::{Conversation, DeviceInfo, Message, MessageState, Receipt};
+pub use error::{Error, Result};
+pub use event::Event;
+pub use link::LinkCode;
+pub use recovery::RecoveryKey;
+pub use ruvo_history::{
+    Change, Conflict, Content, ConversationId, Digest, Direction, HistoryError, Identity, MAX_CONTENT_BYTES, Member,
+    OperationId, Position, StateScope,
+};
+pub use ruvo_protocol::{AccountId, ClientConfig, DeviceId};
+
+/// The messages of the `.proto` files.
+#[allow(missing_docs)]
+mod wire {
+    include!(concat!(env!("OUT_DIR"), "/ruvo.device.v1.rs"));
+}

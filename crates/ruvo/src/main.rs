@@ -3,6 +3,8 @@
 mod admin;
 mod bench;
 mod cluster;
+mod demo;
+mod device;
 mod output;
 mod relay;
 mod simulate;
@@ -29,6 +31,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Show three devices converge across a crash, on a temporary cluster.
+    Demo,
+    /// Act as one device of an account.
+    Device(device::DeviceArguments),
     /// Run a cluster of background processes on this machine.
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -59,6 +65,8 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command, output: Output) -> Result<ExitCode, Failure> {
     match command {
+        Command::Demo => demo::run_command(output),
+        Command::Device(arguments) => device::run_command(arguments, output),
         Command::Bench(arguments) => bench::run_command(arguments, output).map(|()| ExitCode::SUCCESS),
         Command::BenchWorker => Ok(ruvo_bench::run_worker().map(|()| ExitCode::SUCCESS)?),
         Command::Cluster(command) => cluster::run_command(command, output).map(|()| ExitCode::SUCCESS),

@@ -193,7 +193,7 @@ impl History<'_> {
 
     /// Whether `account_id` is or was in the conversation. Until a group's membership shows the local account, that
     /// is assumed of the authors of its operations.
-    fn is_shared(&mut self, conversation_id: ConversationId, account_id: AccountId) -> Result<bool, HistoryError> {
+    pub fn is_shared(&mut self, conversation_id: ConversationId, account_id: AccountId) -> Result<bool, HistoryError> {
         if account_id == self.local_account_id() {
             return Ok(true);
         }

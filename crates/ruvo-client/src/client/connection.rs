@@ -1,0 +1,343 @@
+//! The thread that connects a device to the relay: it owns the socket and the session, and steps the device.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
+use std::task::{Context, Poll};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use ruvo_protocol::wire::{request, response};
+use ruvo_session::transport::{Connector, Driver};
+use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use super::Shared;
+use crate::device::{DecryptedBatch, Device, Receipt, StepInput};
+use crate::{Error, Event, Result};
+
+/// The session events of one step. The rest stay in the socket, so that a fast relay cannot postpone the step.
+const MAX_STEP_EVENT_COUNT: usize = 4_096;
+/// The longest sleep of a thread without a deadline.
+const MAX_SLEEP: Duration = Duration::from_secs(600);
+
+/// What a caller waits for.
+pub enum Call {
+    Request(request::Kind),
+    Acknowledgement(Receipt),
+    UploadIdle,
+    Sync,
+}
+
+type Reply = SyncSender<Result<Option<response::Kind>>>;
+
+/// The queue needs no limit: each call blocks its thread, and the device's pipeline bounds the batches.
+enum Command {
+    Call {
+        call: Call,
+        deadline: Instant,
+        reply: Reply,
+    },
+    Subscribe,
+    /// The outbox has a new operation.
+    Wake,
+    Decrypted(DecryptedBatch),
+    Close,
+}
+
+/// The app's side of a connection thread. Dropping it closes the connection and waits for the thread.
+pub struct Connection {
+    handle: ConnectionHandle,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// Sends commands to a connection thread without keeping it alive.
+#[derive(Clone)]
+pub struct ConnectionHandle {
+    commands: UnboundedSender<Command>,
+    status: Arc<Mutex<Status>>,
+}
+
+#[derive(Default)]
+struct Status {
+    /// Why the session is not logged in.
+    disconnect_reason: Option<DisconnectReason>,
+    /// Why the thread has ended.
+    failure: Option<Error>,
+}
+
+impl Connection {
+    /// Starts the thread. It only sends and makes requests until it is told to subscribe or to sync.
+    pub fn start(shared: Arc<Shared>) -> Result<Self> {
+        let (connector, session) = {
+            let mut device = shared.device.lock();
+            (Connector::new(device.config())?, device.start_session(Instant::now())?)
+        };
+        let (commands, inputs) = unbounded_channel();
+        let handle = ConnectionHandle { commands, status: Arc::default() };
+        let worker = Worker {
+            shared,
+            handle: handle.clone(),
+            inputs,
+            driver: Driver::new(connector.clone()),
+            connector,
+            session,
+            is_subscribed: false,
+            calls: Vec::new(),
+        };
+        let thread = spawn_network_thread(worker.run())?;
+        Ok(Self { handle, thread: Some(thread) })
+    }
+
+    pub fn handle(&self) -> &ConnectionHandle {
+        &self.handle
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.handle.send_command(Command::Close);
+        // The listener runs on the thread, and may hold the last reference to the client.
+        if let Some(thread) = self.thread.take().filter(|thread| thread.thread().id() != std::thread::current().id()) {
+            // A panic was already printed, and callers got `Error::Disconnected`.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl ConnectionHandle {
+    pub fn has_stopped(&self) -> bool {
+        self.commands.is_closed()
+    }
+
+    pub fn subscribe(&self) {
+        self.send_command(Command::Subscribe);
+    }
+
+    pub fn wake(&self) {
+        self.send_command(Command::Wake);
+    }
+
+    /// Blocks until `call` completes, and returns its response if it is a request.
+    pub fn wait_for_call(&self, call: Call, deadline: Deadline) -> Result<Option<response::Kind>> {
+        let (reply, result) = sync_channel(1);
+        self.send_command(Command::Call { call, deadline: deadline.instant, reply });
+        match result.recv_timeout(deadline.compute_remaining_time()) {
+            Ok(result) => result,
+            Err(RecvTimeoutError::Disconnected) if !deadline.compute_remaining_time().is_zero() => {
+                Err(self.status.lock().failure.clone().unwrap_or(Error::Disconnected))
+            }
+            Err(_) => Err(deadline.build_error(self.status.lock().disconnect_reason.clone())),
+        }
+    }
+
+    fn send_command(&self, command: Command) {
+        // If the thread has ended, a call's caller notices that its reply channel is closed.
+        let _ = self.commands.send(command);
+    }
+}
+
+/// The end of a timeout that several calls share.
+#[derive(Clone, Copy)]
+pub struct Deadline {
+    instant: Instant,
+    timeout: Duration,
+}
+
+impl Deadline {
+    pub fn start(timeout: Duration) -> Self {
+        const CENTURY: Duration = Duration::from_hours(100 * 365 * 24);
+        Self { instant: Instant::now() + timeout.min(CENTURY), timeout }
+    }
+
+    pub fn compute_remaining_time(self) -> Duration {
+        self.instant.saturating_duration_since(Instant::now())
+    }
+
+    pub fn build_error(self, source: Option<DisconnectReason>) -> Error {
+        Error::Timeout { timeout: self.timeout, source }
+    }
+}
+
+/// Runs `future` on a thread with its own runtime, so that the app may or may not use tokio itself.
+pub fn spawn_network_thread<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> Result<JoinHandle<T>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let spawn_thread = |runtime: tokio::runtime::Runtime| {
+        std::thread::Builder::new().name("ruvo-connection".to_owned()).spawn(move || {
+            let output = runtime.block_on(future);
+            // A name lookup may still be blocking.
+            runtime.shutdown_background();
+            output
+        })
+    };
+    runtime.and_then(spawn_thread).map_err(|error| Error::Thread(error.into()))
+}
+
+struct PendingCall {
+    call: Call,
+    deadline: Instant,
+    reply: Reply,
+    /// The current session's request ID or check ID.
+    session_id: u64,
+}
+
+struct Worker {
+    shared: Arc<Shared>,
+    handle: ConnectionHandle,
+    inputs: UnboundedReceiver<Command>,
+    connector: Connector,
+    driver: Driver,
+    session: Session,
+    is_subscribed: bool,
+    calls: Vec<PendingCall>,
+}
+
+impl Worker {
+    async fn run(mut self) {
+        match self.run_steps().await {
+            Ok(()) => self.driver.close(&mut self.session).await,
+            // The session may hold sends that were rolled back, so it must not transmit again.
+            Err(error) => {
+                self.handle.status.lock().failure = Some(error.clone());
+                self.inputs.close();
+                self.shared.notify_listener(vec![Event::Stopped(error)]);
+            }
+        }
+    }
+
+    async fn run_steps(&mut self) -> Result<()> {
+        let mut timeout_at = None;
+        loop {
+            let (mut input, mut commands) = (StepInput::default(), Vec::new());
+            // Lets the runtime poll the socket even if the next step is due at once.
+            tokio::task::yield_now().await;
+            let sleep = timeout_at.map_or(MAX_SLEEP, |at: Instant| at.saturating_duration_since(Instant::now()));
+            let has_input = poll_fn(|context| match self.poll_inputs(context, &mut input, &mut commands) {
+                Poll::Pending if !sleep.is_zero() => Poll::Pending,
+                _ => Poll::Ready(()),
+            });
+            let _ = tokio::time::timeout(sleep, has_input).await;
+            for command in commands {
+                match command {
+                    Command::Call { call, deadline, reply } => {
+                        let session_id = start_call(&mut self.session, &call);
+                        self.is_subscribed |= matches!(call, Call::Sync);
+                        self.calls.push(PendingCall { call, deadline, reply, session_id });
+                    }
+                    Command::Subscribe => {
+                        self.is_subscribed = true;
+                        self.session.subscribe();
+                    }
+                    Command::Wake => {}
+                    Command::Decrypted(batch) => input.decrypted_batches.push(batch),
+                    Command::Close => return Ok(()),
+                }
+            }
+            timeout_at = self.step_device(input)?;
+        }
+    }
+
+    /// Collects every input that is ready.
+    fn poll_inputs(
+        &mut self,
+        context: &mut Context<'_>,
+        input: &mut StepInput,
+        commands: &mut Vec<Command>,
+    ) -> Poll<()> {
+        while let Poll::Ready(Some(command)) = self.inputs.poll_recv(context) {
+            commands.push(command);
+        }
+        while input.session_events.len() < MAX_STEP_EVENT_COUNT
+            && let Poll::Ready(event) = self.driver.poll_event(&mut self.session, context)
+        {
+            input.session_events.push(event);
+        }
+        input.session_events.extend(std::iter::from_fn(|| self.session.poll_event()));
+        if commands.is_empty() && input.session_events.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// Returns when the next step is due without an input.
+    fn step_device(&mut self, input: StepInput) -> Result<Option<Instant>> {
+        input.session_events.iter().for_each(|event| self.observe_event(event));
+        let shared = Arc::clone(&self.shared);
+        let mut device = shared.device.lock();
+        let result = device.step(&mut self.session, input, Instant::now()).and_then(|is_session_usable| {
+            if !is_session_usable {
+                self.restart_session(&mut device)?;
+            }
+            Ok(device.poll_timeout(Instant::now()))
+        });
+        for job in device.take_decryption_jobs() {
+            let handle = self.handle.clone();
+            rayon::spawn(move || handle.send_command(Command::Decrypted(job.run())));
+        }
+        let replies = if result.is_ok() { self.take_completed_calls(&device) } else { Vec::new() };
+        let events = device.take_events();
+        parking_lot::MutexGuard::unlock_fair(device);
+        shared.notify_listener(events);
+        for (reply, result) in replies {
+            let _ = reply.send(result.map(|()| None));
+        }
+        result
+    }
+
+    fn observe_event(&mut self, event: &SessionEvent) {
+        match event {
+            SessionEvent::LoggedIn(_) => self.handle.status.lock().disconnect_reason = None,
+            SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
+            SessionEvent::Disconnected(reason) => self.handle.status.lock().disconnect_reason = Some(reason.clone()),
+            SessionEvent::Response { request_id, result } => {
+                let is_answered = |pending: &mut PendingCall| {
+                    matches!(pending.call, Call::Request(_)) && pending.session_id == *request_id
+                };
+                for pending in self.calls.extract_if(.., is_answered) {
+                    let _ = pending.reply.send(result.clone().map_err(Error::from));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn restart_session(&mut self, device: &mut Device) -> Result<()> {
+        self.session = device.start_session(Instant::now())?;
+        self.driver = Driver::new(self.connector.clone());
+        if self.is_subscribed {
+            self.session.subscribe();
+        }
+        for pending in &mut self.calls {
+            pending.session_id = start_call(&mut self.session, &pending.call);
+        }
+        Ok(())
+    }
+
+    /// Also forgets the calls whose callers have timed out.
+    fn take_completed_calls(&mut self, device: &Device) -> Vec<(Reply, Result<()>)> {
+        let (now, mut replies) = (Instant::now(), Vec::new());
+        self.calls.retain(|pending| {
+            let is_complete = match &pending.call {
+                Call::Request(_) => Ok(false),
+                Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
+                Call::UploadIdle => Ok(device.is_upload_idle(&self.session)),
+                Call::Sync => Ok(device.is_synced(&self.session, pending.session_id)),
+            };
+            if matches!(is_complete, Ok(false)) {
+                return now < pending.deadline;
+            }
+            replies.push((pending.reply.clone(), is_complete.map(drop)));
+            false
+        });
+        replies
+    }
+}
+
+/// Returns the ID by which the session answers `call`.
+fn start_call(session: &mut Session, call: &Call) -> u64 {
+    match call {
+        Call::Request(kind) => session.send_request(kind.clone()),
+        Call::Sync => session.check_mailbox(),
+        Call::Acknowledgement(_) | Call::UploadIdle => 0,
+    }
+}

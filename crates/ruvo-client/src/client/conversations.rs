@@ -1,0 +1,89 @@
+//! Reads and changes conversations. Every call is local: a change takes effect at once and waits in the outbox.
+
+use bytes::Bytes;
+use ruvo_history::{Change, Content, ConversationId, Direction, Draft, Member, OperationId, Position, StateScope};
+use ruvo_protocol::{AccountId, Now};
+
+use super::Client;
+use crate::{Conversation, Message, Receipt, Result};
+
+impl Client {
+    /// Starts the direct conversation with `peer`, unless it exists. Its ID is the same on both sides.
+    pub fn open_direct_conversation(&self, peer: AccountId) -> Result<Receipt> {
+        self.submit_draft(Draft::OpenDirect { peer })
+    }
+
+    /// Creates a group of this account, which is its admin, and `members`.
+    pub fn create_group(&self, members: &[AccountId]) -> Result<Receipt> {
+        self.submit_draft(Draft::CreateGroup { members: members.to_vec() })
+    }
+
+    /// Sends a text. The receipt's `operation_id` is the message's ID.
+    pub fn send_text(&self, conversation_id: ConversationId, text: &str) -> Result<Receipt> {
+        self.submit(conversation_id, Change::Send(Content::from_text(text)))
+    }
+
+    /// Replaces the content of one of the account's messages by a text.
+    pub fn edit_text(&self, conversation_id: ConversationId, message_id: OperationId, text: &str) -> Result<Receipt> {
+        self.submit(conversation_id, Change::Edit { message_id, content: Content::from_text(text) })
+    }
+
+    /// Deletes one of the account's messages. Each device that applies it erases every revision from its files.
+    pub fn delete_message(&self, conversation_id: ConversationId, message_id: OperationId) -> Result<Receipt> {
+        self.submit(conversation_id, Change::Delete { message_id })
+    }
+
+    /// Makes any change: typed content, read markers, members, admins or app state.
+    pub fn submit(&self, conversation_id: ConversationId, change: Change) -> Result<Receipt> {
+        self.submit_draft(Draft::Change { conversation_id, change })
+    }
+
+    /// Makes all of `changes` or none, in one transaction, which is much faster than one call for each.
+    pub fn submit_batch(
+        &self,
+        conversation_id: ConversationId,
+        changes: impl IntoIterator<Item = Change>,
+    ) -> Result<Vec<Receipt>> {
+        self.submit_drafts(changes.into_iter().map(|change| Draft::Change { conversation_id, change }))
+    }
+
+    /// Returns all conversations, the one with the latest message first.
+    pub fn list_conversations(&self) -> Result<Vec<Conversation>> {
+        self.shared.device.lock().list_conversations()
+    }
+
+    /// Returns one conversation. An unknown one is an error, unless all of its operations may be in a gap.
+    pub fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation> {
+        self.shared.device.lock().get_conversation(conversation_id)
+    }
+
+    /// Returns the current members, by ascending account ID.
+    pub fn list_members(&self, conversation_id: ConversationId) -> Result<Vec<Member>> {
+        self.shared.device.lock().list_members(conversation_id)
+    }
+
+    /// Returns a page of at most `limit` messages in `direction`. It starts beyond `after`, which is usually the last
+    /// position of the previous page, or with `None` at that end of the history.
+    pub fn read_messages(
+        &self,
+        conversation_id: ConversationId,
+        direction: Direction,
+        after: Option<Position>,
+        limit: usize,
+    ) -> Result<Vec<Message>> {
+        self.shared.device.lock().read_messages(conversation_id, direction, after, limit)
+    }
+
+    /// Returns the value that [`Change::SetState`] wrote last, if any.
+    pub fn get_state(&self, conversation_id: ConversationId, scope: StateScope, key: &str) -> Result<Option<Bytes>> {
+        self.shared.device.lock().get_state(conversation_id, scope, key)
+    }
+
+    fn submit_draft(&self, draft: Draft) -> Result<Receipt> {
+        Ok(self.submit_drafts([draft])?.remove(0))
+    }
+
+    fn submit_drafts(&self, drafts: impl IntoIterator<Item = Draft>) -> Result<Vec<Receipt>> {
+        self.change_device(|device| device.submit(drafts, Now::read_system_clocks().wall_time_ms))
+    }
+}

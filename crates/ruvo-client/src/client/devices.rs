@@ -1,0 +1,166 @@
+//! Lists, adds and revokes the account's devices.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ruvo_protocol::wire::{
+    AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, Prekey, PutLinkRecord, request,
+    response,
+};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
+
+use super::Client;
+use super::connection::{Call, Deadline};
+use crate::crypto::identity::PublicKeys;
+use crate::profile::Membership;
+use crate::{DeviceInfo, Error, LinkCode, Result};
+
+/// The requests that [`Client::verify_accounts`] has in flight.
+const CONCURRENT_REQUEST_COUNT: usize = 32;
+
+impl Client {
+    /// Returns every device that the account ever had, oldest first, as of the last connection.
+    pub fn list_devices(&self) -> Result<Vec<DeviceInfo>> {
+        self.shared.device.lock().list_devices()
+    }
+
+    /// Adds the device that shows `code` to the account. It can then read everything that the account can. The call
+    /// may be repeated.
+    pub fn approve_link(&self, code: &LinkCode, timeout: Duration) -> Result<()> {
+        let deadline = Deadline::start(timeout);
+        let device_index = self.edit_own_list(deadline, |editor| editor.add_device(code.keys, &code.fallback_key))?;
+        let address = DeviceAddress { account_id: self.account_id(), device_index };
+        let record = code.seal_record(&Membership { address, ..self.membership });
+        self.send_request(request::Kind::PutLinkRecord(PutLinkRecord { link_id: code.link_id(), record }), deadline)
+            .map(drop)
+    }
+
+    /// Revokes a device of the account, which may be this one but not the last. The relay then refuses it, and senders
+    /// replace their keys when they learn of it. The call may be repeated.
+    pub fn revoke_device(&self, device_id: DeviceId, timeout: Duration) -> Result<()> {
+        let deadline = Deadline::start(timeout);
+        // After a device revokes itself, the relay closes its connection, perhaps before it answers.
+        self.fetch_device_list(self.account_id(), deadline)?;
+        match self.edit_own_list(deadline, |editor| editor.revoke_device(device_id)) {
+            Err(Error::DeviceRevoked) if device_id == self.device_id() => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Fails with [`Error::UnknownAccount`] unless all of `account_ids` exist. Call it before adding accounts that a
+    /// user typed, because operations for an account that does not exist are acknowledged without reaching anyone.
+    pub fn verify_accounts(&self, account_ids: &[AccountId], timeout: Duration) -> Result<()> {
+        let deadline = Deadline::start(timeout);
+        let verify_chunk = |account_ids: &[AccountId]| {
+            for &account_id in account_ids {
+                let known_version = self.shared.device.lock().load_device_list(account_id)?.version();
+                if known_version == 0 {
+                    self.fetch_device_list(account_id, deadline)?;
+                }
+            }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let chunks = account_ids.chunks(account_ids.len().div_ceil(CONCURRENT_REQUEST_COUNT).max(1));
+            let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || verify_chunk(chunk))).collect();
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
+    }
+
+    fn edit_own_list<T>(&self, deadline: Deadline, edit: impl FnOnce(&ListEditor<'_>) -> Result<T>) -> Result<T> {
+        edit(&ListEditor {
+            signer_index: Some(self.membership.address.device_index),
+            sign_text: &|text| self.shared.device.lock().identity().sign_text(text),
+            fetch_list: &|| self.fetch_device_list(self.account_id(), deadline),
+            send_request: &|kind| self.send_request(kind, deadline),
+        })
+    }
+
+    fn fetch_device_list(&self, account_id: AccountId, deadline: Deadline) -> Result<Arc<DeviceList>> {
+        let known_version = self.shared.device.lock().load_device_list(account_id)?.version();
+        let request = request::Kind::GetDeviceList(GetDeviceList { account_id: account_id.to_bytes(), known_version });
+        let entries = decode_list_entries(account_id, self.send_request(request, deadline))?;
+        let mut device = self.shared.device.lock();
+        device.extend_device_list(account_id, known_version, &entries)?;
+        device.load_device_list(account_id)
+    }
+
+    fn send_request(&self, kind: request::Kind, deadline: Deadline) -> Result<Option<response::Kind>> {
+        self.open_connection()?.wait_for_call(Call::Request(kind), deadline)
+    }
+}
+
+/// Changes an account's device list, as one of its devices or with its recovery key.
+pub(super) struct ListEditor<'a> {
+    /// `None` for the recovery key.
+    pub signer_index: Option<DeviceIndex>,
+    pub sign_text: &'a dyn Fn(&[u8]) -> [u8; 64],
+    pub fetch_list: &'a dyn Fn() -> Result<Arc<DeviceList>>,
+    pub send_request: &'a dyn Fn(request::Kind) -> Result<Option<response::Kind>>,
+}
+
+impl ListEditor<'_> {
+    /// Returns the index of the device with `keys`, after adding it if necessary.
+    pub fn add_device(&self, keys: PublicKeys, fallback_key: &Prekey) -> Result<DeviceIndex> {
+        loop {
+            let list = (self.fetch_list)()?;
+            if let Some(device) = list.active_devices().find(|device| PublicKeys::from(*device) == keys) {
+                return Ok(device.index);
+            }
+            let change =
+                DeviceListChange { add_device: Some(keys.to_wire()), ..list.prepare_change(self.signer_index) };
+            self.append_change(&list, &change, Some(fallback_key.clone()))?;
+        }
+    }
+
+    fn revoke_device(&self, device_id: DeviceId) -> Result<()> {
+        loop {
+            let list = (self.fetch_list)()?;
+            let device = list
+                .devices()
+                .iter()
+                .find(|device| device.id() == device_id)
+                .ok_or(Error::UnknownDevice { device_id })?;
+            if device.revoked {
+                return Ok(());
+            }
+            let change =
+                DeviceListChange { revoke_device_index: device.index.0, ..list.prepare_change(self.signer_index) };
+            self.append_change(&list, &change, None)?;
+        }
+    }
+
+    /// Also succeeds if another device changed the list first. The caller fetches the list again to find out.
+    fn append_change(&self, list: &DeviceList, change: &DeviceListChange, fallback_key: Option<Prekey>) -> Result<()> {
+        let entry = change.sign(self.sign_text);
+        list.clone().append(&entry)?;
+        match (self.send_request)(request::Kind::AppendDeviceList(AppendDeviceList {
+            entry: Some(entry),
+            fallback_key,
+        })) {
+            Err(Error::Refused(error))
+                if error.code() == ErrorCode::DeviceListConflict && (self.fetch_list)()?.version() > list.version() =>
+            {
+                Ok(())
+            }
+            result => result.map(drop),
+        }
+    }
+}
+
+/// Takes the entries out of the answer to `GetDeviceList`.
+pub(super) fn decode_list_entries(
+    account_id: AccountId,
+    response: Result<Option<response::Kind>>,
+) -> Result<Vec<DeviceListEntry>> {
+    match response {
+        Ok(Some(response::Kind::DeviceList(list))) => Ok(list.entries),
+        Ok(_) => Err(Error::InvalidResponse { name: "device list" }),
+        Err(Error::Refused(error)) if error.code() == ErrorCode::UnknownAccount => {
+            Err(Error::UnknownAccount { account_id })
+        }
+        Err(error) => Err(error),
+    }
+}

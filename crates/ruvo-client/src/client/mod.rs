@@ -1,0 +1,174 @@
+//! The public API: a device, and the thread that connects it.
+
+mod connection;
+mod conversations;
+mod devices;
+mod enrollment;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use connection::{Call, Connection, ConnectionHandle, Deadline};
+use parking_lot::Mutex;
+use ruvo_protocol::{AccountId, DeviceId};
+
+use crate::device::Device;
+use crate::profile::Membership;
+use crate::{Event, Receipt, Result};
+
+/// One device of an account. Any number of threads may share it.
+///
+/// Calls without a timeout use only the local store, and work offline. Calls with a timeout block until the relay has
+/// answered: they connect if necessary, and the client then stays connected until [`Self::disconnect`] or until it is
+/// dropped. It receives operations only after [`Self::connect`] or [`Self::sync`].
+pub struct Client {
+    // Declared first, so that its thread has ended when the store's lock is released.
+    connection: Mutex<Option<Connection>>,
+    shared: Arc<Shared>,
+    membership: Membership,
+    device_id: DeviceId,
+}
+
+type Listener = Arc<dyn Fn(Event) + Send + Sync>;
+
+/// What the app's threads share with the connection thread.
+struct Shared {
+    device: Mutex<Device>,
+    listener: Mutex<Option<Listener>>,
+}
+
+/// What [`Client::sync`] did and what remains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[non_exhaustive]
+pub struct SyncReport {
+    /// The operations that were newly applied during the call.
+    pub applied_count: u64,
+    /// The own operations that are not acknowledged.
+    pub pending_count: u64,
+    /// The operations that wait for a dependency.
+    pub buffered_count: u64,
+    /// Whether the relay reported missing envelopes during the call.
+    pub resync_required: bool,
+}
+
+impl Client {
+    fn new(device: Device) -> Self {
+        Self {
+            connection: Mutex::new(None),
+            membership: device.membership(),
+            device_id: device.identity().public_keys().device_id(),
+            shared: Arc::new(Shared { device: Mutex::new(device), listener: Mutex::new(None) }),
+        }
+    }
+
+    /// The ID by which other users address this account.
+    pub fn account_id(&self) -> AccountId {
+        self.membership.address.account_id
+    }
+
+    /// The ID by which the account's devices revoke this one.
+    pub fn device_id(&self) -> DeviceId {
+        self.device_id
+    }
+
+    /// Replaces the function that is told of changes. It runs on the thread that made the change, which is usually
+    /// the connection's, so it may read and submit but must not make a call with a timeout.
+    pub fn set_listener(&self, listener: impl Fn(Event) + Send + Sync + 'static) {
+        *self.shared.listener.lock() = Some(Arc::new(listener));
+    }
+
+    /// Starts to upload, receive and sync in the background, and returns at once. The client reconnects by itself,
+    /// until [`Event::Stopped`].
+    pub fn connect(&self) -> Result<()> {
+        self.open_connection().map(|connection| connection.subscribe())
+    }
+
+    /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox.
+    pub fn disconnect(&self) {
+        let connection = self.connection.lock().take();
+        drop(connection);
+    }
+
+    /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
+    /// devices. Whatever is done when it times out stays done.
+    pub fn sync(&self, timeout: Duration) -> Result<SyncReport> {
+        let old_counters = self.shared.device.lock().counters();
+        self.wait_for_call(Call::Sync, timeout)?;
+        let mut device = self.shared.device.lock();
+        Ok(SyncReport {
+            applied_count: device.counters().applied_count - old_counters.applied_count,
+            pending_count: device.count_pending_operations()?,
+            buffered_count: device.count_buffered_operations()?,
+            resync_required: device.counters().resync_count > old_counters.resync_count,
+        })
+    }
+
+    /// Waits until the operations of `receipt` are durable in every recipient's mailbox. After a timeout they stay in
+    /// the outbox, and are uploaded whenever the client is connected.
+    pub fn wait_for_acknowledgement(&self, receipt: &Receipt, timeout: Duration) -> Result<()> {
+        self.wait_for_call(Call::Acknowledgement(receipt.clone()), timeout)
+    }
+
+    /// Waits until the relay has accepted everything that the device can send, including keys for devices that its
+    /// last operations omitted. Call it before the app exits or is suspended.
+    pub fn flush(&self, timeout: Duration) -> Result<()> {
+        self.wait_for_call(Call::UploadIdle, timeout)
+    }
+
+    /// After [`Error::DeviceSuperseded`](crate::Error::DeviceSuperseded), makes this copy of the device replace the
+    /// other one at its next connection. It keeps its outbox and recovers what the other copy sent and received.
+    pub fn resume(&self) -> Result<()> {
+        self.disconnect();
+        self.change_device(Device::resume)
+    }
+
+    /// Makes the next sync compare this device's history with that of the account's other devices, and repair any
+    /// difference. It otherwise happens once a day.
+    pub fn schedule_history_audit(&self) -> Result<()> {
+        self.change_device(Device::schedule_audit)
+    }
+
+    fn wait_for_call(&self, call: Call, timeout: Duration) -> Result<()> {
+        let deadline = Deadline::start(timeout);
+        self.open_connection()?.wait_for_call(call, deadline).map(drop)
+    }
+
+    fn open_connection(&self) -> Result<ConnectionHandle> {
+        let mut slot = self.connection.lock();
+        let stopped_connection = slot.take_if(|connection| connection.handle().has_stopped());
+        let connection = match &mut *slot {
+            Some(connection) => connection,
+            None => slot.insert(Connection::start(Arc::clone(&self.shared))?),
+        };
+        let handle = connection.handle().clone();
+        // The stopped thread's listener may be waiting for the slot.
+        drop(slot);
+        drop(stopped_connection);
+        Ok(handle)
+    }
+
+    /// Runs a local change, and tells the connection and the listener about it.
+    fn change_device<T>(&self, change: impl FnOnce(&mut Device) -> Result<T>) -> Result<T> {
+        let (result, events) = {
+            let mut device = self.shared.device.lock();
+            (change(&mut device), device.take_events())
+        };
+        if let Some(connection) = &*self.connection.lock() {
+            connection.handle().wake();
+        }
+        self.shared.notify_listener(events);
+        result
+    }
+}
+
+impl Shared {
+    fn notify_listener(&self, events: Vec<Event>) {
+        let listener = self.listener.lock().clone();
+        for event in events {
+            tracing::debug!(?event);
+            if let Some(listener) = &listener {
+                listener(event);
+            }
+        }
+    }
+}

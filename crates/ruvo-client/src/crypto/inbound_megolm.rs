@@ -1,0 +1,79 @@
+//! Other devices' Megolm sessions.
+//!
+//! A mailbox delivers a sender's envelopes in order, so the stored ratchet advances past each applied message. The
+//! store thus holds no key for ciphertext that the device has already decrypted.
+
+use ruvo_protocol::DeviceAddress;
+use vodozemac::megolm::{InboundGroupSession, SessionConfig, SessionKey};
+
+use super::outbound_megolm::MAX_SESSION_AGE_MS;
+use crate::Result;
+use crate::store::{Store, decode_json, encode_json};
+use crate::wire::MegolmKey;
+
+/// Well beyond the time for which a sender uses a session.
+const KEY_LIFETIME_MS: u64 = 4 * MAX_SESSION_AGE_MS;
+
+/// Names a session. Its ID is scoped to the device that sent its key, so no device can claim another's session.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct InboundSessionId {
+    pub sender: DeviceAddress,
+    pub session_id: i64,
+}
+
+/// A loaded session.
+pub struct InboundSession {
+    /// The message index of the earliest key received. Messages from here to the ratchet's index are replays.
+    pub first_index: u32,
+    pub ratchet: InboundGroupSession,
+}
+
+impl InboundSessionId {
+    pub fn load(self, store: &Store) -> Result<Option<InboundSession>> {
+        let row: Option<(u32, Vec<u8>)> = store.query_optional(
+            "SELECT first_index, state FROM inbound_megolm_sessions
+             WHERE account_id = ? AND device_index = ? AND session_id = ?",
+            self.bind(),
+            |row| row.try_into(),
+        )?;
+        let Some((first_index, state)) = row else { return Ok(None) };
+        let ratchet = InboundGroupSession::from_pickle(decode_json("inbound Megolm session", &state)?);
+        Ok(Some(InboundSession { first_index, ratchet }))
+    }
+
+    pub fn save(self, store: &Store, session: &InboundSession, relay_time_ms: u64) -> Result<()> {
+        let (account_id, device_index, session_id) = self.bind();
+        store.execute(
+            "REPLACE INTO inbound_megolm_sessions (account_id, device_index, session_id, first_index, used_at_ms, state)
+             VALUES (?, ?, ?, ?, ?, ?)",
+            (account_id, device_index, session_id, session.first_index, relay_time_ms, encode_json(&session.ratchet.pickle())),
+        )?;
+        Ok(())
+    }
+
+    /// Discards the keys of the messages before `next_index`.
+    pub fn advance(self, store: &Store, next_index: u32, relay_time_ms: u64) -> Result<()> {
+        let Some(mut session) = self.load(store)? else { return Ok(()) };
+        session.ratchet.advance_to(next_index);
+        self.save(store, &session, relay_time_ms)
+    }
+
+    /// Returns the three parameters that select the session's rows.
+    pub fn bind(self) -> ([u8; 16], u32, i64) {
+        (self.sender.account_id.0, self.sender.device_index.0, self.session_id)
+    }
+}
+
+impl InboundSession {
+    /// Returns `None` if the key is malformed or its signature is invalid.
+    pub fn import(key: &MegolmKey) -> Option<Self> {
+        let ratchet = InboundGroupSession::new(&SessionKey::from_bytes(&key.key).ok()?, SessionConfig::version_1());
+        Some(Self { first_index: ratchet.first_known_index(), ratchet })
+    }
+}
+
+/// Deletes the sessions that their senders no longer use. The mailbox must be empty.
+pub fn delete_expired_sessions(store: &Store, relay_time_ms: u64) -> Result<()> {
+    let oldest_time_ms = relay_time_ms.saturating_sub(KEY_LIFETIME_MS);
+    store.execute("DELETE FROM inbound_megolm_sessions WHERE used_at_ms < ?", [oldest_time_ms]).map(drop)
+}

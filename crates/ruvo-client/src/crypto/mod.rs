@@ -1,0 +1,7 @@
+//! Keys and ratchets. Every primitive comes from vodozemac or RustCrypto; these modules store and select the sessions.
+
+pub mod identity;
+pub mod inbound_megolm;
+pub mod olm;
+pub mod outbound_megolm;
+pub mod sealing;

@@ -1,0 +1,193 @@
+//! Olm sessions: the authenticated channels between two devices that carry Megolm keys and sync messages.
+
+use prost::Message;
+use ruvo_protocol::DeviceAddress;
+use ruvo_protocol::wire::Prekey;
+use vodozemac::Curve25519PublicKey;
+use vodozemac::olm::{OlmMessage, Session, SessionConfig};
+
+use super::identity::{Identity, PublicKeys, verify_prekey};
+use crate::Result;
+use crate::store::{Store, bind_address, decode_json, encode_json};
+use crate::wire::{DeviceMessage, OlmCiphertext, device_message};
+
+/// The sessions kept per peer. Beyond it, the least recently used is deleted.
+const MAX_SESSION_COUNT_PER_PEER: u32 = 8;
+
+/// The stored sessions between this device and one peer.
+pub struct OlmChannel<'a> {
+    pub store: &'a Store,
+    pub own_address: DeviceAddress,
+    pub peer: DeviceAddress,
+}
+
+impl OlmChannel<'_> {
+    pub fn can_encrypt(&self) -> Result<bool> {
+        self.store.query_value(
+            "SELECT EXISTS (SELECT 1 FROM olm_sessions WHERE account_id = ? AND device_index = ? AND NOT is_retired)",
+            bind_address(self.peer),
+        )
+    }
+
+    /// Starts a session with a claimed prekey. Returns false if the peer did not sign it or it is a weak key.
+    pub fn create_session(&self, identity: &Identity, peer_keys: &PublicKeys, prekey: &Prekey) -> Result<bool> {
+        let identity_key = Curve25519PublicKey::from_bytes(peer_keys.identity_key);
+        let session = verify_prekey(peer_keys, prekey).and_then(|prekey| {
+            identity.account.create_outbound_session(SessionConfig::version_1(), identity_key, prekey).ok()
+        });
+        session.map_or(Ok(false), |session| self.insert_session(&session).map(|()| true))
+    }
+
+    /// Makes the existing sessions decrypt only, so that the next message to the peer starts a new one.
+    pub fn retire_sessions(&self) -> Result<()> {
+        let sql = "UPDATE olm_sessions SET is_retired = 1 WHERE account_id = ? AND device_index = ?";
+        self.store.execute(sql, bind_address(self.peer)).map(drop)
+    }
+
+    /// Encrypts with the most recently used session. Returns `None` if there is no usable one.
+    pub fn encrypt(&self, kind: device_message::Kind) -> Result<Option<OlmCiphertext>> {
+        let row: Option<(i64, Vec<u8>)> = self.store.query_optional(
+            "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? AND NOT is_retired
+             ORDER BY use_order DESC LIMIT 1",
+            bind_address(self.peer),
+            |row| row.try_into(),
+        )?;
+        let Some((id, state)) = row else { return Ok(None) };
+        let mut session = decode_session(&state)?;
+        let plaintext = DeviceMessage { route: encode_route(self.own_address, self.peer).into(), kind: Some(kind) };
+        let Ok(message) = session.encrypt(plaintext.encode_to_vec()) else {
+            // The peer sent a weak ratchet key.
+            return self.retire_sessions().map(|()| None);
+        };
+        self.update_session(id, &session)?;
+        let (message_type, ciphertext) = message.to_parts();
+        Ok(Some(OlmCiphertext { message_type: message_type as u32, ciphertext: ciphertext.into() }))
+    }
+
+    /// Returns the message if the peer encrypted it for this device and it was not decrypted before. A message that
+    /// starts a session consumes a one-time key, and `identity` is then saved.
+    pub fn decrypt(
+        &self,
+        identity: &mut Identity,
+        peer_keys: &PublicKeys,
+        ciphertext: &OlmCiphertext,
+    ) -> Result<Option<DeviceMessage>> {
+        let Ok(message) = OlmMessage::from_parts(ciphertext.message_type as usize, &ciphertext.ciphertext) else {
+            return Ok(None);
+        };
+        let plaintext = self.decrypt_message(identity, peer_keys, &message)?;
+        let message = plaintext.and_then(|plaintext| DeviceMessage::decode(bytes::Bytes::from(plaintext)).ok());
+        Ok(message.filter(|message| message.route == encode_route(self.peer, self.own_address)))
+    }
+
+    fn decrypt_message(
+        &self,
+        identity: &mut Identity,
+        peer_keys: &PublicKeys,
+        message: &OlmMessage,
+    ) -> Result<Option<Vec<u8>>> {
+        let rows: Vec<(i64, Vec<u8>)> = self.store.query_all(
+            "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? ORDER BY use_order DESC",
+            bind_address(self.peer),
+            |row| row.try_into(),
+        )?;
+        for (id, state) in rows {
+            let mut session = decode_session(&state)?;
+            if matches!(message, OlmMessage::PreKey(message) if message.session_keys() != session.session_keys()) {
+                continue;
+            }
+            match session.decrypt(message) {
+                Ok(plaintext) => return self.update_session(id, &session).map(|()| Some(plaintext)),
+                // A fallback key would accept the replay as a new session.
+                Err(_) if matches!(message, OlmMessage::PreKey(_)) => return Ok(None),
+                Err(_) => {}
+            }
+        }
+        let OlmMessage::PreKey(message) = message else { return Ok(None) };
+        let identity_key = Curve25519PublicKey::from_bytes(peer_keys.identity_key);
+        let Ok(result) = identity.account.create_inbound_session(SessionConfig::version_1(), identity_key, message)
+        else {
+            return Ok(None);
+        };
+        identity.save(self.store)?;
+        self.insert_session(&result.session)?;
+        Ok(Some(result.plaintext))
+    }
+
+    fn insert_session(&self, session: &Session) -> Result<()> {
+        let (account_id, device_index) = bind_address(self.peer);
+        self.store.execute(
+            "INSERT INTO olm_sessions (account_id, device_index, use_order, state) VALUES (?, ?, ?, ?)",
+            (account_id, device_index, self.find_next_use_order()?, encode_json(&session.pickle())),
+        )?;
+        self.store.execute(
+            "DELETE FROM olm_sessions WHERE id IN (SELECT id FROM olm_sessions WHERE account_id = ? AND device_index = ?
+             ORDER BY use_order DESC LIMIT -1 OFFSET ?)",
+            (account_id, device_index, MAX_SESSION_COUNT_PER_PEER),
+        )?;
+        Ok(())
+    }
+
+    fn update_session(&self, id: i64, session: &Session) -> Result<()> {
+        let parameters = (encode_json(&session.pickle()), self.find_next_use_order()?, id);
+        self.store.execute("UPDATE olm_sessions SET state = ?, use_order = ? WHERE id = ?", parameters).map(drop)
+    }
+
+    fn find_next_use_order(&self) -> Result<i64> {
+        self.store.query_value(
+            "SELECT coalesce(max(use_order), 0) + 1 FROM olm_sessions WHERE account_id = ? AND device_index = ?",
+            bind_address(self.peer),
+        )
+    }
+}
+
+/// Makes every session decrypt only. A restored store would otherwise reuse message keys.
+pub fn retire_all_sessions(store: &Store) -> Result<()> {
+    store.execute("UPDATE olm_sessions SET is_retired = 1", ()).map(drop)
+}
+
+fn decode_session(state: &[u8]) -> Result<Session> {
+    decode_json("Olm session", state).map(Session::from_pickle)
+}
+
+fn encode_route(sender: DeviceAddress, recipient: DeviceAddress) -> Vec<u8> {
+    let encode_address =
+        |address: DeviceAddress| [&address.account_id.0[..], &address.device_index.0.to_be_bytes()].concat();
+    [encode_address(sender), encode_address(recipient)].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_protocol::{AccountId, DeviceIndex};
+
+    use super::*;
+    use crate::store::tests::create_store;
+    use crate::wire::MegolmKey;
+
+    fn build_address(seed: u8) -> DeviceAddress {
+        DeviceAddress { account_id: AccountId([seed; 16]), device_index: DeviceIndex(1) }
+    }
+
+    #[test]
+    fn message_decrypts_once_and_only_on_its_route() {
+        let ((sender_store, _sender_directory), (recipient_store, _recipient_directory)) =
+            (create_store(), create_store());
+        let (sender, mut recipient) = (Identity::generate(0), Identity::generate(0));
+        let outbound = OlmChannel { store: &sender_store, own_address: build_address(1), peer: build_address(2) };
+        let inbound = OlmChannel { store: &recipient_store, own_address: build_address(2), peer: build_address(1) };
+        assert!(!outbound.create_session(&sender, &recipient.public_keys(), &sender.sign_fallback_key()).unwrap());
+        assert!(outbound.create_session(&sender, &recipient.public_keys(), &recipient.sign_fallback_key()).unwrap());
+        let encrypt_key = || outbound.encrypt(device_message::Kind::MegolmKey(MegolmKey::default())).unwrap();
+
+        let ciphertext = encrypt_key().unwrap();
+        assert!(inbound.decrypt(&mut recipient, &sender.public_keys(), &ciphertext).unwrap().is_some());
+        assert!(inbound.decrypt(&mut recipient, &sender.public_keys(), &ciphertext).unwrap().is_none());
+
+        // Another account lists the sender's identity key as its own.
+        let impostor = OlmChannel { peer: build_address(3), ..inbound };
+        assert!(impostor.decrypt(&mut recipient, &sender.public_keys(), &encrypt_key().unwrap()).unwrap().is_none());
+
+        outbound.retire_sessions().unwrap();
+        assert!(encrypt_key().is_none());
+    }
+}

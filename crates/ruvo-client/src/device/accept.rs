@@ -1,0 +1,98 @@
+//! Decides which received operations are authentic, and applies them.
+
+use rayon::prelude::*;
+use ruvo_history::{AuthenticOperation, Lane, Operation, OperationError};
+use ruvo_protocol::DeviceAddress;
+
+use super::Device;
+use crate::Result;
+use crate::store::{bind_address, read_address};
+
+/// The unverified operations that are loaded at once.
+const VERIFICATION_PAGE_LENGTH: u32 = 256;
+
+/// An operation, or the reason why it is malformed, with the device that sent it.
+pub(super) type SuppliedOperation = (DeviceAddress, Result<Operation, OperationError>);
+
+impl Device {
+    /// Returns the authentic operations and reports the others. An operation that needs its author's signature waits
+    /// in the store until the author's device list is known.
+    pub(super) fn authenticate_operations(
+        &mut self,
+        supplied_operations: Vec<SuppliedOperation>,
+    ) -> Result<Vec<AuthenticOperation>> {
+        let account_id = self.account_id();
+        let (mut results, mut signed_operations) = (Vec::with_capacity(supplied_operations.len()), Vec::new());
+        for (supplier, operation) in supplied_operations {
+            match operation {
+                Ok(operation) if operation.requires_signature(account_id, supplier.account_id) => {
+                    let author = operation.header.device();
+                    match self.directory.resolve_device(&self.store, author)? {
+                        Some(list) => {
+                            let signing_key = list.find_device(author.device_index).map(|device| device.signing_key);
+                            signed_operations.push((supplier, operation, signing_key));
+                        }
+                        None => self.keep_unverified(supplier, &operation)?,
+                    }
+                }
+                operation => results.push((
+                    supplier,
+                    operation.and_then(|operation| operation.authenticate(account_id, supplier.account_id, |_| None)),
+                )),
+            }
+        }
+        if !signed_operations.is_empty() {
+            results.par_extend(signed_operations.into_par_iter().map(|(supplier, operation, signing_key)| {
+                (supplier, operation.authenticate(account_id, supplier.account_id, |_| signing_key))
+            }));
+        }
+        let report_failure = |(supplier, result): (_, Result<_, OperationError>)| {
+            result.map_err(|error| self.report_invalid_envelope(supplier, error)).ok()
+        };
+        Ok(results.into_iter().filter_map(report_failure).collect())
+    }
+
+    pub(super) fn apply_operations(&mut self, operations: Vec<AuthenticOperation>) -> Result<()> {
+        if operations.is_empty() {
+            return Ok(());
+        }
+        if operations.iter().any(|operation| operation.operation().header.payload.lane == Lane::Control) {
+            self.history.mark_control_operation();
+        }
+        self.history.run(&self.store, |history| history.apply(operations))
+    }
+
+    /// Verifies the waiting operations whose author's device list has arrived, and requests the other lists.
+    pub(super) fn retry_verification(&mut self) -> Result<()> {
+        let sql = "SELECT DISTINCT account_id, device_index FROM unverified_operations";
+        for author in self.store.query_all::<_, Vec<_>>(sql, (), read_address)? {
+            while self.directory.resolve_device(&self.store, author)?.is_some()
+                && let operations = self.take_unverified(author)?
+                && !operations.is_empty()
+            {
+                self.apply_recovered_operations(operations)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_unverified(&self, supplier: DeviceAddress, operation: &Operation) -> Result<()> {
+        let (author, supplier) = (bind_address(operation.header.device()), bind_address(supplier));
+        self.store.execute(
+            "INSERT INTO unverified_operations (account_id, device_index, supplier_account_id, supplier_device_index, operation)
+             VALUES (?, ?, ?, ?, ?)",
+            (author.0, author.1, supplier.0, supplier.1, &operation.encode()[..]),
+        )?;
+        Ok(())
+    }
+
+    fn take_unverified(&self, author: DeviceAddress) -> Result<Vec<SuppliedOperation>> {
+        self.store.query_all(
+            "DELETE FROM unverified_operations
+             WHERE id IN (SELECT id FROM unverified_operations WHERE account_id = ? AND device_index = ? LIMIT ?)
+             RETURNING supplier_account_id, supplier_device_index, operation",
+            (author.account_id.0, author.device_index.0, VERIFICATION_PAGE_LENGTH),
+            |row| Ok((read_address(row)?, Operation::decode(row.get::<_, Vec<u8>>(2)?.into()))),
+        )
+    }
+}

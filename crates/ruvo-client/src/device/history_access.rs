@@ -1,0 +1,74 @@
+//! Runs the merge engine on the device's store, and collects what it changes.
+
+use std::collections::BTreeSet;
+
+use ruvo_history::{Conflict, ConversationId, History, HistoryError, LocalDevice, MembershipCache};
+
+use crate::Result;
+use crate::history_store::SqliteHistoryStore;
+use crate::store::Store;
+
+/// What the merge engine keeps between calls.
+pub struct HistoryAccess {
+    local_device: LocalDevice,
+    membership_cache: MembershipCache,
+    changes: HistoryChanges,
+}
+
+/// The sum of the changes of several calls.
+#[derive(Default)]
+pub struct HistoryChanges {
+    pub applied_count: u64,
+    pub conversations: BTreeSet<ConversationId>,
+    pub conflicts: Vec<Conflict>,
+    pub has_erased_content: bool,
+    /// Whether the account may have a new correspondent.
+    pub has_control_operation: bool,
+}
+
+impl HistoryAccess {
+    pub fn new(local_device: LocalDevice) -> Self {
+        Self { local_device, membership_cache: MembershipCache::default(), changes: HistoryChanges::default() }
+    }
+
+    pub fn run<T>(
+        &mut self,
+        store: &Store,
+        call: impl FnOnce(&mut History<'_>) -> Result<T, HistoryError>,
+    ) -> Result<T> {
+        let mut history_store = SqliteHistoryStore::new(store.connection());
+        let mut history = History::new(&mut history_store, &mut self.membership_cache, self.local_device);
+        let value = call(&mut history)?;
+        let changes = history.take_changes();
+        self.changes.applied_count += changes.applied_count;
+        self.changes.conversations.extend(changes.conversations);
+        self.changes.conflicts.extend(changes.conflicts);
+        self.changes.has_erased_content |= changes.has_erased_content;
+        self.changes.has_control_operation |= !changes.memberships.is_empty();
+        Ok(value)
+    }
+
+    /// Records a change that the engine does not see, such as an acknowledgement.
+    pub fn mark_changed(&mut self, conversation_id: ConversationId) {
+        self.changes.conversations.insert(conversation_id);
+    }
+
+    /// Records that an operation of the control lane was added, with which every direct conversation starts.
+    pub fn mark_control_operation(&mut self) {
+        self.changes.has_control_operation = true;
+    }
+
+    pub fn take_changes(&mut self) -> HistoryChanges {
+        std::mem::take(&mut self.changes)
+    }
+
+    pub fn set_incarnation(&mut self, incarnation: u64) {
+        self.local_device.incarnation = incarnation;
+    }
+
+    /// Discards the effects of a rolled-back transaction.
+    pub fn reset(&mut self, incarnation: u64) {
+        self.set_incarnation(incarnation);
+        self.take_changes();
+    }
+}

@@ -1,0 +1,204 @@
+//! Megolm encryption for an audience, and the delivery of its key to each device, including omitted ones.
+
+use std::sync::Arc;
+
+use prost::Message;
+use ruvo_history::Operation;
+use ruvo_protocol::wire::{DeviceHeader, Recipient, Send, SendResult};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceList};
+use ruvo_session::Session;
+
+use super::Device;
+use crate::Result;
+use crate::crypto::outbound_megolm::{OutboundSession, record_key_share};
+use crate::wire::{MegolmKey, OperationBatch, body, device_message};
+
+/// The key headers of one send. With a full body and 5,000 recipients, it stays far below `MAX_SEND_BYTES`.
+const MAX_HEADER_BYTES_PER_SEND: usize = 1 << 20;
+
+/// An audience for which the device can encrypt at once.
+pub struct PreparedAudience {
+    pub account_ids: Arc<[AccountId]>,
+    pub megolm: OutboundSession,
+    /// Without headers, and without accounts that do not exist.
+    recipients: Vec<Recipient>,
+    /// The devices that lack the key, by index into `recipients`.
+    keyless_devices: Vec<(usize, Vec<DeviceAddress>)>,
+}
+
+/// A row of `backfills`.
+struct Backfill {
+    account_id: AccountId,
+    known_version: u32,
+    current_version: u32,
+    key: MegolmKey,
+}
+
+impl Device {
+    /// Returns `None` until the device lists and prekeys that this requests have arrived.
+    pub(super) fn prepare_audience(
+        &mut self,
+        session: &mut Session,
+        account_ids: Arc<[AccountId]>,
+    ) -> Result<Option<PreparedAudience>> {
+        let mut lists = Vec::with_capacity(account_ids.len());
+        for &account_id in account_ids.iter() {
+            lists.push(self.directory.resolve_list(&self.store, account_id, 1)?);
+        }
+        let Some(lists) = lists.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
+
+        let megolm = OutboundSession::load_or_create(&self.store, &account_ids, self.relay_time_ms)?;
+        let mut audience =
+            PreparedAudience { account_ids, megolm, recipients: Vec::new(), keyless_devices: Vec::new() };
+        let mut is_ready = true;
+        for list in lists.iter().filter(|list| list.version() > 0) {
+            let mut peers = self.list_peers(list);
+            peers.retain(|peer| !audience.megolm.has_key(*peer));
+            if !peers.is_empty() {
+                is_ready &= self.prepare_channels(session, &peers)?;
+                audience.keyless_devices.push((audience.recipients.len(), peers));
+            }
+            audience.recipients.push(build_recipient(list, Vec::new(), false));
+        }
+        Ok(is_ready.then_some(audience))
+    }
+
+    /// Encrypts and queues `operations`, and returns the send's sequence. The caller saves `audience.megolm`.
+    pub(super) fn send_operations(
+        &mut self,
+        session: &mut Session,
+        audience: &mut PreparedAudience,
+        operations: &[Operation],
+    ) -> Result<u64> {
+        let key = audience.megolm.export_key();
+        let recipients = self.attach_key_headers(session, audience, &key)?;
+        let plaintext = OperationBatch { operations: operations.iter().map(Operation::encode).collect() };
+        let ciphertext = audience.megolm.encrypt(&plaintext.encode_to_vec());
+        self.queue_send(session, recipients, Some(body::Kind::Megolm(ciphertext)), Some(&key))
+    }
+
+    /// Returns the recipients with their key headers. Headers that do not fit go ahead, in sends without a body.
+    fn attach_key_headers(
+        &mut self,
+        session: &mut Session,
+        audience: &mut PreparedAudience,
+        next_key: &MegolmKey,
+    ) -> Result<Vec<Recipient>> {
+        let mut recipients = audience.recipients.clone();
+        if audience.keyless_devices.is_empty() {
+            return Ok(recipients);
+        }
+        // An incomplete send may have omitted one of the devices, which must be able to read it before this one.
+        let earliest_key = self.store.query_optional(
+            "SELECT megolm_key FROM sends WHERE session_id = ? AND megolm_key NOT NULL ORDER BY send_sequence LIMIT 1",
+            [audience.megolm.id()],
+            |row| row.get::<_, Vec<u8>>(0),
+        )?;
+        let key = earliest_key.map_or_else(|| next_key.clone(), |key| MegolmKey { key: key.into(), ..*next_key });
+
+        let mut header_bytes = 0;
+        for (index, peers) in std::mem::take(&mut audience.keyless_devices) {
+            if header_bytes > MAX_HEADER_BYTES_PER_SEND {
+                let early_recipients =
+                    recipients.iter_mut().filter(|recipient| !recipient.headers.is_empty()).map(|recipient| {
+                        let headers = std::mem::take(&mut recipient.headers);
+                        Recipient { headers, explicit_devices: true, ..recipient.clone() }
+                    });
+                self.queue_send(session, early_recipients.collect(), None, Some(&key))?;
+                header_bytes = 0;
+            }
+            recipients[index].headers = self.encrypt_key(&key, &peers)?;
+            header_bytes += recipients[index].encoded_len();
+        }
+        Ok(recipients)
+    }
+
+    /// Returns a header for each of `peers` that is reachable, and records that it has the key.
+    fn encrypt_key(&self, key: &MegolmKey, peers: &[DeviceAddress]) -> Result<Vec<DeviceHeader>> {
+        let mut headers = Vec::new();
+        for &peer in peers {
+            if let Some(ciphertext) = self.open_channel(peer).encrypt(device_message::Kind::MegolmKey(key.clone()))? {
+                record_key_share(&self.store, key.session_id, peer)?;
+                headers.push(DeviceHeader {
+                    device_index: peer.device_index.0,
+                    header: ciphertext.encode_to_vec().into(),
+                });
+            }
+        }
+        Ok(headers)
+    }
+
+    /// Records which devices did not get the key of a completed send: those that the sender did not know, or all that
+    /// had a header if the relay refused it.
+    pub(super) fn plan_backfills(&mut self, send: &Send, result: &SendResult) -> Result<()> {
+        for recipient in &send.recipients {
+            let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) else { continue };
+            let outdated = result.recipients.iter().find(|outdated| outdated.account_id == recipient.account_id);
+            let (known_version, current_version) = match outdated {
+                Some(outdated) => (recipient.device_list_version, outdated.device_list_version),
+                None if result.refusal.is_some() && !recipient.headers.is_empty() => (0, recipient.device_list_version),
+                None => continue,
+            };
+            self.directory.resolve_list(&self.store, account_id, current_version)?;
+            self.store.execute(
+                "INSERT INTO backfills (account_id, known_version, current_version, session_id, send_sequence, megolm_key)
+                 SELECT ?, ?, ?, session_id, send_sequence, megolm_key FROM sends
+                 WHERE send_sequence = ? AND megolm_key NOT NULL
+                 ON CONFLICT DO UPDATE SET
+                     known_version = min(known_version, excluded.known_version),
+                     current_version = max(current_version, excluded.current_version),
+                     megolm_key = iif(excluded.send_sequence < send_sequence, excluded.megolm_key, megolm_key),
+                     send_sequence = min(send_sequence, excluded.send_sequence)",
+                (account_id.0, known_version, current_version, send.send_sequence),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Sends omitted devices the keys of the bodies that they already have.
+    pub(super) fn upload_backfills(&mut self, session: &mut Session) -> Result<()> {
+        let backfills: Vec<Backfill> = self.store.query_all(
+            "SELECT account_id, known_version, current_version, session_id, megolm_key FROM backfills ORDER BY send_sequence",
+            (),
+            |row| {
+                let key = MegolmKey { session_id: row.get(3)?, key: row.get::<_, Vec<u8>>(4)?.into() };
+                Ok(Backfill { account_id: AccountId(row.get(0)?), known_version: row.get(1)?, current_version: row.get(2)?, key })
+            },
+        )?;
+        for Backfill { account_id, known_version, current_version, key } in backfills {
+            let Some(list) = self.directory.resolve_list(&self.store, account_id, current_version)? else { continue };
+            let mut peers = self.list_peers(&list);
+            peers.retain(|peer| peer.device_index.0 > known_version);
+            if !self.session_state.send_window.has_room_for_operation(session)
+                || !self.prepare_channels(session, &peers)?
+            {
+                continue;
+            }
+            let headers = self.encrypt_key(&key, &peers)?;
+            if !headers.is_empty() {
+                self.queue_send(session, vec![build_recipient(&list, headers, true)], None, None)?;
+            }
+            self.store.execute(
+                "DELETE FROM backfills WHERE account_id = ? AND session_id = ?",
+                (account_id.0, key.session_id),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Makes the stored sends undecryptable, because one may contain erased text and a retry needs the same bytes. A
+    /// device that they omitted recovers through sync instead.
+    pub(super) fn discard_backfill_keys(&mut self) -> Result<()> {
+        self.store.execute("DELETE FROM backfills WHERE session_id IN (SELECT session_id FROM sends)", ())?;
+        self.store.execute("UPDATE sends SET megolm_key = NULL WHERE megolm_key NOT NULL", ()).map(drop)
+    }
+}
+
+pub(super) fn build_recipient(list: &DeviceList, headers: Vec<DeviceHeader>, explicit_devices: bool) -> Recipient {
+    Recipient {
+        account_id: list.account_id().to_bytes(),
+        device_list_version: list.version(),
+        headers,
+        explicit_devices,
+    }
+}

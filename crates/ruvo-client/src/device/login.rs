@@ -1,0 +1,109 @@
+//! Sessions and incarnations: logging in, and recovering from the discovery that the store or the shard was restored.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use ruvo_protocol::ClientConfig;
+use ruvo_protocol::wire::{ErrorCode, Welcome};
+use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReason};
+
+use super::{Device, SessionState};
+use crate::crypto::{olm, outbound_megolm};
+use crate::directory::Directory;
+use crate::profile::Incarnation;
+use crate::{Error, Event, Result};
+
+/// Bounds the memory of a catch-up, and keeps several batches in its pipeline.
+const CREDIT_BYTES: u64 = 8 << 20;
+
+/// Returns the settings of the SDK's sessions.
+pub fn build_session_config(config: &ClientConfig) -> Arc<SessionConfig> {
+    Arc::new(SessionConfig::new(config, SessionOptions { credit_bytes: CREDIT_BYTES, ..SessionOptions::default() }))
+}
+
+impl Device {
+    /// Starts a session from the stored state, and abandons any earlier one. It does not subscribe to the mailbox.
+    pub fn start_session(&mut self, now: Instant) -> Result<Session> {
+        self.session_state = SessionState::default();
+        self.directory = Directory::default();
+        let incarnation = &self.progress.incarnation;
+        let credentials = Credentials {
+            replaced_incarnation: incarnation.replaced_id,
+            epoch: incarnation.epoch,
+            confirmed_sequence: incarnation.confirmed_sequence,
+            confirmed_send_id: incarnation.confirmed_send_id,
+            cursor: self.progress.cursor.map(|cursor| cursor.to_wire(self.config.cluster_id)),
+            subscribe: false,
+            ..Credentials::new(self.identity.build_login(self.address()), incarnation.id)
+        };
+        let mut session = Session::new(build_session_config(&self.config), credentials, now, rand::random());
+        self.requeue_sends(&mut session)?;
+        session.prefer_addresses(self.progress.replica_addresses.clone());
+        session.connect(now);
+        Ok(session)
+    }
+
+    /// Makes this copy of the device replace the one that superseded it, if any. There must be no session.
+    pub fn resume(&mut self) -> Result<()> {
+        self.run_transaction(|device| match device.progress.superseding_incarnation.take() {
+            Some(incarnation) => device.handle_restore(incarnation),
+            None => Ok(()),
+        })
+    }
+
+    pub(super) fn handle_welcome(&mut self, welcome: Welcome) -> Result<()> {
+        self.progress.incarnation.epoch = Some(welcome.epoch);
+        self.progress.incarnation.replaced_id = 0;
+        self.progress.replica_addresses = welcome.replica_addresses;
+        self.progress.replica_addresses.sort();
+        self.session_state.one_time_key_count = welcome.one_time_key_count as usize;
+        self.session_state.requests.must_check_prekeys = true;
+        self.session_state.inbox.restart_catch_up();
+        self.events.push(Event::Connected);
+        self.handle_own_list_version(welcome.device_list_version)
+    }
+
+    pub(super) fn handle_own_list_version(&mut self, version: u32) -> Result<()> {
+        self.directory.resolve_list(&self.store, self.account_id(), version).map(drop)
+    }
+
+    /// Prepares the next session, or returns the error with which the connection ends once this is committed.
+    pub(super) fn handle_stop(&mut self, reason: StopReason) -> Result<Option<Error>> {
+        let incarnation = self.progress.incarnation.id;
+        match reason {
+            StopReason::CloneDetected { .. } => self.handle_restore(incarnation)?,
+            StopReason::EpochChanged { .. } => {
+                self.start_incarnation(incarnation)?;
+                // The mailbox's sequences start again, and a device without a cursor gets no `ResyncRequired`.
+                self.progress.olm_sequence = self.progress.stored_sequence();
+                self.open_unbounded_gap(false)?;
+            }
+            StopReason::Refused(error) if error.code() == ErrorCode::DeviceSuperseded => {
+                self.progress.superseding_incarnation = Some(error.current_incarnation);
+                return Ok(Some(error.into()));
+            }
+            reason => return Ok(Some(reason.into())),
+        }
+        Ok(None)
+    }
+
+    fn handle_restore(&mut self, replaced_incarnation: u64) -> Result<()> {
+        self.events.push(Event::RestoreDetected);
+        self.start_incarnation(replaced_incarnation)?;
+        self.open_unbounded_gap(true)
+    }
+
+    /// Abandons everything that another copy of the store may also have used: send sequences, dots, sending ratchets
+    /// and one-time keys.
+    pub(super) fn start_incarnation(&mut self, replaced_incarnation: u64) -> Result<()> {
+        self.progress.incarnation = Incarnation::generate(replaced_incarnation);
+        self.history.set_incarnation(self.progress.incarnation.id);
+        olm::retire_all_sessions(&self.store)?;
+        outbound_megolm::delete_all_sessions(&self.store)?;
+        self.identity.confirm_publication();
+        self.identity.save(&self.store)?;
+        self.store.execute("DELETE FROM sends", ())?;
+        self.restart_sync_exchanges()?;
+        self.reissue_outbox()
+    }
+}

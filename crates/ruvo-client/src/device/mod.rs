@@ -1,0 +1,203 @@
+//! The device's state machine. It uses its store, but no socket, thread or clock.
+//!
+//! The caller owns the [`Session`](ruvo_session::Session) and its transport. After each round of inputs it calls
+//! [`Device::step`], which handles them in one transaction. The session transmits nothing during the call, so no send
+//! and no acknowledgement leaves before the state behind it is durable.
+
+mod accept;
+mod decryption;
+mod download;
+mod history_access;
+mod key_distribution;
+mod login;
+mod outbox;
+mod query;
+mod requests;
+mod sends;
+mod step;
+mod sync;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+pub use decryption::DecryptedBatch;
+use download::Inbox;
+use history_access::HistoryAccess;
+pub use login::build_session_config;
+pub use outbox::Receipt;
+pub use query::{Conversation, DeviceInfo, Message, MessageState};
+use requests::Requests;
+use ruvo_history::LocalDevice;
+use ruvo_protocol::wire::DeviceListEntry;
+use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceList};
+use sends::SendWindow;
+pub use step::{Counters, StepInput};
+pub use sync::open_enrollment_gap;
+
+use crate::crypto::identity::Identity;
+use crate::crypto::olm::OlmChannel;
+use crate::directory::{Directory, list_active_addresses};
+use crate::profile::{Membership, Progress};
+use crate::store::Store;
+use crate::{Event, Result};
+
+/// A device of an account, with its store.
+pub struct Device {
+    store: Store,
+    config: ClientConfig,
+    membership: Membership,
+    identity: Identity,
+    progress: Progress,
+    directory: Directory,
+    history: HistoryAccess,
+    session_state: SessionState,
+    /// The relay's wall clock at the start of the current step.
+    relay_time_ms: u64,
+    counters: Counters,
+    /// The events of committed transactions, followed by those of the open one.
+    events: Vec<Event>,
+    /// Whether the write-ahead log may contain erased text.
+    must_truncate_log: bool,
+    refusals: outbox::Refusals,
+}
+
+/// What the device keeps in memory about its current session. A new session starts again from the store.
+#[derive(Default)]
+struct SessionState {
+    inbox: Inbox,
+    requests: Requests,
+    send_window: SendWindow,
+    sync: sync::SyncState,
+    /// The relay's count at login, adjusted for later publications.
+    one_time_key_count: usize,
+    /// The devices for which the relay had no valid prekey. They get no keys, and so start a sync if they exist.
+    unreachable_devices: BTreeSet<DeviceAddress>,
+    /// Whether the last step stopped at a limit on its duration.
+    has_more_work: bool,
+}
+
+impl Device {
+    pub fn open(store: Store, config: ClientConfig, membership: Membership) -> Result<Self> {
+        let progress = Progress::load(&store)?;
+        Ok(Self {
+            identity: Identity::load(&store)?,
+            history: HistoryAccess::new(LocalDevice {
+                address: membership.address,
+                incarnation: progress.incarnation.id,
+            }),
+            store,
+            config,
+            membership,
+            progress,
+            directory: Directory::default(),
+            session_state: SessionState::default(),
+            relay_time_ms: 0,
+            counters: Counters::default(),
+            events: Vec::new(),
+            must_truncate_log: false,
+            refusals: outbox::Refusals::default(),
+        })
+    }
+
+    pub fn config(&self) -> &ClientConfig {
+        &self.config
+    }
+
+    pub fn membership(&self) -> Membership {
+        self.membership
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Returns the events since the last call.
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Returns the stored device list of `account_id`, which has version 0 if there is none.
+    pub fn load_device_list(&mut self, account_id: AccountId) -> Result<Arc<DeviceList>> {
+        self.directory.load_list(&self.store, account_id)
+    }
+
+    /// Verifies and stores the entries that follow `known_version` in the device list of `account_id`.
+    pub fn extend_device_list(
+        &mut self,
+        account_id: AccountId,
+        known_version: u32,
+        entries: &[DeviceListEntry],
+    ) -> Result<()> {
+        self.run_transaction(|device| {
+            device.directory.append_entries(&device.store, account_id, known_version, entries)
+        })
+    }
+
+    fn address(&self) -> DeviceAddress {
+        self.membership.address
+    }
+
+    fn account_id(&self) -> AccountId {
+        self.address().account_id
+    }
+
+    fn open_channel(&self, peer: DeviceAddress) -> OlmChannel<'_> {
+        OlmChannel { store: &self.store, own_address: self.address(), peer }
+    }
+
+    /// Returns the active devices in `list`, without this one.
+    fn list_peers(&self, list: &DeviceList) -> Vec<DeviceAddress> {
+        list_active_addresses(list).filter(|address| *address != self.address()).collect()
+    }
+
+    /// Runs `change` atomically and durably. After a failure the device again matches its store, but not its session.
+    fn run_transaction<T>(&mut self, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let (old_progress, old_counters, old_event_count) = (self.progress.clone(), self.counters, self.events.len());
+        self.store.execute("BEGIN", ())?;
+        let result = change(self).and_then(|value| {
+            self.absorb_history_changes()?;
+            if self.progress != old_progress {
+                self.progress.save(&self.store)?;
+            }
+            self.store.execute("COMMIT", ()).map(|_| value)
+        });
+        if result.is_err() {
+            self.history.reset(old_progress.incarnation.id);
+            (self.progress, self.counters) = (old_progress, old_counters);
+            self.events.truncate(old_event_count);
+            self.directory.clear_cache();
+            // SQLite has already rolled back after some errors, such as a full disk.
+            if !self.store.connection().is_autocommit() {
+                self.store.execute("ROLLBACK", ())?;
+            }
+            self.identity = Identity::load(&self.store)?;
+        }
+        // During a catch-up, one truncation at its end serves all of its deletes.
+        if self.must_truncate_log && self.session_state.inbox.is_drained() {
+            match self.store.truncate_log() {
+                Ok(()) => self.must_truncate_log = false,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot truncate the write-ahead log; the next transaction retries")
+                }
+            }
+        }
+        result
+    }
+
+    /// Reacts to what the history's calls in this transaction have changed.
+    fn absorb_history_changes(&mut self) -> Result<()> {
+        let changes = self.history.take_changes();
+        self.counters.applied_count += changes.applied_count;
+        if changes.has_erased_content {
+            self.must_truncate_log = true;
+            self.discard_backfill_keys()?;
+        }
+        if changes.has_control_operation {
+            self.invalidate_recovery_record();
+        }
+        self.session_state.sync.changed_conversations.extend(&changes.conversations);
+        self.events.extend(changes.conversations.into_iter().map(Event::ConversationChanged));
+        self.events.extend(changes.conflicts.into_iter().map(Event::Conflict));
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! One round of the state machine: inputs, then the work that they make possible, in one transaction.
+
+use std::time::Instant;
+
+use ruvo_session::{Event as SessionEvent, Session};
+
+use super::{DecryptedBatch, Device};
+use crate::{Error, Event, Result};
+
+/// The inputs since the last step.
+#[derive(Default)]
+pub struct StepInput {
+    /// All events that the session has produced.
+    pub session_events: Vec<SessionEvent>,
+    pub decrypted_batches: Vec<DecryptedBatch>,
+}
+
+/// Totals since the device was opened.
+#[derive(Clone, Copy, Default)]
+pub struct Counters {
+    pub applied_count: u64,
+    pub resync_count: u64,
+}
+
+/// Why the current session ends.
+pub(super) enum SessionEnd {
+    NewIncarnation,
+    Failure(Error),
+}
+
+impl Device {
+    /// Handles `input` and continues all pending work. Returns false if the caller must start a new session. After an
+    /// error the caller must drop `session` without transmitting.
+    pub fn step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<bool> {
+        self.relay_time_ms = session.estimate_relay_time_ms(now).unwrap_or(self.relay_time_ms);
+        self.session_state.has_more_work = false;
+        match self.run_transaction(|device| device.run_step(session, input, now))? {
+            None => Ok(true),
+            Some(SessionEnd::NewIncarnation) => Ok(false),
+            Some(SessionEnd::Failure(error)) => Err(error),
+        }
+    }
+
+    /// Returns when the next step is due if there is no input.
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        if self.session_state.has_more_work {
+            return Some(now);
+        }
+        let review_at = self.session_state.sync.next_review_at.filter(|review_at| *review_at > now);
+        [self.session_state.inbox.stall_deadline(), review_at].into_iter().flatten().min()
+    }
+
+    /// Whether the relay has accepted everything that the device can send, and has answered all of its requests.
+    pub fn is_upload_idle(&self, session: &Session) -> bool {
+        session.is_established()
+            && session.accepted_sequence() == session.last_sequence()
+            && session.request_count() == 0
+            && !self.session_state.has_more_work
+    }
+
+    /// Whether every send is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
+    pub fn is_synced(&self, session: &Session, check_id: u64) -> bool {
+        self.session_state.inbox.has_passed_check(check_id)
+            && self.is_upload_idle(session)
+            && session.completed_sequence() == session.last_sequence()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    fn run_step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<Option<SessionEnd>> {
+        for event in input.session_events {
+            if let Some(end) = self.handle_session_event(session, event)? {
+                return Ok(Some(end));
+            }
+        }
+        self.confirm_sends(session)?;
+        self.session_state.inbox.add_decrypted_batches(input.decrypted_batches);
+        if let Some(end) = self.download(session, now)? {
+            return Ok(Some(end));
+        }
+        if session.is_established() {
+            self.absorb_history_changes()?;
+            self.upload_backfills(session)?;
+            self.upload_outbox(session)?;
+            self.run_sync(session, now)?;
+            self.absorb_history_changes()?;
+        }
+        self.send_requests(session)?;
+        Ok(None)
+    }
+
+    fn handle_session_event(&mut self, session: &mut Session, event: SessionEvent) -> Result<Option<SessionEnd>> {
+        match event {
+            SessionEvent::LoggedIn(welcome) => self.handle_welcome(*welcome)?,
+            SessionEvent::Disconnected(reason) => self.events.push(Event::Disconnected(reason)),
+            SessionEvent::Stopped(reason) => {
+                self.confirm_sends(session)?;
+                return Ok(Some(self.handle_stop(reason)?.map_or(SessionEnd::NewIncarnation, SessionEnd::Failure)));
+            }
+            SessionEvent::Envelopes { envelopes, cursor, .. } => self.queue_envelopes(envelopes, &cursor)?,
+            SessionEvent::CaughtUp { sequence, check_id } => self.session_state.inbox.add_check(sequence, check_id),
+            SessionEvent::ResyncRequired(resync) => self.session_state.inbox.add_resync(*resync),
+            SessionEvent::SendCompleted { send_sequence, result } => {
+                self.handle_send_completion(session, send_sequence, result.map(|result| *result).unwrap_or_default())?;
+            }
+            SessionEvent::SendDeferred(error) => tracing::debug!(%error, "the relay deferred a send"),
+            SessionEvent::Response { request_id, result } => self.handle_response(session, request_id, result)?,
+            SessionEvent::DeviceListChanged { version } => self.handle_own_list_version(version)?,
+        }
+        Ok(None)
+    }
+}

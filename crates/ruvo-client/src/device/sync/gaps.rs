@@ -1,0 +1,228 @@
+//! Gaps: the accounts whose operations this device may lack, and the rules by which answers close them.
+
+use std::collections::BTreeSet;
+
+use ruvo_history::{ConversationId, History, HistoryError};
+use ruvo_protocol::wire::ResyncRequired;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+
+use super::peers::{Peer, Peers, load_peers};
+use crate::Result;
+use crate::device::Device;
+use crate::profile::{OwnGap, Progress};
+use crate::store::{Store, read_account_id};
+use crate::wire::ReportedGaps;
+
+/// The accounts that fit in one `SyncComplete`.
+const MAX_REPORTED_GAP_COUNT: usize = 6_000;
+
+/// A row of `gaps`.
+#[derive(Clone, Copy)]
+pub struct Gap {
+    pub account_id: AccountId,
+    pub opened_at: u64,
+    pub known_version: u32,
+}
+
+impl Gap {
+    /// Whether a device that received everything from the gap's account has answered: one of that account or one of
+    /// `own_account_id`, without such a gap itself.
+    pub fn has_complete_answer(self, peers: &Peers, own_account_id: AccountId) -> bool {
+        let mut answers = self.list_answers(peers, self.account_id).chain(self.list_answers(peers, own_account_id));
+        answers.any(|peer| !peer.reported_gaps.includes(self.account_id))
+    }
+
+    /// Whether each of `devices` has answered.
+    pub fn is_answered_by_all(self, peers: &Peers, devices: &[DeviceAddress]) -> bool {
+        devices.iter().all(|device| peers.get(device).is_some_and(|peer| peer.answered_at > self.opened_at))
+    }
+
+    /// Whether a device of the gap's account answered that it may have lost its own operations.
+    pub fn has_restored_author(self, peers: &Peers) -> bool {
+        self.list_answers(peers, self.account_id).any(|peer| peer.reported_gaps.is_restored)
+    }
+
+    /// Whether `correspondent` has returned everything that the gap's account sent to it.
+    pub fn is_supplied_by(self, peers: &Peers, correspondent: AccountId) -> bool {
+        self.list_answers(peers, correspondent).any(|peer| !peer.reported_gaps.includes(self.account_id))
+    }
+
+    /// Returns the devices of `account_id` that have answered a request made after the gap was opened.
+    pub fn list_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
+        let build_address = |index| DeviceAddress { account_id, device_index: DeviceIndex(index) };
+        let devices = peers.range(build_address(0)..=build_address(u32::MAX));
+        devices.map(|(_, peer)| peer).filter(move |peer| peer.answered_at > self.opened_at)
+    }
+}
+
+/// Decides which conversations the open gaps affect.
+pub struct GapView {
+    own_account_id: AccountId,
+    /// The accounts with a gap, other than the own, and the senders of undecryptable messages.
+    account_ids: BTreeSet<AccountId>,
+    /// If the own account has a gap, the correspondents that have supplied its operations.
+    own_gap_suppliers: Option<BTreeSet<AccountId>>,
+}
+
+impl GapView {
+    pub fn affects_conversation(&self, history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {
+        for &account_id in &self.account_ids {
+            if history.is_shared(id, account_id)? {
+                return Ok(true);
+            }
+        }
+        let Some(suppliers) = &self.own_gap_suppliers else { return Ok(false) };
+        Ok(!history.list_members(id)?.iter().any(|member| suppliers.contains(&member.account_id)))
+    }
+
+    /// Whether all operations of a conversation that the device does not know may be in a gap.
+    pub fn may_hide_conversation(&self, id: ConversationId) -> bool {
+        let may_be_member = |&account_id: &AccountId| {
+            id.is_group()
+                || account_id == self.own_account_id
+                || id == ConversationId::derive_direct(self.own_account_id, account_id)
+        };
+        self.own_gap_suppliers.is_some() || self.account_ids.iter().any(may_be_member)
+    }
+}
+
+/// Records that a device that has just joined `account_id` lacks all of its history.
+pub fn open_enrollment_gap(
+    store: &Store,
+    progress: &mut Progress,
+    account_id: AccountId,
+    asks_correspondents: bool,
+) -> Result<()> {
+    progress.own_gap = OwnGap { is_unbounded: true, is_restored: false, asks_correspondents };
+    progress.is_recovery_record_stale = true;
+    insert_gap(store, Gap { account_id, opened_at: progress.advance_sync_clock(0), known_version: 0 })
+}
+
+/// Opens a gap, or extends an open one. Answers to earlier requests no longer count.
+fn insert_gap(store: &Store, gap: Gap) -> Result<()> {
+    store.execute(
+        "INSERT INTO gaps (account_id, opened_at, known_version) VALUES (?, ?, ?)
+         ON CONFLICT DO UPDATE SET opened_at = max(opened_at, excluded.opened_at)",
+        (gap.account_id.0, gap.opened_at, gap.known_version),
+    )?;
+    Ok(())
+}
+
+impl Device {
+    pub(in crate::device) fn open_resync_gaps(&mut self, resync: &ResyncRequired) -> Result<()> {
+        if resync.senders_incomplete {
+            self.open_unbounded_gap(false)?;
+        }
+        // A newly linked device would otherwise keep waiting for its account's devices.
+        self.progress.own_gap.asks_correspondents |= self.progress.own_gap.is_unbounded;
+        let opened_at = self.progress.advance_sync_clock(self.relay_time_ms);
+        self.open_gaps(resync.sender_account_ids.iter().filter_map(|bytes| bytes[..].try_into().ok()), opened_at)
+    }
+
+    /// Records that operations of any author may be missing, and with `is_restored` also this device's own.
+    pub(in crate::device) fn open_unbounded_gap(&mut self, is_restored: bool) -> Result<()> {
+        let is_restored = is_restored || self.progress.own_gap.is_restored;
+        self.progress.own_gap = OwnGap { is_unbounded: true, is_restored, asks_correspondents: true };
+        self.invalidate_recovery_record();
+        let opened_at = self.progress.advance_sync_clock(self.relay_time_ms);
+        self.open_gaps([self.account_id()], opened_at)
+    }
+
+    /// Extends the own account's gap to `account_ids`, if it concerns other accounts.
+    pub(in crate::device) fn open_correspondent_gaps(
+        &mut self,
+        account_ids: impl IntoIterator<Item = AccountId>,
+    ) -> Result<()> {
+        match self.find_own_gap()? {
+            Some(gap) if self.progress.own_gap != OwnGap::default() => self.open_gaps(account_ids, gap.opened_at),
+            _ => Ok(()),
+        }
+    }
+
+    pub(in crate::device) fn load_gap_view(&self) -> Result<GapView> {
+        let own_account_id = self.account_id();
+        let sql =
+            "SELECT account_id FROM gaps WHERE account_id != ? UNION SELECT account_id FROM undecryptable_messages";
+        let mut view = GapView {
+            own_account_id,
+            account_ids: self.store.query_all(sql, [own_account_id.0], read_account_id)?,
+            own_gap_suppliers: None,
+        };
+        if let Some(gap) = self.find_own_gap()? {
+            let peers = load_peers(&self.store)?;
+            let account_ids = peers.keys().map(|address| address.account_id);
+            view.own_gap_suppliers =
+                Some(account_ids.filter(|&id| id != own_account_id && gap.is_supplied_by(&peers, id)).collect());
+        }
+        Ok(view)
+    }
+
+    /// Returns what a device of `account_id` is told about this device's gaps.
+    pub(super) fn report_gaps(&self, account_id: AccountId) -> Result<ReportedGaps> {
+        let sql = "SELECT account_id FROM gaps UNION SELECT account_id FROM undecryptable_messages";
+        let mut account_ids: Vec<AccountId> = self.store.query_all(sql, (), read_account_id)?;
+        if account_id != self.account_id() {
+            account_ids.retain(|id| [account_id, self.account_id()].contains(id));
+        }
+        let OwnGap { is_unbounded, is_restored, .. } = self.progress.own_gap;
+        let is_truncated = account_ids.len() > MAX_REPORTED_GAP_COUNT;
+        let account_ids = account_ids.into_iter().take(MAX_REPORTED_GAP_COUNT).map(AccountId::to_bytes).collect();
+        Ok(ReportedGaps { account_ids, is_unbounded: is_unbounded || is_truncated, is_restored })
+    }
+
+    pub(super) fn load_gaps(&self) -> Result<Vec<Gap>> {
+        self.store.query_all("SELECT account_id, opened_at, known_version FROM gaps", (), read_gap)
+    }
+
+    pub(super) fn find_own_gap(&self) -> Result<Option<Gap>> {
+        let sql = "SELECT account_id, opened_at, known_version FROM gaps WHERE account_id = ?";
+        self.store.query_optional(sql, [self.account_id().0], read_gap)
+    }
+
+    pub(super) fn close_gap(&mut self, gap: Gap) -> Result<()> {
+        if gap.account_id == self.account_id() {
+            self.progress.own_gap = OwnGap::default();
+        }
+        self.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0]).map(drop)
+    }
+
+    fn open_gaps(&mut self, account_ids: impl IntoIterator<Item = AccountId>, opened_at: u64) -> Result<()> {
+        for account_id in account_ids {
+            let known_version = self.directory.load_list(&self.store, account_id)?.version();
+            insert_gap(&self.store, Gap { account_id, opened_at, known_version })?;
+        }
+        self.session_state.sync.must_review = true;
+        Ok(())
+    }
+}
+
+fn read_gap(row: &rusqlite::Row<'_>) -> rusqlite::Result<Gap> {
+    Ok(Gap { account_id: read_account_id(row)?, opened_at: row.get(1)?, known_version: row.get(2)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OWN: AccountId = AccountId([1; 16]);
+    const AUTHOR: AccountId = AccountId([2; 16]);
+    const THIRD: AccountId = AccountId([3; 16]);
+    const GAP: Gap = Gap { account_id: AUTHOR, opened_at: 10, known_version: 1 };
+
+    fn build_peers(account_id: AccountId, answered_at: u64, reported_gaps: ReportedGaps) -> Peers {
+        let address = DeviceAddress { account_id, device_index: DeviceIndex(1) };
+        Peers::from([(address, Peer { requested_at: answered_at, answered_at, voided_at: 0, reported_gaps })])
+    }
+
+    #[test]
+    fn only_a_later_answer_of_a_device_without_the_gap_is_complete() {
+        let is_complete =
+            |account_id, answered_at, gaps| GAP.has_complete_answer(&build_peers(account_id, answered_at, gaps), OWN);
+        assert!(is_complete(AUTHOR, 11, ReportedGaps::default()));
+        assert!(is_complete(OWN, 11, ReportedGaps { account_ids: vec![THIRD.to_bytes()], ..Default::default() }));
+        assert!(!is_complete(AUTHOR, 9, ReportedGaps::default()));
+        assert!(!is_complete(THIRD, 11, ReportedGaps::default()));
+        assert!(!is_complete(OWN, 11, ReportedGaps { account_ids: vec![AUTHOR.to_bytes()], ..Default::default() }));
+        assert!(!is_complete(OWN, 11, ReportedGaps { is_unbounded: true, ..Default::default() }));
+    }
+}

@@ -1,0 +1,149 @@
+//! The sync exchange, which repairs every kind of gap. `docs/encryption.md` describes it.
+//!
+//! - `gaps` records whose operations may be missing, and decides when answers have supplied them.
+//! - `review` decides which devices to ask.
+//! - `requester` sends requests and takes their answers.
+//! - `responder` takes requests and sends the missing operations.
+
+mod gaps;
+mod peers;
+mod requester;
+mod responder;
+mod review;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+pub use gaps::open_enrollment_gap;
+use ruvo_history::{ConversationId, History, HistoryError, SyncFilter};
+use ruvo_protocol::{AccountId, DeviceAddress};
+use ruvo_session::Session;
+
+use super::Device;
+use super::key_distribution::build_recipient;
+use crate::Result;
+use crate::wire::{body, device_message};
+
+/// How often a connected device looks for requests that are due for a retry.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(600);
+/// In a larger group, only admins and the account's own devices supply other members' operations. A requester would
+/// otherwise receive the same operations from thousands of members.
+const MAX_SMALL_GROUP_MEMBER_COUNT: usize = 32;
+
+/// The part of the sync state that is not stored. A new session examines everything once.
+#[derive(Default)]
+pub struct SyncState {
+    pub must_review: bool,
+    pub next_review_at: Option<Instant>,
+    /// The conversations that may have a new hole.
+    pub changed_conversations: BTreeSet<ConversationId>,
+    /// False once the store is known to have no unsent request.
+    has_due_requests: bool,
+    /// False once the store is known to have no transfer.
+    has_transfers: bool,
+    /// The mailbox sequence of the last request. An answer must include everything that arrived before its request.
+    last_request_sequence: u64,
+}
+
+/// Whether a sync message can be sent to a device.
+enum Reachability {
+    Ready,
+    /// Its device list or its prekey is being fetched.
+    Waiting,
+    /// It is revoked or has no valid prekey.
+    Unreachable,
+}
+
+impl Device {
+    /// Continues all exchanges, once the mailbox has delivered what it holds.
+    pub(super) fn run_sync(&mut self, session: &mut Session, now: Instant) -> Result<()> {
+        if !self.session_state.inbox.has_caught_up() {
+            return Ok(());
+        }
+        let state = &mut self.session_state.sync;
+        if state.next_review_at.is_none_or(|review_at| review_at <= now) {
+            state.next_review_at = Some(now + REVIEW_INTERVAL);
+            (state.must_review, state.has_due_requests, state.has_transfers) = (true, true, true);
+            self.run_periodic_tasks()?;
+        }
+        if std::mem::take(&mut self.session_state.sync.must_review) {
+            self.review_gaps()?;
+        }
+        self.review_holes()?;
+        if self.progress.stored_sequence() >= self.session_state.sync.last_request_sequence {
+            self.upload_sync_requests(session)?;
+            self.upload_transfers(session)?;
+        }
+        Ok(())
+    }
+
+    /// Handles the Olm body of envelope `sequence`, which is `None` if it could not be decrypted.
+    pub(super) fn handle_sync_message(
+        &mut self,
+        peer: DeviceAddress,
+        sequence: u64,
+        message: Option<device_message::Kind>,
+    ) -> Result<()> {
+        match message {
+            Some(device_message::Kind::SyncRequestFragment(fragment)) => {
+                self.session_state.sync.last_request_sequence = sequence;
+                self.handle_request_fragment(peer, &fragment)
+            }
+            Some(device_message::Kind::Operations(batch)) => self.handle_supplied_operations(peer, batch),
+            Some(device_message::Kind::SyncComplete(complete)) => self.handle_sync_complete(peer, complete),
+            Some(device_message::Kind::MegolmKey(key)) => self.install_key(peer, &key),
+            None => self.handle_undecryptable_sync_message(peer),
+        }
+    }
+
+    /// Starts the exchanges again whose messages were discarded with an incarnation's sends.
+    pub(super) fn restart_sync_exchanges(&mut self) -> Result<()> {
+        self.store.execute("UPDATE sync_transfers SET cursor = NULL", ())?;
+        peers::repeat_unanswered_requests(&self.store)
+    }
+
+    fn check_reachability(&mut self, session: &mut Session, peer: DeviceAddress) -> Result<Reachability> {
+        let Some(list) = self.directory.resolve_device(&self.store, peer)? else { return Ok(Reachability::Waiting) };
+        Ok(if list.find_device(peer.device_index).is_none_or(|device| device.revoked) {
+            Reachability::Unreachable
+        } else if !self.prepare_channels(session, &[peer])? {
+            Reachability::Waiting
+        } else if self.open_channel(peer).can_encrypt()? {
+            Reachability::Ready
+        } else {
+            Reachability::Unreachable
+        })
+    }
+
+    /// Sends `message` to a device that is [`Reachability::Ready`].
+    fn send_sync_message(
+        &mut self,
+        session: &mut Session,
+        peer: DeviceAddress,
+        message: device_message::Kind,
+    ) -> Result<()> {
+        let Some(ciphertext) = self.open_channel(peer).encrypt(message)? else { return Ok(()) };
+        let header = ruvo_protocol::wire::DeviceHeader { device_index: peer.device_index.0, ..Default::default() };
+        let recipient = build_recipient(&*self.directory.load_list(&self.store, peer.account_id)?, vec![header], true);
+        self.queue_send(session, vec![recipient], Some(body::Kind::Olm(ciphertext)), None).map(drop)
+    }
+}
+
+/// Returns whose operations a device of `responder` supplies to a device of `requester`.
+fn select_filter(
+    history: &mut History<'_>,
+    conversation_id: ConversationId,
+    requester: AccountId,
+    responder: AccountId,
+) -> Result<SyncFilter, HistoryError> {
+    if requester == responder || !conversation_id.is_group() {
+        return Ok(SyncFilter::All);
+    }
+    let members = history.list_members(conversation_id)?;
+    let is_admin = members.iter().any(|member| member.account_id == responder && member.is_admin);
+    Ok(if is_admin || members.len() <= MAX_SMALL_GROUP_MEMBER_COUNT {
+        SyncFilter::All
+    } else {
+        SyncFilter::Author(responder)
+    })
+}

@@ -1,0 +1,154 @@
+//! Sends this device's version vectors, and takes the operations that come back.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_history::{ConversationId, Dot, History, HistoryError, MAX_OPERATION_BYTES, SyncFilter};
+use ruvo_protocol::{AccountId, DeviceAddress};
+use ruvo_session::Session;
+
+use super::{Reachability, peers, select_filter};
+use crate::Result;
+use crate::device::Device;
+use crate::device::accept::SuppliedOperation;
+use crate::device::decryption::parse_operations;
+use crate::store::{bind_address, read_account_id};
+use crate::wire::{
+    ConversationVersion, OperationBatch, SyncComplete, SyncRequest, SyncRequestFragment, device_message,
+};
+
+/// The requests that one step builds, which bounds how long other callers wait for the device.
+const MAX_STEP_REQUEST_COUNT: usize = 32;
+/// The least time between a request and another one that an undecryptable sync message causes. It keeps two devices
+/// that cannot decrypt each other's messages from flooding each other.
+const MIN_REPAIR_INTERVAL_MS: u64 = 60_000;
+
+impl Device {
+    pub(super) fn upload_sync_requests(&mut self, session: &mut Session) -> Result<()> {
+        if !self.session_state.sync.has_due_requests {
+            return Ok(());
+        }
+        let due_requests = peers::list_due_requests(&self.store)?;
+        self.session_state.sync.has_due_requests = !due_requests.is_empty();
+        let mut sent_count = 0;
+        for (peer, request_id, is_reply) in due_requests {
+            if !self.session_state.send_window.has_room_for_sync(session) {
+                break;
+            }
+            if sent_count == MAX_STEP_REQUEST_COUNT {
+                self.session_state.has_more_work = true;
+                break;
+            }
+            match self.check_reachability(session, peer)? {
+                Reachability::Waiting => continue,
+                Reachability::Ready => self.send_sync_request(session, peer, request_id, is_reply)?,
+                Reachability::Unreachable => {}
+            }
+            peers::mark_request_sent(&self.store, peer)?;
+            sent_count += 1;
+        }
+        Ok(())
+    }
+
+    fn send_sync_request(
+        &mut self,
+        session: &mut Session,
+        peer: DeviceAddress,
+        request_id: u64,
+        is_reply: bool,
+    ) -> Result<()> {
+        let own_account_id = self.account_id();
+        let conversations = self.history.run(&self.store, |history| {
+            let conversation_ids = history.list_shared_conversations(peer.account_id)?.into_iter();
+            conversation_ids.map(|id| describe_conversation(history, id, own_account_id, peer.account_id)).collect()
+        })?;
+        let request = Bytes::from(SyncRequest { request_id, conversations, is_reply }.encode_to_vec());
+        for offset in (0..request.len()).step_by(MAX_OPERATION_BYTES) {
+            let end = request.len().min(offset + MAX_OPERATION_BYTES);
+            let fragment = SyncRequestFragment {
+                offset: offset as u64,
+                data: request.slice(offset..end),
+                is_last: end == request.len(),
+            };
+            self.send_sync_message(session, peer, device_message::Kind::SyncRequestFragment(fragment))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_supplied_operations(&mut self, peer: DeviceAddress, batch: OperationBatch) -> Result<()> {
+        let operations = parse_operations(batch).into_iter().map(|operation| (peer, operation)).collect();
+        if peer.account_id == self.account_id() {
+            let operations = self.authenticate_operations(operations)?;
+            self.apply_operations(operations)
+        } else {
+            self.apply_recovered_operations(operations)
+        }
+    }
+
+    /// Applies operations that another account supplied, and forwards the new ones to the account's other devices.
+    pub(in crate::device) fn apply_recovered_operations(&mut self, operations: Vec<SuppliedOperation>) -> Result<()> {
+        let operations = self.authenticate_operations(operations)?;
+        let own_list = self.directory.load_list(&self.store, self.account_id())?;
+        let mut dots = BTreeMap::<ConversationId, Vec<Dot>>::new();
+        for header in operations.iter().map(|operation| &operation.operation().header) {
+            dots.entry(header.payload.conversation_id).or_default().push(header.dot());
+        }
+        for (conversation_id, dots) in dots {
+            let old_vector = self
+                .history
+                .run(&self.store, |history| history.get_version_vector(conversation_id, own_list.account_id()))?;
+            if !dots.into_iter().all(|dot| old_vector.contains(dot)) {
+                for device in self.list_peers(&own_list) {
+                    self.schedule_transfer(device, conversation_id, &old_vector)?;
+                }
+            }
+        }
+        self.apply_operations(operations)
+    }
+
+    pub(super) fn handle_sync_complete(&mut self, peer: DeviceAddress, complete: SyncComplete) -> Result<()> {
+        let gaps = complete.gaps.unwrap_or_default();
+        if !peers::record_answer(&self.store, peer, complete.request_id, &gaps)? {
+            return Ok(());
+        }
+        self.session_state.sync.must_review = true;
+        // The answer includes all that the peer sent before it, and all that the peer had received at the request.
+        let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND device_index = ?";
+        self.store.execute(sql, bind_address(peer))?;
+        let sql = "SELECT DISTINCT account_id FROM undecryptable_messages";
+        for account_id in self.store.query_all::<_, Vec<_>>(sql, (), read_account_id)? {
+            if [account_id, self.account_id()].contains(&peer.account_id) && !gaps.includes(account_id) {
+                let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND received_at < ?";
+                self.store.execute(sql, (account_id.0, complete.request_id))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The message was a request, which an exchange in the other direction replaces, or part of an answer.
+    pub(super) fn handle_undecryptable_sync_message(&mut self, peer: DeviceAddress) -> Result<()> {
+        if peers::void_answers(&self.store, peer)? + MIN_REPAIR_INTERVAL_MS < self.relay_time_ms {
+            self.schedule_exchange(peer)?;
+        }
+        Ok(())
+    }
+}
+
+fn describe_conversation(
+    history: &mut History<'_>,
+    conversation_id: ConversationId,
+    requester: AccountId,
+    responder: AccountId,
+) -> Result<ConversationVersion, HistoryError> {
+    let mut vector = history.get_version_vector(conversation_id, responder)?;
+    if let SyncFilter::Author(author) = select_filter(history, conversation_id, requester, responder)? {
+        let complete_vector = std::mem::take(&mut vector);
+        for (stream, counters) in complete_vector.iter().filter(|(stream, _)| stream.device.account_id == author) {
+            vector.insert(stream, counters.clone());
+        }
+    }
+    let digest =
+        if requester == responder { history.compute_digest(conversation_id)?.0.to_vec().into() } else { Bytes::new() };
+    Ok(ConversationVersion { conversation_id: conversation_id.to_bytes(), version_vector: vector.encode(), digest })
+}

@@ -1,0 +1,239 @@
+//! Takes other devices' requests, and sends them the operations that they lack, one page at a time.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, Operation, SyncCursor, VersionVector};
+use ruvo_protocol::DeviceAddress;
+use ruvo_session::Session;
+
+use super::peers::{RequestState, schedule_request};
+use super::{Reachability, select_filter};
+use crate::crypto::outbound_megolm;
+use crate::device::Device;
+use crate::store::{bind_address, read_address};
+use crate::wire::{
+    ConversationVersion, OperationBatch, SyncComplete, SyncRequest, SyncRequestFragment, device_message,
+};
+use crate::{Error, Event, Result};
+
+/// The encoded size of one request.
+const MAX_REQUEST_BYTES: u64 = 32 << 20;
+/// The pages that one step reads, which bounds how long other callers wait for the device.
+const MAX_STEP_PAGE_COUNT: usize = 8;
+
+/// A row of `sync_transfers`.
+enum Transfer {
+    Conversation { conversation_id: ConversationId, version_vector: Vec<u8>, cursor: Option<Vec<u8>> },
+    Completion { request_id: u64 },
+}
+
+impl Device {
+    pub(super) fn handle_request_fragment(
+        &mut self,
+        peer: DeviceAddress,
+        fragment: &SyncRequestFragment,
+    ) -> Result<()> {
+        let Some(request) = self.assemble_request(peer, fragment)? else { return Ok(()) };
+        match SyncRequest::decode(request) {
+            Ok(request) if i64::try_from(request.request_id).is_ok() => self.handle_request(peer, &request)?,
+            Ok(request) => {
+                self.report_invalid_envelope(peer, format!("request_id {} is too large", request.request_id))
+            }
+            Err(error) => self.report_invalid_envelope(peer, error),
+        }
+        Ok(())
+    }
+
+    /// Stores `fragment`, and returns the request if it is complete. One whose earlier fragments expired is dropped.
+    fn assemble_request(&mut self, peer: DeviceAddress, fragment: &SyncRequestFragment) -> Result<Option<Bytes>> {
+        let delete_sql = "DELETE FROM sync_request_fragments WHERE account_id = ? AND device_index = ?";
+        if fragment.offset == 0 {
+            self.store.execute(delete_sql, bind_address(peer))?;
+        }
+        let sql =
+            "SELECT coalesce(max(end_offset), 0) FROM sync_request_fragments WHERE account_id = ? AND device_index = ?";
+        let stored_bytes: u64 = self.store.query_value(sql, bind_address(peer))?;
+        let end_offset = stored_bytes + fragment.data.len() as u64;
+        if fragment.offset != stored_bytes || fragment.data.is_empty() || end_offset > MAX_REQUEST_BYTES {
+            return self.store.execute(delete_sql, bind_address(peer)).map(|_| None);
+        }
+        self.store.execute(
+            "INSERT INTO sync_request_fragments (account_id, device_index, end_offset, data) VALUES (?, ?, ?, ?)",
+            (peer.account_id.0, peer.device_index.0, end_offset, &fragment.data[..]),
+        )?;
+        if !fragment.is_last {
+            return Ok(None);
+        }
+        let sql =
+            "SELECT data FROM sync_request_fragments WHERE account_id = ? AND device_index = ? ORDER BY end_offset";
+        let fragments: Vec<Vec<u8>> = self.store.query_all(sql, bind_address(peer), |row| row.get(0))?;
+        self.store.execute(delete_sql, bind_address(peer))?;
+        Ok(Some(fragments.concat().into()))
+    }
+
+    /// Plans the answer. [`Self::upload_transfers`] discards it if the peer turns out to be revoked.
+    fn handle_request(&mut self, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
+        self.delete_transfers(peer)?;
+        let versions: BTreeMap<&[u8], &ConversationVersion> =
+            request.conversations.iter().map(|version| (&version.conversation_id[..], version)).collect();
+        for conversation_id in
+            self.history.run(&self.store, |history| history.list_shared_conversations(peer.account_id))?
+        {
+            let version =
+                versions.get(&conversation_id.0[..]).map_or_else(Default::default, |&version| version.clone());
+            if let Some(known) = self.compare_versions(peer, conversation_id, version)? {
+                self.schedule_transfer(peer, conversation_id, &known)?;
+            }
+        }
+        self.store.execute(
+            "INSERT INTO sync_transfers (account_id, device_index, completed_request_id) VALUES (?, ?, ?)",
+            (peer.account_id.0, peer.device_index.0, request.request_id),
+        )?;
+        self.session_state.sync.has_transfers = true;
+        if !request.is_reply {
+            outbound_megolm::mark_keys_lost(&self.store, peer)?;
+            let requested_at = self.progress.advance_sync_clock(self.relay_time_ms);
+            schedule_request(&self.store, peer, requested_at, RequestState::DueAsReply)?;
+            self.session_state.sync.has_due_requests = true;
+        }
+        Ok(())
+    }
+
+    /// Returns the dots that the peer does not need, or `None` if its version vector is malformed.
+    fn compare_versions(
+        &mut self,
+        peer: DeviceAddress,
+        conversation_id: ConversationId,
+        version: ConversationVersion,
+    ) -> Result<Option<VersionVector>> {
+        let Ok(known) =
+            VersionVector::decode(version.version_vector).map_err(|error| self.report_invalid_envelope(peer, error))
+        else {
+            return Ok(None);
+        };
+        let has_diverged = peer.account_id == self.account_id()
+            && !version.digest.is_empty()
+            && self.history.run(&self.store, |history| {
+                Ok(history.get_version_vector(conversation_id, peer.account_id)? == known
+                    && history.compute_digest(conversation_id)?.0[..] != version.digest)
+            })?;
+        if has_diverged {
+            self.events.push(Event::DigestMismatch(conversation_id));
+            return Ok(Some(VersionVector::default()));
+        }
+        Ok(Some(known))
+    }
+
+    /// Plans to send `peer` the operations that are not in `known`. A transfer under way starts again instead, with
+    /// its own, older vector.
+    pub(super) fn schedule_transfer(
+        &mut self,
+        peer: DeviceAddress,
+        conversation_id: ConversationId,
+        known: &VersionVector,
+    ) -> Result<()> {
+        self.store.execute(
+            "INSERT INTO sync_transfers (account_id, device_index, conversation_id, version_vector) VALUES (?, ?, ?, ?)
+             ON CONFLICT DO UPDATE SET cursor = NULL",
+            (peer.account_id.0, peer.device_index.0, conversation_id.0, &known.encode()[..]),
+        )?;
+        self.session_state.sync.has_transfers = true;
+        Ok(())
+    }
+
+    pub(super) fn upload_transfers(&mut self, session: &mut Session) -> Result<()> {
+        if !self.session_state.sync.has_transfers {
+            return Ok(());
+        }
+        let peers: Vec<_> =
+            self.store.query_all("SELECT DISTINCT account_id, device_index FROM sync_transfers", (), read_address)?;
+        self.session_state.sync.has_transfers = !peers.is_empty();
+        let mut page_count = 0;
+        for peer in peers {
+            match self.check_reachability(session, peer)? {
+                Reachability::Waiting => continue,
+                Reachability::Unreachable => self.delete_transfers(peer)?,
+                Reachability::Ready => {}
+            }
+            while let Some((id, transfer)) = self.find_first_transfer(peer)? {
+                if !self.session_state.send_window.has_room_for_sync(session) {
+                    return Ok(());
+                }
+                if page_count == MAX_STEP_PAGE_COUNT {
+                    self.session_state.has_more_work = true;
+                    return Ok(());
+                }
+                page_count += 1;
+                match self.send_transfer_page(session, peer, transfer)? {
+                    Some(cursor) => self
+                        .store
+                        .execute("UPDATE sync_transfers SET cursor = ? WHERE id = ?", (&cursor.encode()[..], id))?,
+                    None => self.store.execute("DELETE FROM sync_transfers WHERE id = ?", [id])?,
+                };
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns where the next page starts, or `None` after the last.
+    fn send_transfer_page(
+        &mut self,
+        session: &mut Session,
+        peer: DeviceAddress,
+        transfer: Transfer,
+    ) -> Result<Option<SyncCursor>> {
+        let (conversation_id, version_vector, cursor) = match transfer {
+            Transfer::Conversation { conversation_id, version_vector, cursor } => {
+                (conversation_id, version_vector, cursor)
+            }
+            Transfer::Completion { request_id } => {
+                let complete = SyncComplete { request_id, gaps: Some(self.report_gaps(peer.account_id)?) };
+                return self
+                    .send_sync_message(session, peer, device_message::Kind::SyncComplete(complete))
+                    .map(|()| None);
+            }
+        };
+        let build_error = |error| Error::build_corruption("sync transfer", error);
+        let known = VersionVector::decode(version_vector.into()).map_err(build_error)?;
+        let cursor = cursor.as_deref().map(SyncCursor::decode).transpose().map_err(build_error)?;
+        let own_account_id = self.account_id();
+        let page = self.history.run(&self.store, |history| {
+            let filter = select_filter(history, conversation_id, peer.account_id, own_account_id)?;
+            let request =
+                ruvo_history::SyncRequest { conversation_id, account_id: peer.account_id, known: &known, filter };
+            history.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES)
+        })?;
+        if !page.operations.is_empty() {
+            let batch = OperationBatch { operations: page.operations.iter().map(Operation::encode).collect() };
+            self.send_sync_message(session, peer, device_message::Kind::Operations(batch))?;
+        }
+        Ok(page.next_cursor)
+    }
+
+    fn find_first_transfer(&self, peer: DeviceAddress) -> Result<Option<(i64, Transfer)>> {
+        self.store.query_optional(
+            "SELECT id, completed_request_id, conversation_id, version_vector, cursor FROM sync_transfers
+             WHERE account_id = ? AND device_index = ? ORDER BY id LIMIT 1",
+            bind_address(peer),
+            |row| {
+                let transfer = match row.get(1)? {
+                    Some(request_id) => Transfer::Completion { request_id },
+                    None => Transfer::Conversation {
+                        conversation_id: ConversationId(row.get(2)?),
+                        version_vector: row.get(3)?,
+                        cursor: row.get(4)?,
+                    },
+                };
+                Ok((row.get(0)?, transfer))
+            },
+        )
+    }
+
+    fn delete_transfers(&self, peer: DeviceAddress) -> Result<()> {
+        self.store
+            .execute("DELETE FROM sync_transfers WHERE account_id = ? AND device_index = ?", bind_address(peer))
+            .map(drop)
+    }
+}

@@ -1,0 +1,221 @@
+//! Closes the gaps that answers have supplied, and decides which devices to ask about the rest.
+
+use std::collections::BTreeSet;
+
+use ruvo_history::ConversationId;
+use ruvo_protocol::{AccountId, DeviceAddress};
+
+use super::gaps::Gap;
+use super::peers::{Peers, RequestState, load_peers, schedule_request};
+use crate::Result;
+use crate::crypto::inbound_megolm;
+use crate::device::Device;
+use crate::directory::has_revocation_after;
+use crate::store::read_account_id;
+
+/// How often a device repeats a request about an open gap, and compares digests with its account's other devices.
+const RETRY_INTERVAL_MS: u64 = 24 * 3_600_000;
+/// How long a device waits for its account's other devices before it also asks its correspondents.
+const OWN_DEVICE_TIMEOUT_MS: u64 = 3_600_000;
+
+impl Device {
+    /// Makes the next sync compare version vectors and digests with the account's other devices.
+    pub fn schedule_audit(&mut self) -> Result<()> {
+        self.session_state.sync.next_review_at = None;
+        self.run_transaction(|device| {
+            device.progress.audited_at = Some(0);
+            Ok(())
+        })
+    }
+
+    /// Runs after the first catch-up of a session, and then at intervals.
+    pub(super) fn run_periodic_tasks(&mut self) -> Result<()> {
+        if self.session_state.inbox.is_drained() {
+            inbound_megolm::delete_expired_sessions(&self.store, self.relay_time_ms)?;
+            self.session_state.requests.must_check_prekeys |= self.identity.rotate_fallback_key(self.relay_time_ms);
+        }
+        let summaries = self.history.run(&self.store, |history| history.list_conversations())?;
+        let conversations_with_holes = summaries.iter().filter(|summary| summary.has_gap).map(|summary| summary.id);
+        self.session_state.sync.changed_conversations.extend(conversations_with_holes);
+        self.store.execute("DELETE FROM hole_requests WHERE requested_at < ?", [self.compute_retry_time()]).map(drop)
+    }
+
+    pub(super) fn review_gaps(&mut self) -> Result<()> {
+        let Some(own_devices) = self.resolve_peers(self.account_id())? else { return Ok(()) };
+        let mut peers = load_peers(&self.store)?;
+        self.review_own_gap(&peers, &own_devices)?;
+
+        let asks_other_accounts = !self.is_waiting_for_own_devices();
+        for gap in self.load_gaps()? {
+            let is_own = gap.account_id == self.account_id();
+            if !is_own && self.is_gap_supplied(gap, &peers, asks_other_accounts)? {
+                self.close_gap(gap)?;
+                continue;
+            }
+            let authors = if asks_other_accounts { self.resolve_peers(gap.account_id)? } else { None };
+            let outdated_at = gap.opened_at.max(self.compute_retry_time());
+            for &device in own_devices.iter().chain(authors.iter().flatten()) {
+                if peers.get(&device).is_none_or(|peer| peer.requested_at <= outdated_at) {
+                    self.start_exchange(&mut peers, device)?;
+                }
+            }
+        }
+        self.review_undecryptable_messages(&mut peers, &own_devices)?;
+
+        let audited_at = *self.progress.audited_at.get_or_insert(self.relay_time_ms);
+        if audited_at < self.compute_retry_time() {
+            self.progress.audited_at = Some(self.relay_time_ms);
+            self.start_idle_exchanges(&mut peers, &own_devices)?;
+        }
+        // Opening the correspondents' gaps has set it.
+        self.session_state.sync.must_review = false;
+        Ok(())
+    }
+
+    /// Asks about each new hole in a version vector, and each new missing dependency. The history itself shows them.
+    pub(super) fn review_holes(&mut self) -> Result<()> {
+        if self.is_waiting_for_own_devices() {
+            return Ok(());
+        }
+        for conversation_id in std::mem::take(&mut self.session_state.sync.changed_conversations) {
+            if !self.review_conversation(conversation_id)? {
+                self.session_state.sync.changed_conversations.insert(conversation_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a request to `device` due, over a new Olm session in case the old ones are the cause of the gap.
+    pub(super) fn schedule_exchange(&mut self, device: DeviceAddress) -> Result<u64> {
+        let requested_at = self.progress.advance_sync_clock(self.relay_time_ms);
+        self.open_channel(device).retire_sessions()?;
+        self.session_state.sync.has_due_requests = true;
+        schedule_request(&self.store, device, requested_at, RequestState::Due).map(|()| requested_at)
+    }
+
+    /// Closes the own account's gap, or widens the search for it to the correspondents.
+    fn review_own_gap(&mut self, peers: &Peers, own_devices: &[DeviceAddress]) -> Result<()> {
+        let Some(gap) = self.find_own_gap()? else { return Ok(()) };
+        let is_answered = gap.is_answered_by_all(peers, own_devices);
+        let may_have_lost_author = self.progress.own_gap.is_restored || self.may_have_lost_author(gap, peers)?;
+        let has_timed_out = own_devices.iter().filter_map(|device| peers.get(device)).any(|peer| {
+            peer.is_awaited()
+                && peer.requested_at > gap.opened_at
+                && peer.requested_at + OWN_DEVICE_TIMEOUT_MS < self.relay_time_ms
+        });
+        let has_complete_answer = gap.has_complete_answer(peers, gap.account_id);
+        self.progress.own_gap.asks_correspondents |=
+            !has_complete_answer && (has_timed_out || (is_answered && may_have_lost_author));
+
+        let correspondents = self.history.run(&self.store, |history| history.list_correspondents())?;
+        let reported_accounts =
+            gap.list_answers(peers, gap.account_id).flat_map(|peer| &peer.reported_gaps.account_ids);
+        self.open_correspondent_gaps(reported_accounts.filter_map(|bytes| bytes[..].try_into().ok()))?;
+        self.open_correspondent_gaps(correspondents.iter().copied())?;
+
+        // Each device has what it wrote, unless it was restored or is gone. The recipients then have it.
+        let mut is_supplied = is_answered && !self.progress.is_recovery_record_stale;
+        if is_supplied && may_have_lost_author {
+            let gap_accounts = self.load_gaps()?.into_iter().map(|gap| gap.account_id);
+            for account_id in correspondents.into_iter().chain(gap_accounts).filter(|&id| id != gap.account_id) {
+                is_supplied &= gap.is_supplied_by(peers, account_id)
+                    || self.resolve_peers(account_id)?.is_some_and(|devices| devices.is_empty());
+            }
+        }
+        if has_complete_answer || is_supplied { self.close_gap(gap) } else { Ok(()) }
+    }
+
+    /// Whether another account's gap is supplied: by one device that has everything, or by each device that wrote.
+    fn is_gap_supplied(&mut self, gap: Gap, peers: &Peers, asks_other_accounts: bool) -> Result<bool> {
+        Ok(gap.has_complete_answer(peers, self.account_id())
+            || (asks_other_accounts
+                && self.resolve_peers(gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices))
+                && !self.may_have_lost_author(gap, peers)?))
+    }
+
+    fn may_have_lost_author(&self, gap: Gap, peers: &Peers) -> Result<bool> {
+        Ok(gap.has_restored_author(peers) || has_revocation_after(&self.store, gap.account_id, gap.known_version)?)
+    }
+
+    fn review_undecryptable_messages(&mut self, peers: &mut Peers, own_devices: &[DeviceAddress]) -> Result<()> {
+        let senders: Vec<(AccountId, u64)> = self.store.query_all(
+            "SELECT account_id, max(received_at) FROM undecryptable_messages GROUP BY account_id",
+            (),
+            |row| Ok((read_account_id(row)?, row.get(1)?)),
+        )?;
+        for (account_id, received_at) in senders {
+            let mut devices = [self.resolve_peers(account_id)?.unwrap_or_default(), own_devices.to_vec()].concat();
+            let outdated_at = received_at.max(self.compute_retry_time());
+            devices.retain(|device| peers.get(device).is_none_or(|peer| peer.requested_at <= outdated_at));
+            self.start_idle_exchanges(peers, &devices)?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if it must be called again when a device list has arrived.
+    fn review_conversation(&mut self, conversation_id: ConversationId) -> Result<bool> {
+        let authors = self.history.run(&self.store, |history| history.list_gap_accounts(conversation_id))?;
+        let sql = "SELECT account_id FROM hole_requests WHERE conversation_id = ?";
+        let asked_authors: BTreeSet<AccountId> = self.store.query_all(sql, [conversation_id.0], read_account_id)?;
+        for author in asked_authors.iter().filter(|author| !authors.contains(author)) {
+            let sql = "DELETE FROM hole_requests WHERE conversation_id = ? AND account_id = ?";
+            self.store.execute(sql, (conversation_id.0, author.0))?;
+        }
+        let new_authors: Vec<_> = authors.into_iter().filter(|author| !asked_authors.contains(author)).collect();
+        if new_authors.is_empty() {
+            return Ok(true);
+        }
+
+        let members = self.history.run(&self.store, |history| history.list_members(conversation_id))?;
+        let suppliers = members
+            .iter()
+            .filter(|member| member.is_admin || !conversation_id.is_group())
+            .map(|member| member.account_id);
+        let mut device_lists = Vec::new();
+        for account_id in
+            suppliers.chain(new_authors.iter().copied()).chain([self.account_id()]).collect::<BTreeSet<_>>()
+        {
+            device_lists.push(self.resolve_peers(account_id)?);
+        }
+        let Some(device_lists) = device_lists.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
+        self.start_idle_exchanges(&mut load_peers(&self.store)?, &device_lists.concat())?;
+        for author in new_authors {
+            let sql = "INSERT INTO hole_requests (conversation_id, account_id, requested_at) VALUES (?, ?, ?)";
+            self.store.execute(sql, (conversation_id.0, author.0, self.relay_time_ms))?;
+        }
+        Ok(true)
+    }
+
+    /// Asks those of `devices` whose answer to a recent request is not on its way.
+    fn start_idle_exchanges(&mut self, peers: &mut Peers, devices: &[DeviceAddress]) -> Result<()> {
+        for &device in devices {
+            if peers
+                .get(&device)
+                .is_none_or(|peer| !peer.is_awaited() || peer.requested_at <= self.compute_retry_time())
+            {
+                self.start_exchange(peers, device)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start_exchange(&mut self, peers: &mut Peers, device: DeviceAddress) -> Result<()> {
+        peers.entry(device).or_default().requested_at = self.schedule_exchange(device)?;
+        Ok(())
+    }
+
+    /// Returns the active devices of `account_id` other than this one, or `None` while its list is being fetched.
+    fn resolve_peers(&mut self, account_id: AccountId) -> Result<Option<Vec<DeviceAddress>>> {
+        Ok(self.directory.resolve_list(&self.store, account_id, 1)?.map(|list| self.list_peers(&list)))
+    }
+
+    /// Whether this is a newly linked device that expects the whole history from its own account.
+    fn is_waiting_for_own_devices(&self) -> bool {
+        self.progress.own_gap.is_unbounded && !self.progress.own_gap.asks_correspondents
+    }
+
+    /// Returns the time through which a request is old enough to be repeated.
+    fn compute_retry_time(&self) -> u64 {
+        self.relay_time_ms.saturating_sub(RETRY_INTERVAL_MS)
+    }
+}

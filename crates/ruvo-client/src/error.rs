@@ -1,0 +1,161 @@
+//! The SDK's error type.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ruvo_history::HistoryError;
+use ruvo_protocol::wire::{self, ErrorCode};
+use ruvo_protocol::{AccountId, DeviceId, DeviceListError, TokenError};
+use ruvo_session::transport::TransportError;
+use ruvo_session::{DisconnectReason, SendError, StopReason};
+
+/// The result of an SDK call.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed. A failed call leaves the store consistent, and the outbox keeps its operations.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum Error {
+    #[error("cannot access {}", path.display())]
+    Io { path: PathBuf, source: Arc<std::io::Error> },
+    #[error("cannot start the connection thread")]
+    Thread(#[source] Arc<std::io::Error>),
+    #[error("the device's database failed")]
+    Database(#[source] Arc<rusqlite::Error>),
+    #[error("the stored {record} cannot be read: {reason}")]
+    CorruptStore { record: &'static str, reason: String },
+    #[error("the store has format version {version}, and this build supports version {supported_version}")]
+    UnsupportedStoreVersion { version: u32, supported_version: u32 },
+    #[error("another process held {} for {timeout:?}", path.display())]
+    StoreLocked { path: PathBuf, timeout: Duration },
+    #[error("{} has no device; create an account, request a link or recover an account first", directory.display())]
+    NoDevice { directory: PathBuf },
+    #[error("{} already holds a device of account {account_id}", directory.display())]
+    DeviceExists { directory: PathBuf, account_id: AccountId },
+    #[error("the link is not complete: approve the link code on an existing device, then sync")]
+    LinkPending,
+    #[error("the link code is incomplete or altered")]
+    InvalidLinkCode,
+    #[error("the recovery key is incomplete or mistyped")]
+    InvalidRecoveryKey,
+    #[error("no sign-up token was given, and the relay configuration has no sign_up_token")]
+    MissingToken,
+    #[error(transparent)]
+    InvalidToken(Arc<TokenError>),
+    #[error(transparent)]
+    InvalidConfig(Arc<TransportError>),
+    #[error("account {account_id} does not exist")]
+    UnknownAccount { account_id: AccountId },
+    #[error("device {device_id} does not belong to this account")]
+    UnknownDevice { device_id: DeviceId },
+    #[error(transparent)]
+    DeviceList(Arc<DeviceListError>),
+    #[error(transparent)]
+    History(Arc<HistoryError>),
+    #[error(transparent)]
+    Send(#[from] SendError),
+    #[error("this device was revoked")]
+    DeviceRevoked,
+    #[error("another copy of this device has replaced it; resume this copy to replace the other, or link it anew")]
+    DeviceSuperseded,
+    #[error("the relay refused the request: {0}")]
+    Refused(wire::Error),
+    #[error("the relay cannot be used: {0}")]
+    IncompatibleRelay(StopReason),
+    #[error("the relay sent an invalid {name}")]
+    InvalidResponse { name: &'static str },
+    #[error("the connection was closed during the call")]
+    Disconnected,
+    #[error("the relay did not complete the call within {timeout:?}")]
+    Timeout { timeout: Duration, source: Option<DisconnectReason> },
+}
+
+impl Error {
+    /// A stable identifier of the cause, in snake case.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Io { .. } | Self::Thread(_) | Self::Database(_) => "io_failure",
+            Self::CorruptStore { .. } => "corrupt_store",
+            Self::UnsupportedStoreVersion { .. } => "unsupported_store_version",
+            Self::StoreLocked { .. } | Self::Timeout { .. } => "timeout",
+            Self::NoDevice { .. } => "no_device",
+            Self::DeviceExists { .. } => "device_exists",
+            Self::LinkPending => "link_pending",
+            Self::InvalidLinkCode => "invalid_link_code",
+            Self::InvalidRecoveryKey => "invalid_recovery_key",
+            Self::MissingToken | Self::InvalidToken(_) => "invalid_token",
+            Self::InvalidConfig(_) => "invalid_config",
+            Self::UnknownAccount { .. } => "unknown_account",
+            Self::UnknownDevice { .. } => "unknown_device",
+            Self::DeviceList(error) if **error == DeviceListError::LastDevice => "last_device",
+            Self::DeviceList(_) => "invalid_device_change",
+            Self::History(error) => classify_history_error(error),
+            Self::Send(_) => "limit_exceeded",
+            Self::DeviceRevoked => "device_revoked",
+            Self::DeviceSuperseded => "device_superseded",
+            Self::Refused(error) if error.code() == ErrorCode::InvalidToken => "invalid_token",
+            Self::Refused(_) => "refused",
+            Self::IncompatibleRelay(_) | Self::InvalidResponse { .. } => "incompatible_relay",
+            Self::Disconnected => "disconnected",
+        }
+    }
+
+    pub(crate) fn build_corruption(record: &'static str, reason: impl ToString) -> Self {
+        Self::CorruptStore { record, reason: reason.to_string() }
+    }
+}
+
+fn classify_history_error(error: &HistoryError) -> &'static str {
+    match error {
+        HistoryError::UnknownConversation { .. } => "unknown_conversation",
+        HistoryError::UnknownMessage { .. } => "unknown_message",
+        HistoryError::MessageDeleted { .. } => "message_deleted",
+        HistoryError::NotAuthor { .. } => "not_author",
+        HistoryError::NotMember { .. } => "not_member",
+        HistoryError::NotAdmin { .. } => "not_admin",
+        HistoryError::NotGroup { .. } => "not_group",
+        HistoryError::MissingMembership { .. } => "missing_membership",
+        HistoryError::LimitExceeded { .. } => "limit_exceeded",
+        _ => "io_failure",
+    }
+}
+
+impl From<wire::Error> for Error {
+    fn from(error: wire::Error) -> Self {
+        match error.code() {
+            ErrorCode::DeviceRevoked => Self::DeviceRevoked,
+            ErrorCode::DeviceSuperseded => Self::DeviceSuperseded,
+            _ => Self::Refused(error),
+        }
+    }
+}
+
+impl From<StopReason> for Error {
+    fn from(reason: StopReason) -> Self {
+        match reason {
+            StopReason::Refused(error) => error.into(),
+            reason => Self::IncompatibleRelay(reason),
+        }
+    }
+}
+
+/// The sources are shared so that one failure of the connection can be returned to every waiting caller.
+macro_rules! impl_from_shared_source {
+    ($($source:ty => $variant:ident),*) => {$(
+        impl From<$source> for Error {
+            fn from(source: $source) -> Self {
+                Self::$variant(Arc::new(source))
+            }
+        }
+    )*};
+}
+
+impl_from_shared_source!(
+    rusqlite::Error => Database,
+    TokenError => InvalidToken,
+    TransportError => InvalidConfig,
+    DeviceListError => DeviceList,
+    HistoryError => History
+);

@@ -1,0 +1,131 @@
+//! The stored state that is not in a table of its own.
+
+use ruvo_protocol::wire::Cursor;
+use ruvo_protocol::{ClientConfig, ClusterId, DeviceAddress};
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::recovery::RecoverySecret;
+use crate::store::Store;
+
+/// The device's relay and account.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Profile {
+    pub config: ClientConfig,
+    pub enrollment: Enrollment,
+}
+
+/// How far the device has come in joining an account. An interrupted step resumes with the same keys.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Enrollment {
+    SigningUp { recovery_secret: RecoverySecret },
+    Linking { link_secret: [u8; 32] },
+    Recovering,
+    Complete(Membership),
+}
+
+/// The device's position in its account.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Membership {
+    pub address: DeviceAddress,
+    pub recovery_record_key: [u8; 32],
+}
+
+impl Profile {
+    pub fn load(store: &Store) -> Result<Option<Self>> {
+        store.load_state("profile")
+    }
+
+    pub fn save(&self, store: &Store) -> Result<()> {
+        store.save_state("profile", self)
+    }
+}
+
+/// The counters and flags that change as the device runs. Each transaction that changes them saves them.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub incarnation: Incarnation,
+    /// The incarnation of the copy that replaced this one, if the relay reported it.
+    pub superseding_incarnation: Option<u64>,
+    /// The last envelope whose operations are stored.
+    pub cursor: Option<StoredCursor>,
+    /// The last envelope whose Olm messages are processed. It runs ahead of `cursor` while bodies are decrypted.
+    pub olm_sequence: u64,
+    /// The replicas of the home shard, which save a redirect at the next login.
+    pub replica_addresses: Vec<String>,
+    /// The last reading of the sync clock: the relay's time in milliseconds, made strictly increasing.
+    pub sync_clock: u64,
+    /// The sync clock at the last comparison of digests with the account's other devices.
+    pub audited_at: Option<u64>,
+    pub own_gap: OwnGap,
+    /// Whether the recovery record must be read, and extended with new correspondents.
+    pub is_recovery_record_stale: bool,
+}
+
+/// One unbroken history of the store, as the relay knows it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub id: u64,
+    /// The incarnation that this one replaces, until the first login.
+    pub replaced_id: u64,
+    pub epoch: Option<u64>,
+    /// The outcome of every send through this sequence is stored.
+    pub confirmed_sequence: u64,
+    pub confirmed_send_id: u64,
+}
+
+impl Incarnation {
+    pub fn generate(replaced_id: u64) -> Self {
+        Self { id: rand::random_range(1..=u64::MAX), replaced_id, ..Self::default() }
+    }
+}
+
+/// The properties of the gap in the device's own account. All are false while there is none.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct OwnGap {
+    /// Operations of any author may be missing, even in unknown conversations.
+    pub is_unbounded: bool,
+    /// Operations that this device wrote may be missing.
+    pub is_restored: bool,
+    /// Other accounts are asked too, instead of only the account's own devices.
+    pub asks_correspondents: bool,
+}
+
+/// The serializable form of a [`Cursor`].
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct StoredCursor {
+    pub epoch: u64,
+    pub sequence: u64,
+}
+
+impl StoredCursor {
+    pub fn to_wire(self, cluster_id: ClusterId) -> Cursor {
+        Cursor { cluster_id: cluster_id.to_bytes(), epoch: self.epoch, sequence: self.sequence }
+    }
+}
+
+impl From<&Cursor> for StoredCursor {
+    fn from(cursor: &Cursor) -> Self {
+        Self { epoch: cursor.epoch, sequence: cursor.sequence }
+    }
+}
+
+impl Progress {
+    pub fn load(store: &Store) -> Result<Self> {
+        store.load_required_state("progress")
+    }
+
+    pub fn save(&self, store: &Store) -> Result<()> {
+        store.save_state("progress", self)
+    }
+
+    pub fn stored_sequence(&self) -> u64 {
+        self.cursor.map_or(0, |cursor| cursor.sequence)
+    }
+
+    /// Returns a reading of the sync clock that is greater than all earlier ones.
+    pub fn advance_sync_clock(&mut self, relay_time_ms: u64) -> u64 {
+        self.sync_clock = relay_time_ms.max(self.sync_clock + 1);
+        self.sync_clock
+    }
+}

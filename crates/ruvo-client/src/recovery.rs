@@ -1,0 +1,90 @@
+//! The recovery key, which adds a device to an account without the help of another device.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ruvo_protocol::AccountId;
+use sha2::{Digest, Sha256};
+use vodozemac::Ed25519SecretKey;
+
+use crate::crypto::sealing::derive_key;
+use crate::{Error, Result};
+
+const TEXT_PREFIX: &str = "ruvo-recovery-";
+const CHECKSUM_BYTES: usize = 4;
+
+/// An account's ID and its recovery secret. Whoever has it controls the account, and no device stores it.
+#[derive(Clone)]
+pub struct RecoveryKey {
+    pub(crate) account_id: AccountId,
+    pub(crate) secret: RecoverySecret,
+}
+
+/// The secret part of a [`RecoveryKey`]. It exists before the account ID, which depends on its public key.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub(crate) struct RecoverySecret(#[serde(with = "hex")] [u8; 32]);
+
+impl RecoverySecret {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn derive_signing_key(&self) -> Ed25519SecretKey {
+        Ed25519SecretKey::from_slice(&derive_key(&self.0, "ruvo recovery signing key v1"))
+    }
+
+    pub fn derive_record_key(&self) -> [u8; 32] {
+        derive_key(&self.0, "ruvo recovery record key v1")
+    }
+}
+
+impl RecoveryKey {
+    /// The account that the key recovers.
+    pub fn account_id(&self) -> AccountId {
+        self.account_id
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let payload = [&self.account_id.0[..], &self.secret.0].concat();
+        [&payload, &Sha256::digest(&payload)[..CHECKSUM_BYTES]].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (account_id, remainder) = bytes.split_first_chunk()?;
+        let key = Self { account_id: AccountId(*account_id), secret: RecoverySecret(*remainder.first_chunk()?) };
+        (key.encode() == bytes).then_some(key)
+    }
+}
+
+impl fmt::Display for RecoveryKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{TEXT_PREFIX}{}", hex::encode(self.encode()))
+    }
+}
+
+impl fmt::Debug for RecoveryKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RecoveryKey").field("account_id", &self.account_id).finish_non_exhaustive()
+    }
+}
+
+impl FromStr for RecoveryKey {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let bytes = text.trim().strip_prefix(TEXT_PREFIX).and_then(|text| hex::decode(text).ok());
+        bytes.and_then(|bytes| Self::decode(&bytes)).ok_or(Error::InvalidRecoveryKey)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checksum_detects_a_mistyped_key() {
+        let text = RecoveryKey { account_id: AccountId([0x11; 16]), secret: RecoverySecret::generate() }.to_string();
+        assert_eq!(text.parse::<RecoveryKey>().unwrap().to_string(), text);
+        assert!(text.replacen("11", "12", 1).parse::<RecoveryKey>().is_err());
+    }
+}

@@ -1,0 +1,234 @@
+//! `ruvo device`: one device of an account, through the SDK.
+
+mod arguments;
+mod input;
+mod views;
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+pub use arguments::DeviceArguments;
+use arguments::{ChangeCommand, ContentArguments, DeviceCommand, QueryCommand, select_scope};
+use ruvo_client::{AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Receipt};
+use serde_json::{Value, json};
+pub use views::HistoryView;
+
+use crate::output::{Failure, Output, TIMEOUT_EXIT_CODE};
+
+/// How long a command that has its acknowledgement still waits for the rest of the upload.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The options of one invocation.
+struct Invocation<'a> {
+    directory: &'a Path,
+    is_offline: bool,
+    timeout: Duration,
+    started_at: Instant,
+    output: Output,
+}
+
+pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCode, Failure> {
+    let DeviceArguments { directory, offline, timeout, command } = arguments;
+    let mut invocation =
+        Invocation { directory: &directory, is_offline: offline, timeout, started_at: Instant::now(), output };
+    invocation.run(command).map_err(|failure| match failure.error.downcast_ref::<Error>() {
+        Some(error) => Failure { code: error.code().to_owned(), ..failure },
+        None => failure,
+    })
+}
+
+impl Invocation<'_> {
+    fn run(&mut self, command: DeviceCommand) -> Result<ExitCode, Failure> {
+        let result = match command {
+            DeviceCommand::Change(command) => return self.run_change(command),
+            DeviceCommand::Query(command) => return self.run_query(command).map(|()| ExitCode::SUCCESS),
+            DeviceCommand::RequestLink { relay } => {
+                let code = Client::request_link(self.directory, &read_config(&relay)?, self.timeout)?;
+                json!({"link_code": code.to_string(), "device_id": code.device_id()})
+            }
+            DeviceCommand::Resume => {
+                let client = self.open_client()?;
+                client.resume()?;
+                json!({"device_id": client.device_id()})
+            }
+            _ if self.is_offline => {
+                return Err(Failure {
+                    code: "usage".to_owned(),
+                    error: anyhow!("this command needs the relay, but --offline is set"),
+                });
+            }
+            DeviceCommand::CreateAccount { relay, token } => {
+                let (client, key) =
+                    Client::create_account(self.directory, &read_config(&relay)?, token.as_deref(), self.timeout)?;
+                json!({"account_id": client.account_id(), "device_id": client.device_id(), "recovery_key": key.to_string()})
+            }
+            DeviceCommand::RecoverAccount { relay, recovery_key } => {
+                let key = input::read_argument(recovery_key)?.parse()?;
+                let client = Client::recover_account(self.directory, &read_config(&relay)?, &key, self.timeout)?;
+                json!({"account_id": client.account_id(), "device_id": client.device_id()})
+            }
+            DeviceCommand::ApproveLink { link_code } => {
+                let code = input::read_argument(link_code)?.parse()?;
+                self.open_client()?.approve_link(&code, self.compute_remaining_time())?;
+                json!({"device_id": code.device_id()})
+            }
+            DeviceCommand::RevokeDevice { device_id } => {
+                self.open_client()?.revoke_device(device_id, self.compute_remaining_time())?;
+                json!({"device_id": device_id})
+            }
+            DeviceCommand::Sync { audit } => {
+                let client = Client::complete_link(self.directory, self.timeout)?;
+                if audit {
+                    client.schedule_history_audit()?;
+                }
+                serde_json::to_value(client.sync(self.compute_remaining_time())?)?
+            }
+        };
+        self.print_fields(&result).map(|()| ExitCode::SUCCESS)
+    }
+
+    fn run_change(&mut self, command: ChangeCommand) -> Result<ExitCode, Failure> {
+        let (conversation_id, change) = match command {
+            ChangeCommand::CreateConversation { group, account_ids } => {
+                return self.create_conversation(group, &account_ids);
+            }
+            ChangeCommand::Send { conversation_id, content } => return self.send_messages(conversation_id, &content),
+            ChangeCommand::Edit { conversation_id, message_id, content } => {
+                (conversation_id, Change::Edit { message_id, content: build_content(&content, content.text.clone()) })
+            }
+            ChangeCommand::Delete { conversation_id, message_id } => (conversation_id, Change::Delete { message_id }),
+            ChangeCommand::MarkRead { conversation_id } => (conversation_id, Change::MarkRead),
+            ChangeCommand::AddMember(member) => (member.conversation_id, Change::AddMembers(member.account_ids)),
+            ChangeCommand::RemoveMember(member) => (member.conversation_id, Change::RemoveMembers(member.account_ids)),
+            ChangeCommand::AddAdmin(member) => (member.conversation_id, Change::AddAdmins(member.account_ids)),
+            ChangeCommand::RemoveAdmin(member) => (member.conversation_id, Change::RemoveAdmins(member.account_ids)),
+            ChangeCommand::SetState { register, value } => {
+                let change =
+                    Change::SetState { scope: select_scope(register.private), key: register.key, value: value.into() };
+                (register.conversation_id, change)
+            }
+        };
+        let client = self.open_client()?;
+        if let Change::AddMembers(account_ids) = &change {
+            self.verify_accounts(&client, account_ids)?;
+        }
+        let receipt = client.submit(conversation_id, change)?;
+        self.finish_change(&client, Some(receipt), json!({}))
+    }
+
+    fn create_conversation(&self, is_group: bool, account_ids: &[AccountId]) -> Result<ExitCode, Failure> {
+        let client = self.open_client()?;
+        self.verify_accounts(&client, account_ids)?;
+        let receipt = match account_ids {
+            [peer] if !is_group => client.open_direct_conversation(*peer)?,
+            members => client.create_group(members)?,
+        };
+        let result = json!({"conversation_id": receipt.conversation_id});
+        self.finish_change(&client, Some(receipt), result)
+    }
+
+    fn send_messages(
+        &mut self,
+        conversation_id: ConversationId,
+        content: &ContentArguments,
+    ) -> Result<ExitCode, Failure> {
+        let reads_input = content.text == input::STANDARD_INPUT;
+        let texts = if reads_input { input::read_lines(std::io::stdin().lock())? } else { vec![content.text.clone()] };
+        // Waiting for the input does not count toward the timeout.
+        self.started_at = Instant::now();
+        let client = self.open_client()?;
+        if texts.is_empty() {
+            client.get_conversation(conversation_id)?;
+        }
+        let receipts = client
+            .submit_batch(conversation_id, texts.into_iter().map(|text| Change::Send(build_content(content, text))))?;
+        let message_ids: Vec<_> = receipts.iter().map(|receipt| receipt.operation_id).collect();
+        let result =
+            if reads_input { json!({"message_ids": message_ids}) } else { json!({"message_id": message_ids[0]}) };
+        self.finish_change(&client, receipts.into_iter().reduce(|merged, receipt| merged.merge(&receipt)), result)
+    }
+
+    /// Fails for an account that is known not to exist. Without an answer, the operation becomes pending as usual.
+    fn verify_accounts(&self, client: &Client, account_ids: &[AccountId]) -> Result<(), Error> {
+        if self.is_offline {
+            return Ok(());
+        }
+        match client.verify_accounts(account_ids, self.compute_remaining_time()) {
+            Err(Error::Timeout { .. }) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Uploads the outbox, and prints `result` with the state of the command's operations.
+    fn finish_change(&self, client: &Client, receipt: Option<Receipt>, mut result: Value) -> Result<ExitCode, Failure> {
+        let (state, exit_code) = match (!self.is_offline).then(|| self.upload_outbox(client, receipt)) {
+            None => ("pending", ExitCode::SUCCESS),
+            Some(Ok(())) => ("acknowledged", ExitCode::SUCCESS),
+            Some(Err(error @ Error::Timeout { .. })) => {
+                eprintln!("error: {:#}; a later command uploads what is pending", anyhow!(error));
+                ("pending", TIMEOUT_EXIT_CODE.into())
+            }
+            Some(Err(error)) => return Err(error.into()),
+        };
+        result["state"] = state.into();
+        self.print_fields(&result).map(|()| exit_code)
+    }
+
+    fn upload_outbox(&self, client: &Client, receipt: Option<Receipt>) -> Result<(), Error> {
+        let Some(receipt) = receipt else { return client.flush(self.compute_remaining_time()) };
+        client.wait_for_acknowledgement(&receipt, self.compute_remaining_time())?;
+        // The command's own operations are saved, and the next command repeats whatever this leaves undone.
+        let _ = client.flush(FLUSH_TIMEOUT.min(self.compute_remaining_time()));
+        Ok(())
+    }
+
+    fn run_query(&self, command: QueryCommand) -> Result<(), Failure> {
+        let client = self.open_client()?;
+        let (name, rows): (_, Vec<Value>) = match command {
+            QueryCommand::History { conversation_id } => {
+                let history = HistoryView::load(&client, conversation_id)?;
+                drop(client);
+                return self.output.print_result(&history, || history.to_string());
+            }
+            QueryCommand::GetState(register) => {
+                let value =
+                    client.get_state(register.conversation_id, select_scope(register.private), &register.key)?;
+                return self.print_fields(&json!({"value": value.as_deref().map(String::from_utf8_lossy)}));
+            }
+            QueryCommand::ListConversations => {
+                ("conversations", client.list_conversations()?.iter().map(views::describe_conversation).collect())
+            }
+            QueryCommand::ListMembers { conversation_id } => {
+                ("members", client.list_members(conversation_id)?.iter().map(views::describe_member).collect())
+            }
+            QueryCommand::ListDevices => {
+                ("devices", client.list_devices()?.iter().map(views::describe_device).collect())
+            }
+        };
+        let format_rows = || rows.iter().map(|row| views::format_fields(row, "  ") + "\n").collect();
+        self.output.print_result(&json!({name: rows}), format_rows)
+    }
+
+    fn open_client(&self) -> Result<Client, Error> {
+        Client::open(self.directory, self.timeout)
+    }
+
+    /// Rounded up to milliseconds, because error messages show it.
+    fn compute_remaining_time(&self) -> Duration {
+        self.timeout.saturating_sub(Duration::from_millis(self.started_at.elapsed().as_millis() as u64))
+    }
+
+    fn print_fields(&self, result: &Value) -> Result<(), Failure> {
+        self.output.print_result(result, || views::format_fields(result, "\n"))
+    }
+}
+
+fn read_config(path: &Path) -> Result<ClientConfig, Failure> {
+    ruvo_relay::read_toml_file(path).map_err(|error| Failure { code: "invalid_config".to_owned(), error: error.into() })
+}
+
+fn build_content(arguments: &ContentArguments, text: String) -> Content {
+    Content { content_type: arguments.content_type.clone(), body: text.into(), relates_to: arguments.relates_to }
+}

@@ -1,0 +1,167 @@
+//! The arguments of `ruvo device`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use ruvo_client::{AccountId, Content, ConversationId, DeviceId, Identity, OperationId, StateScope};
+
+#[derive(Args)]
+pub struct DeviceArguments {
+    /// The device's directory. Concurrent commands on it wait for each other.
+    #[arg(long = "dir", value_name = "DIR")]
+    pub directory: PathBuf,
+    /// Store the operation without connecting. A later command uploads it.
+    #[arg(long, global = true)]
+    pub offline: bool,
+    /// How long to wait for the directory and the relay.
+    #[arg(long, global = true, default_value = "30s", value_parser = humantime::parse_duration)]
+    pub timeout: Duration,
+    #[command(subcommand)]
+    pub command: DeviceCommand,
+}
+
+#[derive(Subcommand)]
+pub enum DeviceCommand {
+    /// Create an account with this device as its first, and print its recovery key once.
+    CreateAccount {
+        /// The cluster's client.toml.
+        #[arg(long, value_name = "FILE")]
+        relay: PathBuf,
+        /// The sign-up token, instead of the one in client.toml.
+        #[arg(long, allow_hyphen_values = true)]
+        token: Option<String>,
+    },
+    /// Create a device, and print the code that an existing device approves. Then run `sync`.
+    RequestLink {
+        /// The cluster's client.toml.
+        #[arg(long, value_name = "FILE")]
+        relay: PathBuf,
+    },
+    /// Add the device that printed a link code to this account.
+    ApproveLink {
+        /// The code, or - to read it from standard input.
+        link_code: String,
+    },
+    /// Create a device, and add it to an account with the account's recovery key. Then run `sync`.
+    RecoverAccount {
+        /// The cluster's client.toml.
+        #[arg(long, value_name = "FILE")]
+        relay: PathBuf,
+        /// The key, or - to read it from standard input.
+        recovery_key: String,
+    },
+    /// Revoke one of the account's devices.
+    RevokeDevice { device_id: DeviceId },
+    /// Make this copy of a device replace the copy that superseded it.
+    Resume,
+    /// Upload, download until caught up, and send and answer sync requests.
+    Sync {
+        /// Also compare the history with that of the account's other devices.
+        #[arg(long)]
+        audit: bool,
+    },
+    #[command(flatten)]
+    Change(ChangeCommand),
+    #[command(flatten)]
+    Query(QueryCommand),
+}
+
+/// The commands that create operations.
+#[derive(Subcommand)]
+pub enum ChangeCommand {
+    /// Open the direct conversation with one account, or create a group.
+    CreateConversation {
+        /// Create a group even with one other account.
+        #[arg(long)]
+        group: bool,
+        #[arg(value_name = "ACCOUNT_ID", required_unless_present = "group")]
+        account_ids: Vec<AccountId>,
+    },
+    /// Send a message. With - as the text, send each non-empty line of standard input.
+    Send {
+        conversation_id: ConversationId,
+        #[command(flatten)]
+        content: ContentArguments,
+    },
+    /// Replace the content of one of the account's messages.
+    Edit {
+        conversation_id: ConversationId,
+        message_id: OperationId,
+        #[command(flatten)]
+        content: ContentArguments,
+    },
+    /// Delete one of the account's messages on every device.
+    Delete { conversation_id: ConversationId, message_id: OperationId },
+    /// Mark the messages that this device shows as read.
+    MarkRead { conversation_id: ConversationId },
+    /// Add accounts to a group, as an admin.
+    AddMember(MemberArguments),
+    /// Remove accounts from a group, as an admin, or leave it.
+    RemoveMember(MemberArguments),
+    /// Make members admins.
+    AddAdmin(MemberArguments),
+    /// Make admins ordinary members.
+    RemoveAdmin(MemberArguments),
+    /// Set a value of a conversation, such as its title.
+    SetState {
+        #[command(flatten)]
+        register: RegisterArguments,
+        #[arg(allow_hyphen_values = true)]
+        value: String,
+    },
+}
+
+/// The commands that only read the device's store.
+#[derive(Subcommand)]
+pub enum QueryCommand {
+    /// Print a conversation's messages, oldest first.
+    History { conversation_id: ConversationId },
+    /// Print the conversations, the one with the latest message first.
+    ListConversations,
+    /// Print a conversation's members.
+    ListMembers { conversation_id: ConversationId },
+    /// Print the account's devices.
+    ListDevices,
+    /// Print a value of a conversation.
+    GetState(RegisterArguments),
+}
+
+#[derive(Args)]
+pub struct ContentArguments {
+    /// At most 96 KiB.
+    #[arg(allow_hyphen_values = true)]
+    pub text: String,
+    /// A media type, or any name that the app chooses.
+    #[arg(long, default_value = Content::TEXT_TYPE)]
+    pub content_type: String,
+    /// The message that this one answers or reacts to.
+    #[arg(long, value_name = "AUTHOR/MESSAGE_ID", value_parser = parse_message_reference)]
+    pub relates_to: Option<Identity>,
+}
+
+#[derive(Args)]
+pub struct MemberArguments {
+    pub conversation_id: ConversationId,
+    #[arg(value_name = "ACCOUNT_ID", required = true)]
+    pub account_ids: Vec<AccountId>,
+}
+
+#[derive(Args)]
+pub struct RegisterArguments {
+    pub conversation_id: ConversationId,
+    pub key: String,
+    /// Use the value that only this account's devices share.
+    #[arg(long)]
+    pub private: bool,
+}
+
+pub fn select_scope(is_private: bool) -> StateScope {
+    if is_private { StateScope::Account } else { StateScope::Conversation }
+}
+
+fn parse_message_reference(text: &str) -> anyhow::Result<Identity> {
+    let (author, message_id) = text.split_once('/').context("expected AUTHOR/MESSAGE_ID")?;
+    Ok(Identity { author: author.parse()?, id: message_id.parse()? })
+}

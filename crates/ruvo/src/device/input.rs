@@ -1,0 +1,52 @@
+//! Reads messages and secrets from standard input.
+
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, anyhow};
+use ruvo_client::MAX_CONTENT_BYTES;
+
+use crate::output::Failure;
+
+/// The argument that stands for standard input.
+pub const STANDARD_INPUT: &str = "-";
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// A longest text with a byte order mark and CRLF.
+const MAX_LINE_BYTES: usize = MAX_CONTENT_BYTES + BYTE_ORDER_MARK.len() + 2;
+
+/// Returns `argument`, or the first non-empty line of standard input if it stands for that.
+pub fn read_argument(argument: String) -> Result<String, Failure> {
+    if argument != STANDARD_INPUT {
+        return Ok(argument);
+    }
+    Ok(read_lines(std::io::stdin().lock())?.into_iter().next().context("standard input is empty")?)
+}
+
+/// Returns the non-empty lines. It fails at the first that is too long, without reading the rest of it.
+pub fn read_lines(mut input: impl BufRead) -> Result<Vec<String>, Failure> {
+    let (mut lines, mut buffer) = (Vec::new(), Vec::new());
+    for line_number in 1u64.. {
+        buffer.clear();
+        if input
+            .by_ref()
+            .take(MAX_LINE_BYTES as u64)
+            .read_until(b'\n', &mut buffer)
+            .context("cannot read standard input")?
+            == 0
+        {
+            break;
+        }
+        let line = buffer.strip_prefix(BYTE_ORDER_MARK).filter(|_| line_number == 1).unwrap_or(&buffer);
+        let line = line.strip_suffix(b"\n").unwrap_or(line);
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        if line.len() > MAX_CONTENT_BYTES {
+            let error = anyhow!("line {line_number} of standard input is above the limit of {MAX_CONTENT_BYTES} bytes");
+            return Err(Failure { code: "limit_exceeded".to_owned(), error });
+        }
+        if !line.is_empty() {
+            let text =
+                str::from_utf8(line).with_context(|| format!("line {line_number} of standard input is not UTF-8"))?;
+            lines.push(text.to_owned());
+        }
+    }
+    Ok(lines)
+}
