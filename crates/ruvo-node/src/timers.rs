@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use prost::Message;
 use ruvo_protocol::wire::{Error, ErrorCode};
-use ruvo_shard::format::{AdvanceTime, command};
+use ruvo_shard::format::{AdvanceTime, Command, LogEntry, command};
 
 use crate::connection::ConnectionState;
 use crate::node::Node;
@@ -57,8 +58,13 @@ impl Node {
             let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
             if let Some(mut time) = AdvanceTime::from_clocks(&mut clocks_ms, replica.nodes.len(), retention_ms) {
                 time.latest_ms = time.latest_ms.saturating_add(CLOCK_MARGIN_MS);
-                self.submissions.submit(shard_id, command::Kind::AdvanceTime(time), now.instant);
-                replica.next_time_entry_at = now.instant + MIN_TIME_ENTRY_INTERVAL.max(retention / TIME_ENTRY_COUNT);
+                // Never through the submission queue, which may pass it to a later leader. It would then date
+                // envelopes that are younger than its time, and they would expire early.
+                let entry = LogEntry { commands: vec![Command { kind: Some(command::Kind::AdvanceTime(time)) }] };
+                if self.replication.propose(shard_id, entry.encode_to_vec().into()).is_ok() {
+                    replica.next_time_entry_at =
+                        now.instant + MIN_TIME_ENTRY_INTERVAL.max(retention / TIME_ENTRY_COUNT);
+                }
             }
         }
     }
