@@ -5,7 +5,7 @@ mod fault_point;
 mod host;
 mod peer_network;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -81,7 +81,7 @@ pub struct Cluster {
     pub frame_fault_probability: f64,
     /// The point at which the next node to reach it is interrupted, and whether that fault ends its process.
     pub armed_point: Option<(FaultPoint, bool)>,
-    pub interruption: Option<Interruption>,
+    pub interruptions: VecDeque<Interruption>,
 }
 
 impl Cluster {
@@ -106,7 +106,7 @@ impl Cluster {
             device_partition_counts: vec![0; hosts.len()],
             frame_fault_probability: 0.0,
             armed_point: None,
-            interruption: None,
+            interruptions: VecDeque::new(),
             hosts,
         }
     }
@@ -164,8 +164,10 @@ impl Cluster {
         self.hosts.iter().find_map(|host| {
             let Some(process) = &host.process else { return Some(format!("the start of node {}", host.node_id())) };
             let status = process.node.status();
-            let is_idle = status.ready && status.shards.iter().all(|shard| shard.outbox_operation_count == 0);
-            (!is_idle).then(|| format!("node {}: {:?}", host.node_id(), status.shards))
+            let busy_shard = status.shards.iter().find(|shard| {
+                !shard.replica.is_current || shard.replica.leader.is_none() || shard.outbox_operation_count > 0
+            });
+            (!status.ready || busy_shard.is_some()).then(|| format!("node {}: {busy_shard:?}", host.node_id()))
         })
     }
 
@@ -242,7 +244,7 @@ impl Cluster {
             .as_ref()
             .is_some_and(|process| process.is_shutting_down && process.node.status().leader_count == 0)
         {
-            self.interruption.get_or_insert(Interruption::Exited(node_id));
+            self.interruptions.push_back(Interruption::Exited(node_id));
         }
         Ok(())
     }
@@ -253,7 +255,7 @@ impl Cluster {
         let is_explained = matches!(error, NodeError::Storage(_) | NodeError::Replication(OpenError::Storage(_)))
             && (host.may_fail || host.has_hidden_damage);
         ensure!(is_explained, "node {node_id} exited without cause: {error}");
-        self.interruption.get_or_insert(Interruption::Exited(node_id));
+        self.interruptions.push_back(Interruption::Exited(node_id));
         Ok(())
     }
 }

@@ -16,6 +16,8 @@ use crate::scheduler::Scheduler;
 
 /// How long a node may take to shut down before it is killed, as in the relay.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+/// Once the faults stop, disks are at least this fast. With the smallest limits, a backlog takes thousands of writes.
+const FINAL_DISK_LATENCY: Duration = Duration::from_micros(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -128,22 +130,19 @@ impl FaultInjector {
     }
 
     /// Injects the aimed fault, or restarts a node that has exited, if the last task asks for it.
-    pub fn handle_interruption(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
-        match cluster.interruption.take() {
-            Some(Interruption::PointReached(node_id)) => {
-                scheduler.add_count("aimed_faults", 1);
-                self.inject_fault(self.aimed_fault, node_id, cluster, scheduler);
-            }
-            Some(Interruption::Exited(node_id)) => {
-                let loses_power = !self.is_stopped && scheduler.random.draw_bool(0.3);
-                self.inject_fault(
-                    if loses_power { Fault::PowerLoss } else { Fault::Kill },
-                    node_id,
-                    cluster,
-                    scheduler,
-                );
-            }
-            None => {}
+    pub fn handle_interruptions(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+        while let Some(interruption) = cluster.interruptions.pop_front() {
+            let (fault, node_id) = match interruption {
+                Interruption::PointReached(node_id) => {
+                    scheduler.add_count("aimed_faults", 1);
+                    (self.aimed_fault, node_id)
+                }
+                Interruption::Exited(node_id) if !self.is_stopped && scheduler.random.draw_bool(0.3) => {
+                    (Fault::PowerLoss, node_id)
+                }
+                Interruption::Exited(node_id) => (Fault::Kill, node_id),
+            };
+            self.inject_fault(fault, node_id, cluster, scheduler);
         }
     }
 
@@ -152,6 +151,7 @@ impl FaultInjector {
         self.is_stopped = true;
         cluster.armed_point = None;
         (0..self.repairs.len()).for_each(|index| self.perform_repair(index, cluster, scheduler));
+        cluster.hosts.iter_mut().for_each(|host| host.disk_latency = host.disk_latency.min(FINAL_DISK_LATENCY));
     }
 
     fn inject_fault(&mut self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {

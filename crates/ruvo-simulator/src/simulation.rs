@@ -11,8 +11,9 @@ use crate::scenario::Scenario;
 use crate::scheduler::{Random, Scheduler, Time};
 use crate::{CheckResult, ensure};
 
-/// How long each step of the recovery may take once the faults have stopped.
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(40);
+/// How long each step of the recovery may take once the faults have stopped. It is below the node's login timeout, which
+/// would hide a login that is never answered.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// About 100 times the usual count. A seed beyond it is in a loop that takes almost no virtual time.
 const MAX_TASK_COUNT: u64 = 5_000_000;
@@ -117,7 +118,7 @@ impl Simulation {
                 Task::Fault(task) => faults.run_task(task, cluster, scheduler),
                 Task::ReceiveAtDevice(index) => devices.receive_segments(index, cluster, scheduler)?,
             }
-            faults.handle_interruption(cluster, scheduler);
+            faults.handle_interruptions(cluster, scheduler);
         }
         Ok(())
     }

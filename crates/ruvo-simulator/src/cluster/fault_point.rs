@@ -129,7 +129,7 @@ impl Cluster {
 
     fn reach_point(&mut self, node_id: NodeId, is_reached: impl FnOnce(FaultPoint) -> bool) -> bool {
         let Some((_, ends_process)) = self.armed_point.take_if(|(point, _)| is_reached(*point)) else { return false };
-        self.interruption = Some(Interruption::PointReached(node_id));
+        self.interruptions.push_back(Interruption::PointReached(node_id));
         ends_process
     }
 }

@@ -15,6 +15,8 @@ use crate::{CheckResult, ensure};
 /// The wall clock at time 0.
 const START_WALL_TIME_MS: u64 = 1_800_000_000_000;
 const DISK_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A queued job keeps its latency after a slow disk is repaired.
+const MAX_JOB_LATENCY: Duration = Duration::from_secs(1);
 const TOTAL_DISK_BYTES: u64 = 1 << 40;
 
 /// What a runtime reports to its node.
@@ -193,6 +195,7 @@ impl Host {
             }
             JobQueue::StoreRead => (&mut now, self.disk_latency * scheduler.random.draw_size(1..=8) as u32),
         };
+        let latency = latency.min(MAX_JOB_LATENCY);
         let start_time = scheduler.now.max(*idle_time) + scheduler.random.draw_around(latency / 2);
         let end_time = start_time + scheduler.random.draw_around(latency / 2);
         *idle_time = end_time;
