@@ -3,6 +3,7 @@
 mod capacity;
 mod faults;
 mod local_relay;
+mod sdk_sample;
 mod traffic;
 mod usage;
 mod worker_pool;
@@ -17,6 +18,7 @@ use rustix::process::{Resource, getrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::local_relay::LocalRelay;
+use self::sdk_sample::SdkSample;
 use self::worker_pool::WorkerPool;
 use crate::clock::Clock;
 use crate::control::{Command, Reply, UnacknowledgedOperations, WorkerSetup};
@@ -86,9 +88,9 @@ fn run_in_directory(
     let available_cpus = CpuList::read_affinity();
     let clock_origin = SystemTime::now();
     let (relay, client_config, relay_cpus) = match &options.relay {
-        RelayTarget::Local { node_count, cpus } => {
+        RelayTarget::Local { node_count, cpus, spec } => {
             let cpus = cpus.as_ref().unwrap_or(&available_cpus);
-            let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus)?;
+            let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus, spec)?;
             let client_config = relay.cluster.client_config().clone();
             (Some(relay), client_config, Some(cpus))
         }
@@ -118,13 +120,14 @@ fn run_in_directory(
     let clock = Clock::new(clock_origin);
     let mut coordinator = Coordinator { workload, workers, relay: relay.as_ref(), clock, is_interrupted };
 
+    let sdk_sample = SdkSample::start(&directory.join("sdk-sample"), &setup.client_config, &coordinator.workload)?;
     let setup_report = coordinator.set_up_devices(population, setup.worker_count)?;
     let (outcome, capacity) = if options.find_capacity {
         coordinator.find_capacity().map(|(outcome, capacity)| (outcome, Some(capacity)))?
     } else {
         (coordinator.run_workload()?, None)
     };
-    let findings = coordinator.check_promises()?;
+    let findings = coordinator.check_promises(sdk_sample)?;
     let traffic = TrafficReport::new(&coordinator.workload, outcome.measurements, outcome.faults);
     Ok(Report::new(findings, traffic, outcome.cost, setup_report, capacity))
 }
@@ -194,10 +197,11 @@ impl Coordinator<'_> {
         Ok(unacknowledged)
     }
 
-    fn check_promises(&mut self) -> anyhow::Result<Findings> {
+    fn check_promises(&mut self, sdk_sample: SdkSample) -> anyhow::Result<Findings> {
         let unacknowledged = self.drain_mailboxes()?;
         self.log_progress("checking the devices' records");
-        let (mut merged_report, mut total_resync_count) = (ruvo_checker::Report::default(), 0);
+        let (mut merged_report, sdk_sample) = sdk_sample.check_histories()?;
+        let mut total_resync_count = 0;
         for reply in self.run_command(&Command::Check(unacknowledged))? {
             let Reply::CheckResult { report, resync_required_count } = reply else {
                 bail!("expected CheckResult from a generator")
@@ -209,7 +213,7 @@ impl Coordinator<'_> {
             verdict: merged_report.conclude(),
             resync_required_count: total_resync_count,
             unexpected_exits: self.relay.map(LocalRelay::list_unexpected_exits).unwrap_or_default(),
-            sdk_sample: Default::default(),
+            sdk_sample,
         })
     }
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use ruvo_cluster::ClusterSpec;
 use ruvo_protocol::ClientConfig;
 
 /// The subcommand of the `ruvo` binary that calls [`crate::run_worker`].
@@ -38,6 +39,8 @@ pub enum RelayTarget {
         node_count: usize,
         /// The CPUs of all nodes.
         cpus: Option<CpuList>,
+        /// The settings, except for the nodes and the retention.
+        spec: Box<ClusterSpec>,
     },
     /// A running cluster, in which the run creates new accounts.
     Existing(ClientConfig),

@@ -86,14 +86,18 @@ struct Window {
     delivery_p99_ms: f64,
 }
 
+/// The nodes' cumulative counters, by their path in the node status.
+pub(crate) type Counters = BTreeMap<String, u64>;
+
 /// The resources used during the measured interval. Those of an existing cluster are unknown.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Serialize)]
 pub(crate) struct CostReport {
     pub relay_cpu_s: Option<f64>,
     pub operations_per_cpu_s: Option<f64>,
     pub socket_writes_per_delivery: Option<f64>,
     pub disk_bytes_written: Option<u64>,
     pub peak_rss_bytes: Option<u64>,
+    pub relay_counters: Option<Counters>,
     pub generator_cpu_s: f64,
 }
 
@@ -105,7 +109,7 @@ pub(crate) struct SetupReport {
 }
 
 /// The accounts that ran the full SDK.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Serialize)]
 pub(crate) struct SdkSampleReport {
     pub account_count: usize,
     pub device_count: usize,

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::{Args, value_parser};
 use ruvo_bench::{BenchOptions, CpuList, RelayTarget, WorkloadError, run_benchmark};
+use ruvo_relay::read_toml_file;
 
 use crate::output::{Failure, Output};
 
@@ -29,6 +30,9 @@ pub struct BenchArguments {
     /// The CPUs of the temporary cluster, such as 0-5 [default: all].
     #[arg(long, value_name = "LIST")]
     relay_cpus: Option<CpuList>,
+    /// Settings of the temporary cluster, in the format of `ruvo admin init`, without nodes and retention.
+    #[arg(long, value_name = "FILE")]
+    cluster_spec: Option<PathBuf>,
     /// The CPUs of the generators, such as 6-31 [default: all but --relay-cpus].
     #[arg(long, value_name = "LIST")]
     generator_cpus: Option<CpuList>,
@@ -36,7 +40,7 @@ pub struct BenchArguments {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1_024))]
     generators: Option<u32>,
     /// Use the existing cluster that this client.toml describes.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "relay_cpus"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "relay_cpus", "cluster_spec"])]
     relay: Option<PathBuf>,
     /// Create the run's temporary directory here [default: the system's temporary directory].
     #[arg(long, value_name = "DIR")]
@@ -48,13 +52,16 @@ pub struct BenchArguments {
 
 pub fn run_command(arguments: BenchArguments, output: Output) -> Result<(), Failure> {
     let relay = match &arguments.relay {
-        Some(path) => {
-            RelayTarget::Existing(read_file(path)?.parse().with_context(|| format!("invalid {}", path.display()))?)
-        }
-        None => RelayTarget::Local { node_count: arguments.nodes.into(), cpus: arguments.relay_cpus },
+        Some(path) => RelayTarget::Existing(read_toml_file(path)?),
+        None => RelayTarget::Local {
+            node_count: arguments.nodes.into(),
+            cpus: arguments.relay_cpus,
+            spec: Box::new(arguments.cluster_spec.as_deref().map(read_toml_file).transpose()?.unwrap_or_default()),
+        },
     };
     let options = BenchOptions {
-        workload_text: read_file(&arguments.workload)?,
+        workload_text: fs::read_to_string(&arguments.workload)
+            .with_context(|| format!("cannot read {}", arguments.workload.display()))?,
         rate: arguments.rate,
         find_capacity: arguments.find_capacity,
         relay,
@@ -88,10 +95,6 @@ pub fn run_command(arguments: BenchArguments, output: Output) -> Result<(), Fail
         output.print_result(&report, || report.to_string())?;
     }
     failure.map_or(Ok(()), |cause| Err(anyhow::Error::msg(cause).into()))
-}
-
-fn read_file(path: &Path) -> anyhow::Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Fails before the run, instead of after it, if the report's directory does not exist.

@@ -81,7 +81,10 @@ fn run_without_violations(workload_text: &str, arguments: &[&str]) -> Value {
     let violations = report["violations"].as_object().unwrap();
     assert!(violations.len() == 8 && violations.values().all(|count| count == 0), "{violations:?}");
     assert_eq!(report["undelivered_count"], 0);
-    assert_positive(&report, &["/checked_envelope_count", "/delivery_ms/count", "/ack_ms/p50"]);
+    assert_positive(
+        &report,
+        &["/checked_envelope_count", "/delivery_ms/count", "/ack_ms/p50", "/sdk_sample/operation_count"],
+    );
     report
 }
 

@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use rustix::fs::{Advice, fadvise};
-use ruvo_cluster::{ClusterOptions, LocalCluster};
+use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster};
+use serde_json::json;
 use walkdir::WalkDir;
 
 use super::usage::{Usage, UsageMonitor};
 use crate::options::{BenchOptions, CpuList};
+use crate::report::Counters;
 use crate::workload::{FaultAction, Workload};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -31,25 +33,27 @@ struct SupervisorState {
     /// Per node, whether a fault is in progress, during which its process may be absent.
     is_faulted: Vec<bool>,
     usage: UsageMonitor,
-    /// By process ID, the last known number of writes to device sockets.
-    write_counts: BTreeMap<u32, u64>,
+    /// By process ID, the last known counters.
+    counters: BTreeMap<u32, Counters>,
     unexpected_exits: Vec<String>,
     supervised_at: Instant,
 }
 
 impl LocalRelay {
-    /// Creates a cluster with default settings in `directory`, and waits until it serves.
+    /// Creates a cluster in `directory`, and waits until it serves.
     pub fn start(
         directory: &Path,
         options: &BenchOptions,
         workload: &Workload,
         node_count: usize,
         cpus: &CpuList,
+        spec: &ClusterSpec,
     ) -> anyhow::Result<Self> {
         let mut cluster_options = ClusterOptions::new(&options.binary_path);
         cluster_options.node_count = node_count;
         cluster_options.node_cpus = vec![cpus.cpus().to_vec(); node_count];
-        cluster_options.spec.retention = workload.retention();
+        let reusable_token_lifetime = cluster_options.spec.reusable_token_lifetime;
+        cluster_options.spec = ClusterSpec { retention: workload.retention(), reusable_token_lifetime, ..spec.clone() };
         cluster_options.has_partition_proxies =
             workload.faults.iter().any(|fault| fault.action == FaultAction::Partition);
         let cluster = if options.keep_data {
@@ -61,7 +65,7 @@ impl LocalRelay {
         let state = SupervisorState {
             is_faulted: vec![false; node_count],
             usage: UsageMonitor::default(),
-            write_counts: BTreeMap::new(),
+            counters: BTreeMap::new(),
             unexpected_exits: Vec::new(),
             supervised_at: Instant::now(),
         };
@@ -115,10 +119,14 @@ impl LocalRelay {
         usage
     }
 
-    /// Returns the writes to device sockets of all node processes so far.
-    pub fn count_device_writes(&self) -> u64 {
-        (0..self.cluster.nodes().len()).for_each(|index| self.sample_write_count(index));
-        self.lock_state().write_counts.values().sum()
+    /// Returns the sums of the counters of all node processes so far.
+    pub fn sum_counters(&self) -> Counters {
+        (0..self.cluster.nodes().len()).for_each(|index| self.sample_counters(index));
+        let mut sums = Counters::new();
+        for (name, count) in self.lock_state().counters.values().flatten() {
+            *sums.entry(name.clone()).or_default() += count;
+        }
+        sums
     }
 
     /// Returns the nodes without a fault in progress, each with the CPU time of its process.
@@ -132,7 +140,7 @@ impl LocalRelay {
 
     /// Suspends the supervision of the nodes with `indexes`, and takes the last samples of their processes.
     pub fn begin_fault(&self, indexes: &[usize]) {
-        indexes.iter().for_each(|&index| self.sample_write_count(index));
+        indexes.iter().for_each(|&index| self.sample_counters(index));
         let mut state = self.lock_state();
         self.sample_nodes(&mut state);
         indexes.iter().for_each(|&index| state.is_faulted[index] = true);
@@ -159,9 +167,15 @@ impl LocalRelay {
         Ok(())
     }
 
-    fn sample_write_count(&self, index: usize) {
+    fn sample_counters(&self, index: usize) {
         if let Some(status) = self.cluster.get_node_status(index).ok().and_then(|status| status.relay) {
-            self.lock_state().write_counts.insert(status.pid, status.transport.device_write_count);
+            let groups = json!({"transport": status.transport, "node": status.node.counters, "replication": status.node.replication});
+            let mut counters = Counters::new();
+            for (group, fields) in groups.as_object().into_iter().flatten() {
+                let fields = fields.as_object().into_iter().flatten();
+                counters.extend(fields.filter_map(|(name, value)| Some((format!("{group}.{name}"), value.as_u64()?))));
+            }
+            self.lock_state().counters.insert(status.pid, counters);
         }
     }
 

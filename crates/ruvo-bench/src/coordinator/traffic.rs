@@ -101,12 +101,12 @@ impl Coordinator<'_> {
         let (clock, relay) = (self.clock, self.relay);
         let injector =
             relay.filter(|_| plan.has_events).map(|relay| FaultInjector::prepare(relay, &self.workload)).transpose()?;
-        let start_write_count = relay.map(LocalRelay::count_device_writes);
+        let start_counters = relay.map(LocalRelay::sum_counters);
 
         let start_us = clock.read_us() + START_DELAY_US;
         let boundaries_us =
             [plan.warmup_s, plan.warmup_s + plan.duration_s].map(|second| start_us + convert_to_us(second));
-        let generator_pids = self.workers.list_pids();
+        let generator_pids = [self.workers.list_pids(), vec![std::process::id()]].concat();
         let mut samples: Vec<(Usage, Option<Usage>)> = Vec::new();
         let sample_boundaries = || {
             while boundaries_us.get(samples.len()).is_some_and(|&boundary_us| boundary_us <= clock.read_us()) {
@@ -132,7 +132,15 @@ impl Coordinator<'_> {
             bail!("the generators finished before the end of the measured interval")
         };
         let relay_usage = relay_end.zip(relay_start).map(|(end, start)| end.subtract(start));
-        let write_count = relay.zip(start_write_count).map(|(relay, start)| relay.count_device_writes() - start);
+        let relay_counters = relay.zip(start_counters).map(|(relay, start_counters)| {
+            let mut counters = relay.sum_counters();
+            counters.iter_mut().for_each(|(name, count)| {
+                *count = count.saturating_sub(start_counters.get(name).copied().unwrap_or(0))
+            });
+            counters
+        });
+        let write_count =
+            relay_counters.as_ref().and_then(|counters| counters.get("transport.device_write_count").copied());
         let operation_count = measurements.count_acknowledged_operations() as f64;
         let cost = CostReport {
             relay_cpu_s: relay_usage.map(|usage| usage.cpu_s),
@@ -142,6 +150,7 @@ impl Coordinator<'_> {
                 .map(|count| count as f64 / measurements.received_envelope_count.max(1) as f64),
             disk_bytes_written: relay_usage.map(|usage| usage.disk_bytes_written),
             peak_rss_bytes: relay_usage.map(|usage| usage.peak_rss_bytes),
+            relay_counters,
             generator_cpu_s: generator_end.cpu_s - generator_start.cpu_s,
         };
         Ok(TrafficOutcome { measurements, cost, faults })
