@@ -24,11 +24,9 @@ impl Node {
             tracing::warn!(available_bytes, ?level, "the disk level changed");
             self.set_disk_level(self.node_id, level);
         }
-        // A peer forgets the level when its connection breaks, so an abnormal one is repeated.
-        if level.max(previous_level) != DiskLevel::Normal {
-            for node_id in self.list_replication_peers() {
-                self.output.send_to_peer(node_id, peer_message::Kind::DiskLevel(level.into()));
-            }
+        // Every level is repeated: a peer that missed the return to normal would refuse sends forever.
+        for node_id in self.list_replication_peers() {
+            self.output.send_to_peer(node_id, peer_message::Kind::DiskLevel(level.into()));
         }
     }
 
