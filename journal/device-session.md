@@ -28,7 +28,9 @@ A fixed long timeout misses the 2 s target for a pause.
 - Each timeout is at least 4 times a latency estimate, which rises at once with a slow pong or handshake, and decays
   with fast ones. A node that slows down gradually keeps its devices: in the test, pongs slow from 0.4 s to 3 s without a
   reconnect. A node that goes from fast to over 900 ms at once loses its waiting devices once.
-- Each timeout makes the next 1.5 times as long, so a slow link eventually connects.
+- Each timeout makes the next twice as long, so a slow link eventually connects. With a factor of 1.5 on the pong
+  timeout alone, the simulator showed a login timing out after 1.5 s seven times in a row: each fast handshake undid the
+  growth.
 - The ping delay doubles with each pong that brings no progress, up to 2.4 s. Otherwise 60,000 devices that wait for an
   unavailable shard would send 200,000 pings per second.
 

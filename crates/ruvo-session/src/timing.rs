@@ -71,9 +71,9 @@ impl FailureDetector {
         self.latency_estimate = sample.max((self.latency_estimate * 3 + sample) / 4).min(MAX_LATENCY_ESTIMATE);
     }
 
-    /// Makes the next timeouts 1.5 times as long as `timeout`.
+    /// Makes the next timeouts twice as long as `timeout`.
     pub fn record_timeout(&mut self, timeout: Duration) {
-        self.latency_estimate = (timeout * 3 / (2 * LATENCY_MULTIPLIER)).min(MAX_LATENCY_ESTIMATE);
+        self.latency_estimate = (timeout * 2 / LATENCY_MULTIPLIER).min(MAX_LATENCY_ESTIMATE);
     }
 
     /// Records a message other than a pong. Any message proves that the node runs.

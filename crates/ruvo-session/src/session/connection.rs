@@ -40,7 +40,9 @@ impl Session {
     /// Abandons a connection whose node has not answered in time. Pass all received frames to the session first.
     pub fn handle_timeout(&mut self, now: Instant) {
         if let Some(Timer { timeout, .. }) = self.find_failure_timer().filter(|timer| timer.deadline() <= now) {
-            self.detector.record_timeout(timeout.min(self.detector.scale_timeout(self.config.options.pong_timeout)));
+            // A stall says nothing about latency, since the node has answered pings.
+            let pong_timeout = self.detector.scale_timeout(self.config.options.pong_timeout);
+            self.detector.record_timeout(if self.is_established() { pong_timeout } else { timeout });
             self.handle_failure(Failure::Reconnect(DisconnectReason::Timeout { timeout }), now);
         }
     }

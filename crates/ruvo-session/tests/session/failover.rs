@@ -53,6 +53,18 @@ fn connect_timeouts_start_short_and_grow() {
 }
 
 #[test]
+fn login_timeouts_grow_although_challenges_are_fast() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.wait_for_connect();
+    let mut wait_for_login_timeout = || {
+        fixture.answer_challenge();
+        fixture.wait_for_connect().1
+    };
+    let delays: Vec<_> = (0..4).map(|_| wait_for_login_timeout()).collect();
+    assert!(delays[3] > 3 * delays[0], "{delays:?}");
+}
+
+#[test]
 fn nodes_that_redirect_to_each_other_do_not_hide_a_third() {
     let mut fixture = Fixture::new(|_| {});
     let redirect = |addresses: [&str; 2]| Server::Redirect(Redirect { addresses: addresses.map(str::to_owned).into() });
