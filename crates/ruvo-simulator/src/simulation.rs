@@ -11,8 +11,8 @@ use crate::scenario::Scenario;
 use crate::scheduler::{Random, Scheduler, Time};
 use crate::{CheckResult, ensure};
 
-/// How long each step of the recovery may take once the faults have stopped. It is below the node's login timeout, which
-/// would hide a login that is never answered.
+/// How long the recovery may go without delivering an envelope or completing a send, of which finitely many remain. It
+/// is below the node's login timeout, which would hide a login that is never answered.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// About 100 times the usual count. A seed beyond it is in a loop that takes almost no virtual time.
@@ -99,8 +99,15 @@ impl Simulation {
         step_name: &str,
         mut find_obstacle: impl FnMut(&mut Self) -> CheckResult<Option<String>>,
     ) -> CheckResult {
-        let deadline = self.scheduler.now + LIVENESS_TIMEOUT;
+        let (mut progress_count, mut deadline) = (None, Time::ZERO);
         while let Some(obstacle) = find_obstacle(self)? {
+            let count = ["envelopes", "completed_sends"]
+                .iter()
+                .flat_map(|&name| self.scheduler.counters.get(name))
+                .sum::<u64>();
+            if progress_count.replace(count) != Some(count) {
+                deadline = self.scheduler.now + LIVENESS_TIMEOUT;
+            }
             ensure!(self.scheduler.now < deadline, "{step_name} has waited {LIVENESS_TIMEOUT:?} for {obstacle}");
             self.run_until(self.scheduler.now + POLL_INTERVAL)?;
         }

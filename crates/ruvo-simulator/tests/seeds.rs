@@ -3,7 +3,7 @@
 use ruvo_simulator::{run_seed, run_seeds};
 
 /// Seeds that found a bug. `journal/simulator-findings.md` describes each.
-const REGRESSION_SEEDS: [u64; 2] = [111, 14_555];
+const REGRESSION_SEEDS: [u64; 3] = [111, 14_555, 23_143];
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
