@@ -20,6 +20,9 @@ use ruvo_history::{
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SENDER_COUNT: usize = 200;
 const GROUP_COUNT: usize = 50;
 const SENDERS_PER_GROUP: usize = 20;
@@ -53,7 +56,7 @@ impl Traffic {
         Self { devices, groups, targets: VecDeque::new(), operations, time_ms: 1 << 40, rng: StdRng::seed_from_u64(1) }
     }
 
-    fn generate_batch(&mut self, operation_count: usize) -> Vec<Bytes> {
+    fn generate_batch(&mut self, operation_count: usize) -> Result<Vec<Bytes>> {
         while self.operations.len() < operation_count {
             self.time_ms += 1;
             let (sender, conversation_id, change) = self.draw_change();
@@ -67,12 +70,12 @@ impl Traffic {
                 self.targets.push_front((sender, conversation_id, created.operation_id));
             }
             for handle in created.handles {
-                let operation = self.devices[sender].seal(handle, self.time_ms).operation;
+                let operation = self.devices[sender].open_history().seal(handle, self.time_ms, |_| [0; 64])?.operation;
                 self.devices[0].receive([&operation]);
                 self.operations.push(operation.encode());
             }
         }
-        std::mem::take(&mut self.operations)
+        Ok(std::mem::take(&mut self.operations))
     }
 
     fn draw_change(&mut self) -> (usize, ConversationId, Change) {
@@ -95,8 +98,13 @@ fn select_sender(group_index: usize, member_index: usize) -> usize {
     1 + (group_index * 7 + member_index) % SENDER_COUNT
 }
 
+fn read_cpu_time() -> Result<Duration> {
+    Ok(rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into()?)
+}
+
 fn open_database(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
+    connection.execute_batch(&std::env::var("PRE").unwrap_or_default())?;
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA cache_size = -32000;
          PRAGMA temp_store = MEMORY; PRAGMA wal_autocheckpoint = 10000",
@@ -130,12 +138,13 @@ fn main() -> Result<()> {
     let batches: Vec<_> = (0..operation_count)
         .step_by(batch_size)
         .map(|first| traffic.generate_batch(batch_size.min(operation_count - first)))
-        .collect();
+        .collect::<Result<_>>()?;
 
     let connection = open_database(&path)?;
     connection.execute_batch(SCHEMA)?;
     let cache = &mut MembershipCache::default();
     let (start, mut decode_time, mut apply_time) = (Instant::now(), Duration::ZERO, Duration::ZERO);
+    let start_cpu_time = read_cpu_time()?;
     for batch in batches {
         let decode_start = Instant::now();
         let operations =
@@ -150,9 +159,10 @@ fn main() -> Result<()> {
         })?;
     }
     drop(connection);
+    let cpu_time = read_cpu_time()? - start_cpu_time;
     let (total_time, file_mib) = (start.elapsed(), path.metadata()?.len() >> 20);
     println!(
-        "{operation_count} operations: {total_time:.2?} (decode {decode_time:.2?}, apply {apply_time:.2?}), {file_mib} MiB"
+        "{operation_count} operations: {total_time:.2?} (CPU {cpu_time:.2?}, decode {decode_time:.2?}, apply {apply_time:.2?}), {file_mib} MiB"
     );
 
     let conversation_id = traffic.groups[0];
