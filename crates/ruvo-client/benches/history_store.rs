@@ -130,7 +130,7 @@ fn run_transaction<T>(
 fn main() -> Result<()> {
     let mut arguments = std::env::args().skip(1).filter(|argument| argument != "--bench").map(|text| text.parse());
     let operation_count: usize = arguments.next().unwrap_or(Ok(300_000))?;
-    let batch_size: usize = arguments.next().unwrap_or(Ok(8_192))?;
+    let batch_size: usize = arguments.next().unwrap_or(Ok(4_096))?;
     let directory = tempfile::tempdir()?;
     let path = directory.path().join("device.db");
     let account_id = TestDevice::derive_account_id(0);

@@ -1,153 +1,91 @@
 //! The SQLite implementation of [`HistoryStore`].
 
+mod chunks;
+mod keys;
+mod operations;
+mod sql;
+
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
-use rusqlite::types::{FromSql, Type};
-use rusqlite::{Connection, OptionalExtension, Params, Row, params};
+use keys::Keys;
+use operations::{HeaderKeys, Operations, select_records};
+use rusqlite::Connection;
 use ruvo_history::{
-    ConversationId, Direction, Header, HistoryStore, OperationHandle, Position, Record, Resolution, Status, StoreError,
-    Stream, SubjectKey,
+    ConversationId, Direction, Header, HistoryStore, OperationHandle, Position, Record, Resolution, StoreError, Stream,
+    SubjectKey,
 };
 use ruvo_protocol::AccountId;
+use sql::{Database, to_integer};
 
 /// The statements that create the store's tables.
 pub const SCHEMA: &str = include_str!("history_store/schema.sql");
-
-/// Builds a query for [`parse_record`] from what follows its `FROM` clause.
-macro_rules! select_records {
-    ($clauses:literal) => {
-        concat!(
-            "SELECT handle, status, lacks_membership, is_outranked, digest_term, content_key, signature, header
-             FROM history_operations ",
-            $clauses
-        )
-    };
-}
 
 /// The history's tables in a device's database, for the duration of one transaction, which the caller owns.
 ///
 /// Erasure is complete only with `PRAGMA secure_delete = ON`, and after a checkpoint that truncates the WAL.
 pub struct SqliteHistoryStore<'a> {
-    connection: &'a Connection,
-    conversation_keys: RefCell<HashMap<ConversationId, i64>>,
-    stream_keys: RefCell<HashMap<(i64, Stream), i64>>,
+    database: Database<'a>,
+    keys: RefCell<Keys<'a>>,
+    operations: RefCell<Operations<'a>>,
 }
 
 impl<'a> SqliteHistoryStore<'a> {
     /// Uses the tables of [`SCHEMA`] in `connection`.
     pub fn new(connection: &'a Connection) -> Self {
-        Self { connection, conversation_keys: RefCell::default(), stream_keys: RefCell::default() }
+        let database = Database(connection);
+        Self { database, keys: Keys::new(database).into(), operations: Operations::new(database).into() }
     }
 
-    fn execute(&self, sql: &str, parameters: impl Params) -> Result<(), StoreError> {
-        let result = self.connection.prepare_cached(sql).and_then(|mut statement| statement.execute(parameters));
-        result.map(drop).map_err(StoreError::new)
+    fn find_conversation_key(&self, conversation_id: ConversationId) -> Result<Option<i64>, StoreError> {
+        self.keys.borrow_mut().find_conversation(conversation_id)
     }
 
-    /// Executes an `INSERT` and returns the new row's key.
-    fn insert_row(&self, sql: &str, parameters: impl Params) -> Result<i64, StoreError> {
-        self.execute(sql, parameters)?;
-        Ok(self.connection.last_insert_rowid())
+    fn ensure_header_keys(&mut self, subject_key: SubjectKey, header: &Header) -> Result<HeaderKeys, StoreError> {
+        let (keys, conversation_id) = (self.keys.get_mut(), header.payload.conversation_id);
+        let stream_key = keys.ensure_stream(conversation_id, header.dot().stream)?;
+        Ok(HeaderKeys { conversation_key: keys.ensure_conversation(conversation_id)?, stream_key, subject_key })
     }
 
-    /// Returns the first column of the first row, or `None` if there is no row or the value is null.
-    fn query_value<T: FromSql>(&self, sql: &str, parameters: impl Params) -> Result<Option<T>, StoreError> {
-        let mut statement = self.connection.prepare_cached(sql).map_err(StoreError::new)?;
-        Ok(statement.query_row(parameters, |row| row.get(0)).optional().map_err(StoreError::new)?.flatten())
-    }
-
-    fn query_bytes(&self, sql: &str, parameters: impl Params) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.query_value::<Vec<u8>>(sql, parameters)?.map(Bytes::from))
-    }
-
-    fn query_rows<T>(
+    /// Brings `history_dots` up to date, and returns the parameters that select a range of it.
+    fn prepare_dot_query(
         &self,
-        sql: &str,
-        parameters: impl Params,
-        parse_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
-    ) -> Result<Vec<T>, StoreError> {
-        let mut statement = self.connection.prepare_cached(sql).map_err(StoreError::new)?;
-        statement.query_map(parameters, parse_row).and_then(Iterator::collect).map_err(StoreError::new)
-    }
-
-    /// Returns the first `limit` records of a query whose order an index provides. A bound `LIMIT` would make SQLite
-    /// compile the statement again on each call.
-    fn query_records(&self, sql: &str, parameters: impl Params, limit: usize) -> Result<Vec<Record>, StoreError> {
-        let mut statement = self.connection.prepare_cached(sql).map_err(StoreError::new)?;
-        let records = statement.query_map(parameters, parse_record);
-        records.and_then(|records| records.take(limit).collect()).map_err(StoreError::new)
-    }
-
-    /// Returns `None` for an unknown conversation. As a query's parameter, that matches no row.
-    fn find_conversation_key(&self, id: ConversationId) -> Result<Option<i64>, StoreError> {
-        if let Some(&key) = self.conversation_keys.borrow().get(&id) {
-            return Ok(Some(key));
-        }
-        let key = self.query_value("SELECT key FROM history_conversations WHERE id = ?", [id.0])?;
-        self.conversation_keys.borrow_mut().extend(key.map(|key| (id, key)));
-        Ok(key)
-    }
-
-    fn find_stream_key(&self, id: ConversationId, stream: Stream) -> Result<Option<i64>, StoreError> {
-        let Some(conversation_key) = self.find_conversation_key(id)? else { return Ok(None) };
-        if let Some(&key) = self.stream_keys.borrow().get(&(conversation_key, stream)) {
-            return Ok(Some(key));
-        }
-        let sql = "SELECT key FROM history_streams WHERE conversation_key = ? AND stream = ?";
-        let key = self.query_value(sql, (conversation_key, stream.to_bytes()))?;
-        self.stream_keys.borrow_mut().extend(key.map(|key| ((conversation_key, stream), key)));
-        Ok(key)
-    }
-
-    fn ensure_conversation_key(&self, id: ConversationId) -> Result<i64, StoreError> {
-        match self.find_conversation_key(id)? {
-            Some(key) => Ok(key),
-            None => self.insert_row("INSERT INTO history_conversations (id) VALUES (?)", [id.0]),
-        }
-    }
-
-    fn ensure_stream_key(&self, id: ConversationId, stream: Stream) -> Result<i64, StoreError> {
-        match self.find_stream_key(id, stream)? {
-            Some(key) => Ok(key),
-            None => self.insert_row(
-                "INSERT INTO history_streams (conversation_key, stream) VALUES (?, ?)",
-                (self.ensure_conversation_key(id)?, stream.to_bytes()),
-            ),
-        }
-    }
-
-    fn insert_content(&self, content: &[u8]) -> Result<i64, StoreError> {
-        self.insert_row("INSERT INTO history_contents (content) VALUES (?)", [content])
+        conversation_id: ConversationId,
+        stream: Stream,
+        counters: RangeInclusive<u64>,
+    ) -> Result<(Option<i64>, i64, i64), StoreError> {
+        self.operations.borrow_mut().index_all_dots()?;
+        let stream_key = self.keys.borrow_mut().find_stream(conversation_id, stream)?;
+        Ok((stream_key, to_integer(*counters.start()), to_integer(*counters.end())))
     }
 }
 
 impl HistoryStore for SqliteHistoryStore<'_> {
     fn get_conversation(&self, conversation_id: ConversationId) -> Result<Option<Bytes>, StoreError> {
-        self.query_bytes("SELECT state FROM history_conversations WHERE id = ?", [conversation_id.0])
+        self.database.query_bytes("SELECT state FROM history_conversations WHERE id = ?", [conversation_id.0])
     }
 
     fn put_conversation(&mut self, conversation_id: ConversationId, state: &[u8]) -> Result<(), StoreError> {
-        let key = self.ensure_conversation_key(conversation_id)?;
-        self.execute("UPDATE history_conversations SET state = ? WHERE key = ?", (state, key))
+        let key = self.keys.get_mut().ensure_conversation(conversation_id)?;
+        self.database.execute("UPDATE history_conversations SET state = ? WHERE key = ?", (state, key))
     }
 
     fn list_conversations(&self) -> Result<Vec<(ConversationId, Bytes)>, StoreError> {
         let sql = "SELECT id, state FROM history_conversations WHERE state IS NOT NULL ORDER BY id";
-        self.query_rows(sql, (), |row| Ok((ConversationId(row.get(0)?), get_bytes(row, 1)?)))
+        self.database
+            .query_rows(sql, (), usize::MAX, |row| Ok((ConversationId(row.get(0)?), row.get::<_, Vec<u8>>(1)?.into())))
     }
 
     fn get_stream(&self, conversation_id: ConversationId, stream: Stream) -> Result<Option<Bytes>, StoreError> {
-        let key = self.find_stream_key(conversation_id, stream)?;
-        self.query_bytes("SELECT state FROM history_streams WHERE key = ?", [key])
+        let key = self.keys.borrow_mut().find_stream(conversation_id, stream)?;
+        self.database.query_bytes("SELECT state FROM history_streams WHERE key = ?", [key])
     }
 
     fn put_stream(&mut self, conversation_id: ConversationId, stream: Stream, state: &[u8]) -> Result<(), StoreError> {
-        let key = self.ensure_stream_key(conversation_id, stream)?;
-        self.execute("UPDATE history_streams SET state = ? WHERE key = ?", (state, key))
+        let key = self.keys.get_mut().ensure_stream(conversation_id, stream)?;
+        self.database.execute("UPDATE history_streams SET state = ? WHERE key = ?", (state, key))
     }
 
     fn list_streams(
@@ -159,20 +97,22 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         let end = [prefix, &[u8::MAX; Stream::ENCODED_BYTES]].concat();
         let sql = "SELECT stream, state FROM history_streams
                    WHERE conversation_key = ? AND stream BETWEEN ? AND ? AND state IS NOT NULL ORDER BY stream";
-        self.query_rows(sql, (self.find_conversation_key(conversation_id)?, prefix, end), |row| {
-            let stream = Stream::from_bytes(row.get_ref(0)?.as_blob()?);
-            Ok((stream.ok_or_else(|| build_column_error(0, Type::Blob, "invalid stream"))?, get_bytes(row, 1)?))
-        })
+        let parameters = (self.find_conversation_key(conversation_id)?, prefix, end);
+        let rows = self.database.query_rows(sql, parameters, usize::MAX, |row| {
+            Ok(Stream::from_bytes(row.get_ref(0)?.as_blob()?).zip(Some(row.get::<_, Vec<u8>>(1)?.into())))
+        })?;
+        let streams: Option<_> = rows.into_iter().collect();
+        streams.ok_or_else(|| StoreError::new(format!("a stream of conversation {conversation_id} is invalid")))
     }
 
     fn get_addressed_counters(&self, conversation_id: ConversationId) -> Result<Option<Bytes>, StoreError> {
         let key = self.find_conversation_key(conversation_id)?;
-        self.query_bytes("SELECT counters FROM history_addressed_counters WHERE conversation_key = ?", [key])
+        self.database.query_bytes("SELECT counters FROM history_addressed_counters WHERE conversation_key = ?", [key])
     }
 
     fn put_addressed_counters(&mut self, conversation_id: ConversationId, counters: &[u8]) -> Result<(), StoreError> {
-        let key = self.ensure_conversation_key(conversation_id)?;
-        self.execute("INSERT OR REPLACE INTO history_addressed_counters VALUES (?, ?)", (key, counters))
+        let key = self.keys.get_mut().ensure_conversation(conversation_id)?;
+        self.database.execute("INSERT OR REPLACE INTO history_addressed_counters VALUES (?, ?)", (key, counters))
     }
 
     fn insert_record(
@@ -182,24 +122,8 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         resolution: Resolution,
         content: Option<&Bytes>,
     ) -> Result<OperationHandle, StoreError> {
-        let (conversation_id, Position { timestamp, dot }) = (header.payload.conversation_id, header.position());
-        let parameters = params![
-            resolution.status as u8,
-            resolution.is_waiting(),
-            resolution.lacks_membership,
-            resolution.is_outranked,
-            encode_digest_term(resolution),
-            self.ensure_conversation_key(conversation_id)?,
-            self.ensure_stream_key(conversation_id, dot.stream)?,
-            to_integer(dot.counter),
-            to_integer(timestamp),
-            subject_key.0,
-            content.map(|content| self.insert_content(content)).transpose()?,
-            &header.signature[..],
-            &header.encoded[..],
-        ];
-        let sql = "INSERT INTO history_operations VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
-        self.insert_row(sql, parameters).map(OperationHandle)
+        let keys = self.ensure_header_keys(subject_key, header)?;
+        self.operations.get_mut().insert(keys, header, resolution, content)
     }
 
     fn replace_header(
@@ -208,52 +132,33 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         subject_key: SubjectKey,
         header: &Arc<Header>,
     ) -> Result<(), StoreError> {
-        self.put_resolution(handle, Resolution::default())?;
-        let Position { timestamp, dot } = header.position();
-        let stream_key = self.ensure_stream_key(header.payload.conversation_id, dot.stream)?;
-        let (signature, encoded) = (&header.signature[..], &header.encoded[..]);
-        self.execute(
-            "UPDATE history_operations
-             SET stream_key = ?, counter = ?, timestamp = ?, subject_key = ?, signature = ?, header = ? WHERE handle = ?",
-            (stream_key, to_integer(dot.counter), to_integer(timestamp), subject_key.0, signature, encoded, handle.0),
-        )
+        let keys = self.ensure_header_keys(subject_key, header)?;
+        self.operations.get_mut().replace_header(handle, keys, header)
     }
 
     fn put_resolution(&mut self, handle: OperationHandle, resolution: Resolution) -> Result<(), StoreError> {
-        let Resolution { status, lacks_membership, is_outranked, .. } = resolution;
-        let digest_term = encode_digest_term(resolution);
-        self.execute(
-            "UPDATE history_operations
-             SET status = ?, is_waiting = ?, lacks_membership = ?, is_outranked = ?, digest_term = ? WHERE handle = ?",
-            (status as u8, resolution.is_waiting(), lacks_membership, is_outranked, digest_term, handle.0),
-        )
+        self.operations.get_mut().put_resolution(handle, resolution)
     }
 
     fn get_content(&self, handle: OperationHandle) -> Result<Option<Bytes>, StoreError> {
-        let sql = "SELECT content FROM history_operations JOIN history_contents ON key = content_key WHERE handle = ?";
-        self.query_bytes(sql, [handle.0])
+        self.operations.borrow_mut().get_content(handle)
     }
 
     fn put_content(&mut self, handle: OperationHandle, content: &Bytes) -> Result<(), StoreError> {
-        let key = self.insert_content(content)?;
-        self.execute("UPDATE history_operations SET content_key = ? WHERE handle = ?", (key, handle.0))
+        self.operations.get_mut().replace_content(handle, Some(content))
     }
 
     fn erase_content(&mut self, handle: OperationHandle) -> Result<(), StoreError> {
-        self.execute(
-            "UPDATE history_contents SET content = zeroblob(length(content))
-             WHERE key = (SELECT content_key FROM history_operations WHERE handle = ?)",
-            [handle.0],
-        )?;
-        self.execute("UPDATE history_operations SET content_key = NULL WHERE handle = ?", [handle.0])
+        self.operations.get_mut().replace_content(handle, None)
     }
 
     fn get_record(&self, handle: OperationHandle) -> Result<Option<Record>, StoreError> {
-        Ok(self.query_rows(select_records!("WHERE handle = ?"), [handle.0], parse_record)?.pop())
+        let sql = select_records!("history_operations AS operation WHERE handle = ?");
+        Ok(self.operations.borrow_mut().query_records(sql, [handle.0], 1)?.pop())
     }
 
     fn list_by_subject(&self, subject_key: SubjectKey) -> Result<Vec<Record>, StoreError> {
-        self.query_rows(select_records!("WHERE subject_key = ? ORDER BY handle"), [subject_key.0], parse_record)
+        self.operations.borrow_mut().list_by_subject(subject_key)
     }
 
     fn list_by_dot(
@@ -265,12 +170,12 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         limit: usize,
     ) -> Result<Vec<Record>, StoreError> {
         let sql = select_records!(
-            "WHERE stream_key = ?1 AND counter BETWEEN ?2 AND ?3 AND (counter > ?2 OR handle > ?4)
-             ORDER BY counter, handle"
+            "history_dots AS dot CROSS JOIN history_operations AS operation USING (handle)
+             WHERE dot.stream_key = ?1 AND dot.counter BETWEEN ?2 AND ?3 AND (dot.counter > ?2 OR dot.handle > ?4)
+             ORDER BY dot.counter, dot.handle"
         );
-        let stream_key = self.find_stream_key(conversation_id, stream)?;
-        let (first, last) = (to_integer(*counters.start()), to_integer(*counters.end()));
-        self.query_records(sql, (stream_key, first, last, after.0), limit)
+        let (stream_key, first, last) = self.prepare_dot_query(conversation_id, stream, counters)?;
+        self.operations.borrow_mut().query_records(sql, (stream_key, first, last, after.0), limit)
     }
 
     fn count_readable(
@@ -279,10 +184,9 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         stream: Stream,
         counters: RangeInclusive<u64>,
     ) -> Result<u64, StoreError> {
-        let sql = "SELECT count(*) FROM history_operations
-                   WHERE stream_key = ? AND counter BETWEEN ? AND ? AND status IN (4, 5)";
-        let stream_key = self.find_stream_key(conversation_id, stream)?;
-        let count = self.query_value(sql, (stream_key, to_integer(*counters.start()), to_integer(*counters.end())))?;
+        let sql = "SELECT count(*) FROM history_dots AS dot CROSS JOIN history_operations USING (handle)
+                   WHERE dot.stream_key = ? AND dot.counter BETWEEN ? AND ? AND resolution >> 3 IN (4, 5)";
+        let count = self.database.query_value(sql, self.prepare_dot_query(conversation_id, stream, counters)?)?;
         Ok(count.map_or(0, i64::unsigned_abs))
     }
 
@@ -296,8 +200,8 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         let (sql, first_timestamp) = match direction {
             Direction::Forward => (
                 select_records!(
-                    "AS operation CROSS JOIN history_streams ON key = stream_key
-                     WHERE operation.conversation_key = ?1 AND status >= 4 AND timestamp >= ?2
+                    "history_operations AS operation CROSS JOIN history_streams ON key = stream_key
+                     WHERE operation.conversation_key = ?1 AND resolution >= 32 AND timestamp >= ?2
                        AND (timestamp > ?2 OR (stream, counter) > (?3, ?4))
                      ORDER BY timestamp, stream, counter"
                 ),
@@ -305,8 +209,8 @@ impl HistoryStore for SqliteHistoryStore<'_> {
             ),
             Direction::Backward => (
                 select_records!(
-                    "AS operation CROSS JOIN history_streams ON key = stream_key
-                     WHERE operation.conversation_key = ?1 AND status >= 4 AND timestamp <= ?2
+                    "history_operations AS operation CROSS JOIN history_streams ON key = stream_key
+                     WHERE operation.conversation_key = ?1 AND resolution >= 32 AND timestamp <= ?2
                        AND (timestamp < ?2 OR (stream, counter) < (?3, ?4))
                      ORDER BY timestamp DESC, stream DESC, counter DESC"
                 ),
@@ -319,7 +223,7 @@ impl HistoryStore for SqliteHistoryStore<'_> {
             after.map(|position| position.dot.stream.to_bytes()),
             after.map(|position| to_integer(position.dot.counter)),
         );
-        self.query_records(sql, parameters, limit)
+        self.operations.borrow_mut().query_records(sql, parameters, limit)
     }
 
     fn list_waiting(
@@ -328,41 +232,15 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         after: OperationHandle,
         limit: usize,
     ) -> Result<Vec<Record>, StoreError> {
-        let sql = select_records!("WHERE conversation_key = ? AND is_waiting AND handle > ? ORDER BY handle");
-        self.query_records(sql, (self.find_conversation_key(conversation_id)?, after.0), limit)
+        let sql = select_records!(
+            "history_operations AS operation INDEXED BY history_operations_waiting
+             WHERE conversation_key = ? AND resolution & 4 AND handle > ? ORDER BY handle"
+        );
+        let parameters = (self.find_conversation_key(conversation_id)?, after.0);
+        self.operations.borrow_mut().query_records(sql, parameters, limit)
     }
-}
 
-fn parse_record(row: &Row<'_>) -> rusqlite::Result<Record> {
-    let status =
-        Status::from_number(row.get(1)?).ok_or_else(|| build_column_error(1, Type::Integer, "invalid status"))?;
-    let digest_term = row.get::<_, Option<[u8; 16]>>(4)?.map_or(0, u128::from_be_bytes);
-    let header = Header::decode(get_bytes(row, 7)?, get_bytes(row, 6)?);
-    Ok(Record {
-        handle: OperationHandle(row.get(0)?),
-        header: Arc::new(header.map_err(|error| build_column_error(7, Type::Blob, error))?),
-        has_content: row.get::<_, Option<i64>>(5)?.is_some(),
-        resolution: Resolution { status, lacks_membership: row.get(2)?, is_outranked: row.get(3)?, digest_term },
-    })
-}
-
-fn get_bytes(row: &Row<'_>, index: usize) -> rusqlite::Result<Bytes> {
-    row.get::<_, Vec<u8>>(index).map(Bytes::from)
-}
-
-fn build_column_error(
-    index: usize,
-    column_type: Type,
-    cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
-) -> rusqlite::Error {
-    rusqlite::Error::FromSqlConversionFailure(index, column_type, cause.into())
-}
-
-fn encode_digest_term(resolution: Resolution) -> Option<[u8; 16]> {
-    (resolution.digest_term != 0).then(|| resolution.digest_term.to_be_bytes())
-}
-
-/// Converts a counter or a timestamp. Valid ones are below 2^63.
-fn to_integer(value: u64) -> i64 {
-    value.try_into().unwrap_or(i64::MAX)
+    fn flush(&mut self) -> Result<(), StoreError> {
+        self.operations.get_mut().finish_call()
+    }
 }

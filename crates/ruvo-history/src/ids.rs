@@ -58,8 +58,14 @@ pub struct Identity {
 }
 
 /// Names a membership operation by its hash, so that its author cannot replace it once other operations build on it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MembershipId(pub [u8; 32]);
+
+impl std::hash::Hash for MembershipId {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        hasher.write_u128(u128::from_le_bytes(std::array::from_fn(|index| self.0[index])));
+    }
+}
 
 impl std::fmt::Debug for MembershipId {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -112,6 +112,11 @@ pub trait HistoryStore {
         after: OperationHandle,
         limit: usize,
     ) -> Result<Vec<Record>, StoreError>;
+
+    /// Ends a call of the engine. A store that buffers writes performs them, so that the transaction can commit.
+    fn flush(&mut self) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 /// A stored operation on this device. It is positive, and survives sealing and reissue.

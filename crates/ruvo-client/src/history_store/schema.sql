@@ -19,32 +19,40 @@ CREATE TABLE history_streams (
     UNIQUE (conversation_key, stream)
 ) STRICT;
 
--- In arrival order, so a commit writes few pages.
+-- Narrow and in arrival order, so that a commit writes few pages.
 CREATE TABLE history_operations (
     handle INTEGER PRIMARY KEY,
-    -- ruvo_history::Status: 4 and 5 are undeleted messages, and 6 is a deleted one.
-    status INTEGER NOT NULL,
-    is_waiting INTEGER NOT NULL,
-    lacks_membership INTEGER NOT NULL,
-    is_outranked INTEGER NOT NULL,
+    -- 8 * ruvo_history::Status + 4 * is_waiting + 2 * lacks_membership + is_outranked. From 32, the status is displayed.
+    resolution INTEGER NOT NULL,
     digest_term BLOB,
     conversation_key INTEGER NOT NULL,
     stream_key INTEGER NOT NULL,
     counter INTEGER NOT NULL,
     timestamp INTEGER NOT NULL,
     subject_key INTEGER NOT NULL,
-    content_key INTEGER,
-    signature BLOB NOT NULL,
-    header BLOB NOT NULL
+    -- Locations in history_chunks: key << 32 | offset << 20 | length.
+    header_location INTEGER NOT NULL,
+    content_location INTEGER
 ) STRICT;
 CREATE INDEX history_operations_by_subject ON history_operations (subject_key);
-CREATE INDEX history_operations_by_dot ON history_operations (stream_key, counter);
-CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp) WHERE status >= 4;
-CREATE INDEX history_operations_waiting ON history_operations (conversation_key) WHERE is_waiting;
+CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp) WHERE resolution >= 32;
+CREATE INDEX history_operations_waiting ON history_operations (conversation_key) WHERE resolution & 4;
 
--- Rows are only appended, or overwritten with zeros of the same length, so SQLite never moves one. When it rebalances a
--- b-tree, it can leave copies of rows in a page's unused space, which secure_delete does not clear.
-CREATE TABLE history_contents (
+-- An index of the operations through history_dots_progress.last_handle. It is filled later and in sorted runs, because
+-- keeping it current would rewrite one page per active stream in every commit.
+CREATE TABLE history_dots (
+    stream_key INTEGER NOT NULL,
+    counter INTEGER NOT NULL,
+    handle INTEGER NOT NULL,
+    PRIMARY KEY (stream_key, counter, handle)
+) STRICT, WITHOUT ROWID;
+CREATE TABLE history_dots_progress (last_handle INTEGER NOT NULL) STRICT;
+INSERT INTO history_dots_progress VALUES (0);
+
+-- Headers and contents, packed into rows of up to a page. Rows are only appended, or overwritten with the same length,
+-- so SQLite never moves one. When it rebalances a b-tree, it can leave copies of rows in a page's unused space, which
+-- secure_delete does not clear.
+CREATE TABLE history_chunks (
     key INTEGER PRIMARY KEY,
-    content BLOB NOT NULL
+    bytes BLOB NOT NULL
 ) STRICT;

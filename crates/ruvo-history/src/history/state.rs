@@ -195,7 +195,7 @@ impl History<'_> {
             self.store.put_conversation(id, &encoded)?;
             self.changes.conversations.insert(id);
         }
-        Ok(())
+        self.store.flush()
     }
 }
 
