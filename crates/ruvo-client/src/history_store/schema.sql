@@ -19,7 +19,8 @@ CREATE TABLE history_streams (
     UNIQUE (conversation_key, stream)
 ) STRICT;
 
--- Narrow and in arrival order, so that a commit writes few pages.
+-- Narrow and in arrival order, so that a commit writes few pages. It is not STRICT, because a statement that inserts
+-- several rows would then journal each page that it changes.
 CREATE TABLE history_operations (
     handle INTEGER PRIMARY KEY,
     -- 8 * ruvo_history::Status + 4 * is_waiting + 2 * lacks_membership + is_outranked. From 32, the status is displayed.
@@ -33,7 +34,7 @@ CREATE TABLE history_operations (
     -- Locations in history_chunks: key << 32 | offset << 20 | length.
     header_location INTEGER NOT NULL,
     content_location INTEGER
-) STRICT;
+);
 CREATE INDEX history_operations_by_subject ON history_operations (subject_key);
 CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp) WHERE resolution >= 32;
 CREATE INDEX history_operations_waiting ON history_operations (conversation_key) WHERE resolution & 4;
@@ -45,7 +46,7 @@ CREATE TABLE history_dots (
     counter INTEGER NOT NULL,
     handle INTEGER NOT NULL,
     PRIMARY KEY (stream_key, counter, handle)
-) STRICT, WITHOUT ROWID;
+) WITHOUT ROWID;
 CREATE TABLE history_dots_progress (last_handle INTEGER NOT NULL) STRICT;
 INSERT INTO history_dots_progress VALUES (0);
 
