@@ -8,6 +8,7 @@ mod traffic;
 mod usage;
 mod worker_pool;
 
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -71,7 +72,7 @@ pub fn run_benchmark(options: &BenchOptions) -> anyhow::Result<Report> {
         })
         .with_context(|| format!("cannot create a directory in {}", parent_directory.display()))?;
     if options.keep_data {
-        eprintln!("the run's files remain in {}", directory.path().display());
+        print_message(&format!("the run's files remain in {}", directory.path().display()));
     }
     let result = run_in_directory(options, workload, &population, directory.path(), &is_interrupted);
     // A terminal also signals the generators, and their exit would hide the cause.
@@ -153,6 +154,11 @@ fn select_generator_count(
     Ok(cpu_count.min(population.device_count() / MIN_DEVICES_PER_GENERATOR).max(min_count))
 }
 
+/// Unlike `eprintln!`, this does not panic on a full disk or a closed pipe, which would skip the clean-up.
+fn print_message(message: &str) {
+    let _ = writeln!(std::io::stderr(), "{message}");
+}
+
 /// Every wait calls this, and ends if it fails.
 fn supervise_run(relay: Option<&LocalRelay>, is_interrupted: &AtomicBool) -> anyhow::Result<()> {
     ensure!(!is_interrupted.load(Ordering::Relaxed), "interrupted");
@@ -230,6 +236,6 @@ impl Coordinator<'_> {
     }
 
     fn log_progress(&self, message: &str) {
-        eprintln!("[{:6.1} s] {message}", self.clock.read_us() as f64 / 1e6);
+        print_message(&format!("[{:6.1} s] {message}", self.clock.read_us() as f64 / 1e6));
     }
 }

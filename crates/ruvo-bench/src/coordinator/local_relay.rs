@@ -13,6 +13,7 @@ use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster};
 use serde_json::json;
 use walkdir::WalkDir;
 
+use super::print_message;
 use super::usage::{Usage, UsageMonitor};
 use crate::options::{BenchOptions, CpuList};
 use crate::report::Counters;
@@ -23,9 +24,13 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that exits by itself is restarted, so that the run can still be checked, until there were this many exits.
 const MAX_UNEXPECTED_EXIT_COUNT: usize = 10;
 
+/// A run fails, and so deletes its data, when the free disk space falls below this fraction of what it was at the start.
+const MIN_FREE_DISK_FRACTION: f64 = 0.1;
+
 /// A running cluster on this machine, which is killed on drop.
 pub struct LocalRelay {
     pub cluster: LocalCluster,
+    initial_free_bytes: u64,
     state: Mutex<SupervisorState>,
 }
 
@@ -69,7 +74,7 @@ impl LocalRelay {
             unexpected_exits: Vec::new(),
             supervised_at: Instant::now(),
         };
-        let relay = Self { cluster, state: Mutex::new(state) };
+        let relay = Self { cluster, initial_free_bytes: read_free_bytes(directory)?, state: Mutex::new(state) };
         relay.wait_until_ready()?;
         Ok(relay)
     }
@@ -86,12 +91,16 @@ impl LocalRelay {
             return Ok(());
         }
         state.supervised_at = Instant::now();
+        let (free_bytes, initial_free_bytes) = (read_free_bytes(self.cluster.directory())?, self.initial_free_bytes);
+        if (free_bytes as f64) < MIN_FREE_DISK_FRACTION * initial_free_bytes as f64 {
+            bail!("the disk is almost full: {} of {} MiB remain free", free_bytes >> 20, initial_free_bytes >> 20);
+        }
         self.sample_nodes(&mut state);
         for node in self.cluster.nodes() {
             if !state.is_faulted[node.index()]
                 && let Err(error) = node.check_running()
             {
-                eprintln!("warning: {error}");
+                print_message(&format!("warning: {error}"));
                 if state.unexpected_exits.len() == MAX_UNEXPECTED_EXIT_COUNT {
                     bail!(
                         "nodes exited more than {MAX_UNEXPECTED_EXIT_COUNT} times; the first: {}",
@@ -187,4 +196,9 @@ impl LocalRelay {
     fn lock_state(&self) -> MutexGuard<'_, SupervisorState> {
         self.state.lock().expect("the lock's holders do not panic")
     }
+}
+
+fn read_free_bytes(path: &Path) -> std::io::Result<u64> {
+    let status = rustix::fs::statvfs(path)?;
+    Ok(status.f_bavail * status.f_frsize)
 }
