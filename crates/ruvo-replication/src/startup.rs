@@ -104,7 +104,7 @@ pub(crate) fn load_replicas(
         DiskCondition::Empty | DiskCondition::Behind | DiskCondition::Corrupt => ReplicaCondition::Lost,
     };
     for replica in replicas.values_mut() {
-        replica.reconcile_with_checkpoint()?;
+        replica.reconcile_with_checkpoint(storage.condition())?;
         replica.hard_state.set_condition(replica.hard_state.condition().max(disk_condition));
     }
     let header = RecordHeader { updates: replicas.values().map(|replica| replica.hard_state.clone()).collect() };
@@ -148,11 +148,14 @@ impl StoredReplica {
 
     /// The checkpoint is ahead of the WAL after a snapshot, and when an entry was committed by the other replicas and
     /// applied before it was durable here.
-    fn reconcile_with_checkpoint(&mut self) -> Result<(), StorageError> {
+    fn reconcile_with_checkpoint(&mut self, disk_condition: DiskCondition) -> Result<(), StorageError> {
         let Self { checkpoint, log, hard_state, .. } = self;
         let is_same_state = hard_state.state_id == checkpoint.state_id;
-        if hard_state.state_id > checkpoint.state_id || (is_same_state && log.base().index > checkpoint.position.index)
-        {
+        let has_hole = is_same_state && log.base().index > checkpoint.position.index;
+        if has_hole && disk_condition != DiskCondition::Current {
+            // The WAL lost its end, which had the only copy of entries that were rewritten.
+            hard_state.set_condition(ReplicaCondition::Lost);
+        } else if has_hole || hard_state.state_id > checkpoint.state_id {
             let detail =
                 format!("the log of shard {} starts at {:?}, after {checkpoint:?}", hard_state.shard, log.base());
             return Err(StorageError::corrupt(detail));

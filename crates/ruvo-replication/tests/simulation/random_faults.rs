@@ -16,8 +16,8 @@ use crate::checker::History;
 use crate::cluster::{Cluster, Network};
 
 const DEFAULT_SEEDS: Range<u64> = 0..64;
-/// The first three lose appends while the next entry is only in the WAL. The others crash between the release of a WAL
-/// segment and the sync of an entry that replaces one in that segment.
+/// The first three lose appends while the next entry is only in the WAL. The others lose the end of a WAL,
+/// which has rewritten entries whose first copy was released.
 const REGRESSION_SEEDS: [u64; 6] = [148, 274, 569, 6665, 13607, 29455];
 const FAULT_PHASE_MS: u64 = 30_000;
 /// A replica's condition is durable this long after it changed, even on the slowest disk.
