@@ -81,12 +81,6 @@ impl MailboxRecord {
         self.last_sequence = resume_sequence;
     }
 
-    /// Records that the device learned of a new epoch from `Welcome` before it had a cursor.
-    pub fn record_epoch_change(&mut self, received_ms: u32) {
-        let resync = ResyncRequired { reason: ResyncReason::EpochChanged.into(), ..ResyncRequired::default() };
-        self.record_resync(&resync, received_ms);
-    }
-
     fn check_sequence(&mut self, sequence: u64) {
         if sequence != self.last_sequence + 1 {
             self.sequence_errors.push((self.last_sequence + 1, sequence));

@@ -18,8 +18,8 @@ use self::ledger::{AccountModel, FinalRecord, Ledger, MailboxKey};
 pub use self::workload::Activity;
 use crate::CheckResult;
 use crate::cluster::{Cluster, Segment};
-use crate::scenario::Scenario;
-use crate::scheduler::{Alarm, Scheduler};
+use crate::scenario::{Scenario, Severity};
+use crate::scheduler::{Alarm, Scheduler, Time};
 
 pub enum DeviceTask {
     PerformActivity,
@@ -46,8 +46,8 @@ impl Devices {
     /// Schedules the sign-ups, some links and the workload.
     pub fn start(scenario: Rc<Scenario>, scheduler: &mut Scheduler) -> Self {
         let config = Arc::new(scenario.session_config.clone());
-        let mut devices =
-            Self { scenario, config, devices: Vec::new(), ledger: Ledger::default(), is_workload_running: true };
+        let ledger = Ledger { may_lose_data: scenario.severity == Severity::DataLoss, ..Ledger::default() };
+        let mut devices = Self { scenario, config, devices: Vec::new(), ledger, is_workload_running: true };
         for account_index in 0..=devices.scenario.account_count {
             let has_devices = account_index < devices.scenario.account_count;
             let identity = TestAccount::new(scheduler.random.draw_nonzero().into());
@@ -68,7 +68,7 @@ impl Devices {
                 }
             }
         }
-        scheduler.schedule_after(devices.scenario.activity_interval, DeviceTask::PerformActivity);
+        scheduler.schedule_at(devices.scenario.start_time, DeviceTask::PerformActivity);
         devices
     }
 
@@ -175,16 +175,16 @@ impl Devices {
     }
 
     /// Checks every device's record against the promises.
-    pub fn check_records(&mut self, scheduler: &mut Scheduler) -> CheckResult {
+    pub fn check_records(&mut self, data_loss_time: Option<Time>, scheduler: &mut Scheduler) -> CheckResult {
         let mut records = Vec::new();
         for device in &mut self.devices {
             device.store_events(scheduler);
             let mut record = std::mem::take(&mut device.store.record);
             record.is_cloned = self.ledger.get_mailbox(device.mailbox).is_cloned;
-            record.may_change_epoch = self.scenario.may_change_epoch;
+            record.may_change_epoch = self.scenario.severity > Severity::Minority;
             records.push(FinalRecord { mailbox: device.mailbox, record });
         }
-        self.ledger.check_records(self.scenario.cluster_map.retention, &records)
+        self.ledger.check_records(self.scenario.cluster_map.retention, data_loss_time, &records)
     }
 
     fn install_device(&mut self, mailbox: MailboxKey, scheduler: &mut Scheduler) {
@@ -231,7 +231,7 @@ impl Devices {
     }
 
     fn borrow_device<'a>(&'a mut self, index: usize, scheduler: &'a mut Scheduler) -> (&'a mut Device, Context<'a>) {
-        let may_change_epoch = self.scenario.may_change_epoch;
+        let may_change_epoch = self.scenario.severity > Severity::Minority;
         (
             &mut self.devices[index],
             Context { ledger: &mut self.ledger, scheduler, config: &self.config, may_change_epoch },

@@ -1,8 +1,7 @@
-//! Injects faults, as many as the promises tolerate.
+//! Injects faults.
 //!
-//! Any number of nodes may crash, reboot, pause or be cut off. At most one at a time has a damaged or old disk, and at
-//! most one per seed a wrong clock. A reboot while another node's disk is damaged may change the epoch, so only the
-//! scenarios that allow that have it.
+//! Any number of nodes may crash, reboot, pause or be cut off, and one per seed may have a wrong clock. The scenario's
+//! [`Severity`] limits the damage to disks.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,8 +10,8 @@ use ruvo_protocol::NodeId;
 use ruvo_storage::DiskImage;
 
 use crate::cluster::{Cluster, ClusterTask, FaultPoint, Input, Interruption};
-use crate::scenario::Scenario;
-use crate::scheduler::Scheduler;
+use crate::scenario::{Scenario, Severity};
+use crate::scheduler::{Scheduler, Time};
 
 /// How long a node may take to shut down before it is killed, as in the relay.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,6 +44,8 @@ pub enum Fault {
     WipeDisk,
     /// Restores an earlier image of the disk, with or without a reboot that hides it.
     RollBackDisk,
+    /// On two nodes or on all.
+    CorrelatedRollBack,
     FlipBit,
     TruncateFile,
 }
@@ -79,18 +80,27 @@ pub struct FaultInjector {
     aimed_fault: Fault,
     /// By node ID.
     images: Vec<Vec<DiskImage>>,
+    /// When a disk last lost data that no other replica may have had.
+    pub last_data_loss_time: Option<Time>,
     is_stopped: bool,
 }
 
 impl FaultInjector {
     pub fn start(scenario: Rc<Scenario>, scheduler: &mut Scheduler) -> Self {
         let delay = scheduler.random.draw_millis(100..=3_000);
-        scheduler.schedule_after(delay, FaultTask::Inject);
+        scheduler.schedule_at(scenario.start_time + delay, FaultTask::Inject);
         for node_id in scenario.list_node_ids() {
-            scheduler.schedule_after(Duration::ZERO, FaultTask::SaveImage(node_id));
+            scheduler.schedule_at(scenario.start_time, FaultTask::SaveImage(node_id));
         }
         let images = scenario.list_node_ids().map(|_| Vec::new()).collect();
-        Self { scenario, repairs: Vec::new(), aimed_fault: Fault::Kill, images, is_stopped: false }
+        Self {
+            scenario,
+            repairs: Vec::new(),
+            aimed_fault: Fault::Kill,
+            images,
+            last_data_loss_time: None,
+            is_stopped: false,
+        }
     }
 
     pub fn run_task(&mut self, task: FaultTask, cluster: &mut Cluster, scheduler: &mut Scheduler) {
@@ -104,7 +114,9 @@ impl FaultInjector {
             _ if self.is_stopped => {}
             FaultTask::SaveImage(node_id) => {
                 let host = cluster.get_host(node_id);
-                if !host.has_hidden_damage {
+                // If every replica went back to an empty disk, the shard would wait for an operator.
+                let may_be_empty = host.has_lost_data && self.scenario.severity == Severity::DataLoss;
+                if !host.has_hidden_damage && !may_be_empty {
                     self.images[node_id.0 as usize].push(host.disk.save_image());
                 }
                 let delay = scheduler.random.draw_around(Duration::from_millis(1_500));
@@ -173,10 +185,11 @@ impl FaultInjector {
                 self.modify_stopped_disk(fault, node_id, cluster, scheduler);
                 Repair::Start(node_id)
             }
-            Fault::CorrelatedPowerLoss => {
+            Fault::CorrelatedPowerLoss | Fault::CorrelatedRollBack => {
+                let fault = if fault == Fault::CorrelatedPowerLoss { Fault::PowerLoss } else { Fault::RollBackDisk };
                 let node_ids = if random.draw_bool(0.5) { vec![random.choose(&other_ids)] } else { other_ids };
                 return (node_ids.into_iter().chain([node_id]))
-                    .for_each(|node_id| self.inject_fault(Fault::PowerLoss, node_id, cluster, scheduler));
+                    .for_each(|node_id| self.inject_fault(fault, node_id, cluster, scheduler));
             }
             Fault::Shutdown => {
                 scheduler.schedule_after(
@@ -225,22 +238,26 @@ impl FaultInjector {
         self.repairs.push(Some(repair));
     }
 
-    /// Returns `fault`, or a milder one if it would exceed what the promises tolerate.
+    /// Returns `fault`, or a milder one if it would exceed the severity.
     fn limit_fault(&self, fault: Fault, node_id: NodeId, cluster: &Cluster) -> Fault {
         let other_hosts = || cluster.hosts.iter().filter(|host| host.node_id() != node_id);
         let is_other_damaged = other_hosts().any(|host| host.has_lost_data || host.has_hidden_damage);
         let is_other_rebooted = other_hosts().any(|host| host.has_rebooted);
-        let is_allowed = match fault {
-            Fault::Reboot | Fault::PowerLoss => self.scenario.may_change_epoch || !is_other_damaged,
-            Fault::WipeDisk | Fault::RollBackDisk | Fault::FlipBit | Fault::TruncateFile => {
-                !is_other_damaged && (self.scenario.may_change_epoch || !is_other_rebooted)
+        let host = &cluster.hosts[node_id.0 as usize];
+        let is_allowed = match (fault, self.scenario.severity) {
+            // An old disk without its sync counter looks current, and nothing can detect a majority of those.
+            (Fault::Reboot | Fault::PowerLoss, Severity::DataLoss) => !host.has_lost_data,
+            (Fault::RollBackDisk, Severity::DataLoss) => !host.has_rebooted,
+            (Fault::Reboot | Fault::PowerLoss, Severity::Minority) => !is_other_damaged,
+            (Fault::WipeDisk | Fault::RollBackDisk | Fault::FlipBit | Fault::TruncateFile, severity) => {
+                !is_other_damaged && (severity > Severity::Minority || !is_other_rebooted)
             }
             _ => true,
         };
         if is_allowed { fault } else { Fault::Kill }
     }
 
-    fn modify_stopped_disk(&self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+    fn modify_stopped_disk(&mut self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {
         let host = cluster.get_host(node_id);
         match fault {
             Fault::Kill => return,
@@ -260,7 +277,9 @@ impl FaultInjector {
             Fault::TruncateFile => host.has_hidden_damage = true,
             _ => (host.has_lost_data, host.has_hidden_damage) = (true, false),
         }
-        if !host.has_rebooted && scheduler.random.draw_bool(0.5) {
+        if self.scenario.severity == Severity::DataLoss {
+            self.last_data_loss_time = Some(scheduler.now).filter(|_| host.has_lost_data).or(self.last_data_loss_time);
+        } else if !host.has_rebooted && scheduler.random.draw_bool(0.5) {
             host.disk.reboot();
             host.has_rebooted = true;
         }

@@ -11,10 +11,16 @@ use ruvo_session::{SessionConfig, SessionOptions};
 
 use crate::devices::Activity;
 use crate::faults::Fault;
-use crate::scheduler::Random;
+use crate::scheduler::{Random, Time};
 
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 const LONG_RETENTION: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+/// Longer than the sign-ups and the initial links take without faults.
+const SETUP_DURATION: Duration = Duration::from_secs(4);
+
+const SEVERITY_WEIGHTS: [(Severity, u32); 3] =
+    [(Severity::Minority, 7), (Severity::EpochChange, 2), (Severity::DataLoss, 1)];
 
 const ACTIVITY_WEIGHTS: [(Activity, u32); 10] = [
     (Activity::Send, 100),
@@ -71,8 +77,21 @@ pub struct Scenario {
     pub fault_interval: Duration,
     pub fault_weights: Vec<(Fault, u32)>,
     pub wrong_clock_node_id: NodeId,
-    /// Whether nodes reboot while another one has a damaged disk.
-    pub may_change_epoch: bool,
+    pub severity: Severity,
+    /// When the workload and the faults start.
+    pub start_time: Time,
+}
+
+/// How far the damage to disks goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    /// One disk at a time is damaged, and no other node reboots meanwhile. Every promise holds without exception.
+    Minority,
+    /// Other nodes reboot meanwhile. No data is lost, but the replicas cannot know that, and may start a new epoch.
+    EpochChange,
+    /// Any number of disks go back in time, as when backups are restored. Acknowledged operations may be lost, but
+    /// never silently.
+    DataLoss,
 }
 
 impl Scenario {
@@ -93,6 +112,18 @@ impl Scenario {
             shards: plan_shards(&nodes, shards_per_node),
             nodes,
         };
+        let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
+        let mut activity_weights = draw_weights(&ACTIVITY_WEIGHTS, 0.2, random);
+        let mut fault_weights = draw_weights(&FAULT_WEIGHTS, 0.4, random);
+        let mut start_time = Time::ZERO;
+        if severity == Severity::DataLoss {
+            // Accounts and device lists are complete before the first disk image, so that no loss removes a device.
+            start_time = SETUP_DURATION;
+            activity_weights.retain(|(activity, _)| !matches!(activity, Activity::ChangeDeviceList | Activity::Clone));
+            // These take effect at an unknown later time.
+            fault_weights.retain(|(fault, _)| !matches!(fault, Fault::FlipBit | Fault::TruncateFile));
+            fault_weights.extend([(Fault::RollBackDisk, 5), (Fault::CorrelatedRollBack, 10)]);
+        }
         Self {
             cluster_map,
             operator_key,
@@ -101,16 +132,17 @@ impl Scenario {
             session_config,
             account_count: 2 + random.draw_index(5),
             activity_interval: random.draw_millis(15..=120),
-            activity_weights: draw_weights(&ACTIVITY_WEIGHTS, 0.2, random),
+            activity_weights,
             max_body_bytes: random.draw_size(32..=8_192),
             device_latency: random.draw_micros(200..=40_000),
             device_store_delay: random.draw_micros(100..=300_000),
             socket_buffer_bytes: random.draw_size(64..=1 << 18) as usize,
             fault_duration: random.draw_millis(6_000..=24_000),
             fault_interval: random.draw_millis(400..=3_200),
-            fault_weights: draw_weights(&FAULT_WEIGHTS, 0.4, random),
+            fault_weights,
             wrong_clock_node_id: NodeId(random.draw_index(node_count as usize) as u32),
-            may_change_epoch: random.draw_bool(0.25),
+            severity,
+            start_time,
         }
     }
 

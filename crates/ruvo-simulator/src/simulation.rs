@@ -78,7 +78,7 @@ impl Simulation {
     }
 
     fn run_phases(&mut self) -> CheckResult {
-        self.run_until(self.scenario.fault_duration)?;
+        self.run_until(self.scenario.start_time + self.scenario.fault_duration)?;
         tracing::debug!("the faults stop");
         self.faults.stop(&mut self.cluster, &mut self.scheduler);
         self.devices.stop_workload(&mut self.cluster, &mut self.scheduler)?;
@@ -90,7 +90,7 @@ impl Simulation {
         self.wait_until_complete("delivery", |this| {
             this.devices.drain_mailboxes(&mut this.cluster, &mut this.scheduler)
         })?;
-        self.devices.check_records(&mut self.scheduler)
+        self.devices.check_records(self.faults.last_data_loss_time, &mut self.scheduler)
     }
 
     /// Runs until `find_obstacle` returns `None`.

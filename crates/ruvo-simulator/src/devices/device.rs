@@ -179,7 +179,7 @@ impl Device {
             Event::Envelopes { first_sequence, envelopes, cursor } => {
                 let operation_ids = (first_sequence..)
                     .zip(&envelopes)
-                    .map(|(sequence, envelope)| ledger.check_envelope(self.mailbox, sequence, envelope))
+                    .map(|(sequence, envelope)| ledger.check_envelope(self.mailbox, cursor.epoch, sequence, envelope))
                     .collect::<CheckResult<Vec<_>>>()?;
                 tracing::debug!(device = self.number, first_sequence, ?operation_ids, "received");
                 scheduler.add_count("envelopes", envelopes.len() as u64);

@@ -10,6 +10,7 @@ use ruvo_protocol::wire::{Envelope, SendResult, request};
 use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_session::test_identity::TestAccount;
 
+use crate::scheduler::Time;
 use crate::{CheckResult, ensure};
 
 /// An account, by its index in the ledger, and one of its devices.
@@ -21,6 +22,8 @@ pub struct MailboxKey {
 
 #[derive(Default)]
 pub struct Ledger {
+    /// Whether a new epoch may lack what an earlier one confirmed.
+    pub may_lose_data: bool,
     pub accounts: Vec<AccountModel>,
     pub operations: Vec<OperationModel>,
     /// The one-time keys that the relay has handed out.
@@ -50,8 +53,8 @@ pub struct MailboxModel {
     pub is_cloned: bool,
     /// The acknowledged operations that the mailbox must have, and so a lower bound on its last sequence.
     pub acknowledged_count: u64,
-    /// What any copy of the device has received at each sequence.
-    operation_ids: BTreeMap<u64, OperationId>,
+    /// What any copy of the device has received at each sequence: by epoch if data may be lost, and otherwise under 0.
+    operation_ids: BTreeMap<(u64, u64), OperationId>,
 }
 
 pub struct OperationModel {
@@ -138,13 +141,20 @@ impl Ledger {
             recipient.max_version = self.accounts[recipient.account_index].requested_version();
         }
         for (key, obligation) in self.list_addressees(operation_id) {
-            self.get_mailbox(key).acknowledged_count += u64::from(obligation == Obligation::Required);
+            self.get_mailbox(key).acknowledged_count +=
+                u64::from(obligation == Obligation::Required && !self.may_lose_data);
         }
         Ok(())
     }
 
     /// Checks an envelope's bytes, its sender, and that its sequence always holds the same operation.
-    pub fn check_envelope(&mut self, key: MailboxKey, sequence: u64, envelope: &Envelope) -> CheckResult<OperationId> {
+    pub fn check_envelope(
+        &mut self,
+        key: MailboxKey,
+        epoch: u64,
+        sequence: u64,
+        envelope: &Envelope,
+    ) -> CheckResult<OperationId> {
         let stamp = Stamp::parse_body(&envelope.body, &mut Vec::new());
         let operation_id = stamp.ok_or_else(|| format!("envelope {sequence} has a corrupted body"))?.operation_id;
         let OperationModel { sender, recipients, .. } = &self.operations[operation_id as usize];
@@ -159,17 +169,33 @@ impl Ledger {
                 && envelope.sender_device_index == sender.device_index.0,
             "envelope {sequence}, of operation {operation_id}, has a wrong header or sender"
         );
-        let earlier_id = *self.get_mailbox(key).operation_ids.entry(sequence).or_insert(operation_id);
+        let position = (if self.may_lose_data { epoch } else { 0 }, sequence);
+        let earlier_id = *self.get_mailbox(key).operation_ids.entry(position).or_insert(operation_id);
         ensure!(earlier_id == operation_id, "envelope {sequence} was operation {earlier_id} and is now {operation_id}");
         Ok(operation_id)
     }
 
     /// Checks the records of all copies of all devices, which are in the order of their device numbers.
-    pub fn check_records(&self, retention: Duration, records: &[FinalRecord]) -> CheckResult {
+    pub fn check_records(
+        &self,
+        retention: Duration,
+        data_loss_time: Option<Time>,
+        records: &[FinalRecord],
+    ) -> CheckResult {
         let account_ids = records.iter().map(|copy| self.get_account_id(copy.mailbox.account_index)).collect();
         let mut checker = Checker::new(retention, account_ids);
         for (operation_id, model) in (0..).zip(&self.operations) {
-            let addressees: BTreeMap<_, _> = self.list_addressees(operation_id).into_iter().collect();
+            let mut addressees: BTreeMap<_, _> = self.list_addressees(operation_id).into_iter().collect();
+            // A loss excuses only earlier operations, and only if a shard on their path has admitted to it.
+            let precedes_loss =
+                data_loss_time.is_some_and(|time| u128::from(model.operation.sent_ms) <= time.as_millis());
+            let has_new_epoch = |key: &MailboxKey| self.accounts[key.account_index].final_epoch != 0;
+            for (key, obligation) in &mut addressees {
+                if precedes_loss && (has_new_epoch(&model.sender) || has_new_epoch(key)) {
+                    *obligation = Obligation::Optional;
+                    checker.permit_repeats(operation_id);
+                }
+            }
             let copies =
                 (0..).zip(records).filter_map(|(number, copy)| Some((number, *addressees.get(&copy.mailbox)?)));
             checker.add_operation(operation_id, model.operation, copies);

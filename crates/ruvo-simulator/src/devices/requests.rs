@@ -127,7 +127,9 @@ impl Expectation {
                 }
             }
             (Self::PublishedPrekeys, Ok(None)) => {}
-            (Self::StoredLinkRecord { link_id }, Ok(None)) => ledger.link_ids.push(link_id),
+            (Self::StoredLinkRecord { link_id }, Ok(None)) => {
+                ledger.link_ids.extend((!ledger.may_lose_data).then_some(link_id))
+            }
             (Self::LinkRecord { link_id }, Ok(Some(response::Kind::Record(record)))) if record == link_id => {}
             (expectation, result) => return Err(format!("a request got {result:?}, expected {expectation:?}")),
         }
