@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use ruvo_node::{ConnectionId, Effect, JobResult, Node, NodeError};
+use ruvo_node::{AccountStatus, ConnectionId, Effect, JobResult, Node, NodeError};
 use ruvo_protocol::{AccountId, NodeId};
 use ruvo_replication::OpenError;
 use ruvo_storage::{Job, SimulatedDisk};
@@ -177,6 +177,12 @@ impl Cluster {
         let process = self.hosts[shard.replicas[0].0 as usize].process.as_ref().expect("every node runs");
         let statuses = process.node.status().shards;
         statuses.iter().find(|status| status.shard_id == shard.shard_id).expect("the node has a replica").epoch
+    }
+
+    /// Returns the account as each running replica has it, unless reading it fails on a damaged disk.
+    pub fn inspect_replicas(&mut self, account_id: AccountId) -> Vec<AccountStatus> {
+        let processes = self.hosts.iter_mut().flat_map(|host| &mut host.process);
+        processes.filter_map(|process| process.node.inspect_account(account_id).ok()?).collect()
     }
 
     pub fn collect_counters(&mut self, scheduler: &mut Scheduler) {

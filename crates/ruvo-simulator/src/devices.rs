@@ -174,17 +174,36 @@ impl Devices {
         Ok(description)
     }
 
-    /// Checks every device's record against the promises.
+    /// Makes every device store and acknowledge what it has received, and checks the records against the promises.
     pub fn check_records(&mut self, data_loss_time: Option<Time>, scheduler: &mut Scheduler) -> CheckResult {
         let mut records = Vec::new();
         for device in &mut self.devices {
             device.store_events(scheduler);
-            let mut record = std::mem::take(&mut device.store.record);
+            device.timeout_alarm.set(scheduler.now, DeviceTask::Timeout(records.len()), scheduler);
+            device.process.iter_mut().for_each(|process| process.session.flush_ack(scheduler.instant()));
+            let mut record = device.store.record.clone();
             record.is_cloned = self.ledger.get_mailbox(device.mailbox).is_cloned;
             record.may_change_epoch = self.scenario.severity > Severity::Minority;
             records.push(FinalRecord { mailbox: device.mailbox, record });
         }
         self.ledger.check_records(self.scenario.cluster_map.retention, data_loss_time, &records)
+    }
+
+    /// Describes a replica that has not trimmed exactly what a drained device has stored, if there is one.
+    pub fn find_untrimmed_mailbox(&self, cluster: &mut Cluster) -> Option<String> {
+        self.devices.iter().filter(|device| device.store.record.is_drained && device.process.is_some()).find_map(
+            |device| {
+                let sequence = device.store.credentials.cursor.as_ref().map_or(0, |cursor| cursor.sequence);
+                let account_id = self.ledger.get_account_id(device.mailbox.account_index);
+                let mut mailboxes =
+                    cluster.inspect_replicas(account_id).into_iter().flat_map(|account| account.mailboxes);
+                let mailbox = mailboxes.find(|mailbox| {
+                    mailbox.device_index == device.mailbox.device_index
+                        && (mailbox.trimmed_sequence, mailbox.last_sequence) != (sequence, sequence)
+                })?;
+                Some(format!("device {}, which is at sequence {sequence}: {mailbox:?}", device.number))
+            },
+        )
     }
 
     fn install_device(&mut self, mailbox: MailboxKey, scheduler: &mut Scheduler) {

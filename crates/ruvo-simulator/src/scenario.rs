@@ -1,10 +1,13 @@
 //! What a seed draws before it starts: the cluster, its limits, the workload and the kinds of faults.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
+use ruvo_checker::payload::MIN_BODY_BYTES;
 use ruvo_controller::{ClusterMap, NodeInfo, plan_shards};
 use ruvo_node::{NodeConfig, NodeOptions};
+use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
 use ruvo_protocol::{ClusterId, NodeId};
 use ruvo_session::{SessionConfig, SessionOptions};
@@ -68,7 +71,7 @@ pub struct Scenario {
     pub account_count: usize,
     pub activity_interval: Duration,
     pub activity_weights: Vec<(Activity, u32)>,
-    pub max_body_bytes: u64,
+    pub body_bytes: RangeInclusive<u64>,
     pub device_latency: Duration,
     pub device_store_delay: Duration,
     pub socket_buffer_bytes: usize,
@@ -124,6 +127,12 @@ impl Scenario {
             fault_weights.retain(|(fault, _)| !matches!(fault, Fault::FlipBit | Fault::TruncateFile));
             fault_weights.extend([(Fault::RollBackDisk, 5), (Fault::CorrelatedRollBack, 10)]);
         }
+        // The limits of the outbox are constants of several MiB. Only large bodies reach them, at ten times the cost.
+        let (body_bytes, fault_duration) = if random.draw_bool(0.01) {
+            (MAX_BODY_BYTES as u64 / 2..=MAX_BODY_BYTES as u64, Duration::from_secs(5))
+        } else {
+            (MIN_BODY_BYTES as u64..=random.draw_size(32..=8_192), random.draw_millis(6_000..=24_000))
+        };
         Self {
             cluster_map,
             operator_key,
@@ -133,11 +142,11 @@ impl Scenario {
             account_count: 2 + random.draw_index(5),
             activity_interval: random.draw_millis(15..=120),
             activity_weights,
-            max_body_bytes: random.draw_size(32..=8_192),
+            body_bytes,
             device_latency: random.draw_micros(200..=40_000),
             device_store_delay: random.draw_micros(100..=300_000),
             socket_buffer_bytes: random.draw_size(64..=1 << 18) as usize,
-            fault_duration: random.draw_millis(6_000..=24_000),
+            fault_duration,
             fault_interval: random.draw_millis(400..=3_200),
             fault_weights,
             wrong_clock_node_id: NodeId(random.draw_index(node_count as usize) as u32),
@@ -175,7 +184,9 @@ impl Scenario {
         replication.max_retained_wal_bytes = random.draw_size(2 << 10..=1 << 20);
         replication.max_retained_entry_count = random.draw_size(8..=8_192) as usize;
         replication.snapshot_chunk_bytes = random.draw_size(256..=256 << 10);
-        replication.snapshot_bytes_per_second = random.draw_size(256 << 10..=16 << 20);
+        // A state of 1,000 bodies must take seconds to transfer, not minutes.
+        replication.snapshot_bytes_per_second =
+            random.draw_size(256 << 10..=16 << 20).max(self.body_bytes.start() * 256);
         replication.max_incoming_snapshot_count = 1 + random.draw_index(3);
         NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options }
     }

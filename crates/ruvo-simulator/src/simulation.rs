@@ -90,7 +90,8 @@ impl Simulation {
         self.wait_until_complete("delivery", |this| {
             this.devices.drain_mailboxes(&mut this.cluster, &mut this.scheduler)
         })?;
-        self.devices.check_records(self.faults.last_data_loss_time, &mut self.scheduler)
+        self.devices.check_records(self.faults.last_data_loss_time, &mut self.scheduler)?;
+        self.wait_until_complete("trimming", |this| Ok(this.devices.find_untrimmed_mailbox(&mut this.cluster)))
     }
 
     /// Runs until `find_obstacle` returns `None`.

@@ -1,6 +1,6 @@
 //! What users do while faults occur.
 
-use ruvo_checker::payload::{MIN_BODY_BYTES, Stamp};
+use ruvo_checker::payload::Stamp;
 use ruvo_checker::{Operation, OperationId, Outcome};
 use ruvo_protocol::wire::{DeviceHeader, Recipient};
 
@@ -8,6 +8,7 @@ use super::device::{Device, StoredSend};
 use super::ledger::{Ledger, OperationModel, RecipientModel, build_header};
 use super::{DeviceTask, Devices, requests};
 use crate::cluster::Cluster;
+use crate::scenario::Scenario;
 use crate::scheduler::{Random, Scheduler};
 
 /// Bounds the copies of all devices, and so the cost of a seed.
@@ -47,7 +48,7 @@ impl Devices {
             Activity::Send | Activity::SendBurst => {
                 let send_count = if activity == Activity::Send { 1 } else { scheduler.random.draw_size(2..=24) };
                 for _ in 0..send_count {
-                    queue_operation(device, self.scenario.max_body_bytes, &mut self.ledger, scheduler);
+                    queue_operation(device, &self.scenario, &mut self.ledger, scheduler);
                 }
             }
             Activity::CheckMailbox => drop(device.check_mailbox(&mut self.ledger)),
@@ -80,7 +81,7 @@ impl Devices {
             }
             Activity::Vanish => {
                 // Its last operation is in flight, so that only the relay can complete the fan-out.
-                queue_operation(device, self.scenario.max_body_bytes, &mut self.ledger, scheduler);
+                queue_operation(device, &self.scenario, &mut self.ledger, scheduler);
                 let delay = scheduler.random.draw_micros(100..=20_000);
                 scheduler.schedule_after(delay, DeviceTask::Vanish(index));
             }
@@ -106,7 +107,7 @@ impl Devices {
 }
 
 /// Creates an operation for random recipients, stores it and queues it.
-fn queue_operation(device: &mut Device, max_body_bytes: u64, ledger: &mut Ledger, scheduler: &mut Scheduler) {
+fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger, scheduler: &mut Scheduler) {
     let Some(process) = &mut device.process else { return };
     let random = &mut scheduler.random;
     let operation_id = ledger.operations.len() as OperationId;
@@ -128,7 +129,7 @@ fn queue_operation(device: &mut Device, max_body_bytes: u64, ledger: &mut Ledger
     }
 
     let stamp = Stamp { operation_id, sender: device.number, scheduled_us: 0, latency_class: 0 };
-    let body = stamp.build_body(random.draw_size(MIN_BODY_BYTES as u64..=max_body_bytes) as usize);
+    let body = stamp.build_body(random.draw_size(scenario.body_bytes.clone()) as usize);
     let send = process.session.build_send(recipients, body.into());
     tracing::debug!(device = device.number, operation_id, send.send_sequence, "created");
     process.session.queue_send(send.clone()).expect("the send is small and follows the last one");
