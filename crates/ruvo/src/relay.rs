@@ -11,7 +11,7 @@ use tracing_subscriber::EnvFilter;
 use crate::output::{Failure, Output};
 
 /// Applies unless the variable RUVO_LOG is set. The libraries' own information is only useful for debugging them.
-const DEFAULT_LOG_FILTER: &str = "warn,ruvo=info";
+const DEFAULT_LOG_FILTER: &str = "warn,lsm_tree=error,ruvo=info";
 
 #[derive(clap::Args)]
 pub struct RelayArguments {

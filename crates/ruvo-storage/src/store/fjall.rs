@@ -6,11 +6,11 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::{Buf, Bytes};
-use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
+use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode, Readable, Snapshot};
 use parking_lot::Mutex;
 
-use super::reclamation::Reclaimer;
+use super::compaction::{CompactionThread, build_inactive_strategy};
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
 use crate::local_disk::read_disk_space;
@@ -18,8 +18,8 @@ use crate::storage::StorageOptions;
 
 const KEYSPACE_NAME: &str = "data";
 const BLOCK_BYTES: u32 = 16 << 10;
-/// With one worker, flushes wait behind compactions. With two, one busy-loops while the other compacts.
-const WORKER_THREAD_COUNT: usize = 4;
+/// One worker rotates the memtable while the other flushes. Compactions have their own thread.
+const WORKER_THREAD_COUNT: usize = 2;
 /// fjall's minimum. It bounds the journal that a start replays.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_OPEN_TABLE_COUNT: usize = 256;
@@ -28,12 +28,12 @@ const MAX_SEALED_MEMTABLE_COUNT: usize = 2;
 const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
 /// Disk space that a commit leaves for metadata files.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
-const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The caller serializes commits.
 pub(crate) struct FjallStore {
-    reclaimer: Reclaimer,
+    compaction_thread: CompactionThread,
     /// What readers see during a commit. A flush or compaction that ends meanwhile publishes a later sequence number,
     /// so a new snapshot would show the part of the batch that has been inserted so far.
     pre_commit_snapshot: Mutex<Option<Snapshot>>,
@@ -54,6 +54,7 @@ impl FjallStore {
         verify_version_files(&path).map_err(|error| convert_error("verify", &path, error.into()))?;
         let database = Database::builder(&path)
             .worker_threads(WORKER_THREAD_COUNT)
+            .disable_write_stalls(true)
             .cache_size(options.block_cache_bytes)
             .max_journaling_size(MAX_JOURNAL_BYTES)
             .max_cached_files(Some(MAX_OPEN_TABLE_COUNT))
@@ -65,6 +66,9 @@ impl FjallStore {
         let create_options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(options.memtable_bytes)
+                .compaction_strategy(Arc::new(build_inactive_strategy()))
+                // A table's whole index would not fit into one shard of the block cache.
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
                 .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
                 // Ciphertext does not compress, and scans, the most frequent reads, do not use filters.
                 .data_block_compression_policy(CompressionPolicy::disabled())
@@ -73,9 +77,9 @@ impl FjallStore {
         let keyspace =
             database.keyspace(KEYSPACE_NAME, create_options).map_err(|error| convert_error("open", &path, error))?;
         let path = Arc::<Path>::from(path);
-        let reclaimer = Reclaimer::spawn(database.clone(), keyspace.clone(), path.clone());
-        let reclaimer = reclaimer.map_err(|error| StorageError::io("open", &*path, error))?;
-        Ok(Self { reclaimer, pre_commit_snapshot: Mutex::new(None), keyspace, database, path })
+        let compaction_thread = CompactionThread::spawn(database.clone(), keyspace.clone(), path.clone())
+            .map_err(|error| StorageError::io("open", &*path, error))?;
+        Ok(Self { compaction_thread, pre_commit_snapshot: Mutex::new(None), keyspace, database, path })
     }
 
     fn create_snapshot(&self) -> FjallSnapshot {
@@ -84,48 +88,29 @@ impl FjallStore {
         FjallSnapshot { snapshot, keyspace: self.keyspace.clone(), path: self.path.clone() }
     }
 
-    /// Waits until the journal and the next flush fit on the disk, since a failed write poisons the database.
-    fn wait_for_disk_space(&self, batch_bytes: u64) -> Result<()> {
+    /// Waits until flushes and compactions keep up, and the journal and the next flush fit on the disk.
+    fn wait_until_writable(&self, batch_bytes: u64) -> Result<()> {
         let mut is_logged = false;
         loop {
+            self.compaction_thread.take_failure()?;
             let required_bytes = 2 * batch_bytes + self.database.write_buffer_size() + MIN_AVAILABLE_BYTES;
             let available_bytes = read_disk_space(&self.path)?.available_bytes;
-            if available_bytes >= required_bytes {
+            let delay = if available_bytes < required_bytes {
+                if !std::mem::replace(&mut is_logged, true) {
+                    tracing::warn!(available_bytes, required_bytes, "the disk is full; store commits wait for space");
+                }
+                DISK_SPACE_POLL_INTERVAL
+            } else if self.keyspace.sealed_memtable_count() >= MAX_SEALED_MEMTABLE_COUNT
+                || self.compaction_thread.is_lagging()
+            {
+                BACKGROUND_POLL_INTERVAL
+            } else {
                 return Ok(());
-            }
-            if !std::mem::replace(&mut is_logged, true) {
-                tracing::warn!(available_bytes, required_bytes, "the disk is full; store commits wait for space");
-            }
-            std::thread::sleep(DISK_SPACE_POLL_INTERVAL);
+            };
+            // Fails if a flush has poisoned the database, after which the wait would not end.
+            self.database.persist(PersistMode::Buffer).map_err(|error| convert_error("write", &self.path, error))?;
+            std::thread::sleep(delay);
         }
-    }
-
-    fn write_batch(&self, batch: WriteBatch) -> fjall::Result<()> {
-        while self.keyspace.sealed_memtable_count() >= MAX_SEALED_MEMTABLE_COUNT {
-            // Fails if a worker has poisoned the database, after which no flush completes.
-            self.database.persist(PersistMode::Buffer)?;
-            std::thread::sleep(FLUSH_POLL_INTERVAL);
-        }
-        let mut engine_batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        let deletion_count = batch.writes.values().filter(|value| value.is_none()).count();
-        for (key, value) in batch.writes {
-            match value {
-                Some(value) => engine_batch.insert(&self.keyspace, key, &value[..]),
-                None => engine_batch.remove(&self.keyspace, key),
-            }
-        }
-        *self.pre_commit_snapshot.lock() = Some(self.database.snapshot());
-        engine_batch.commit()?;
-        *self.pre_commit_snapshot.lock() = None;
-        self.reclaimer.count_deletions(deletion_count);
-        Ok(())
-    }
-
-    /// Reads every block. fjall does not report why a worker failed, and a compaction that meets a damaged block
-    /// would fail again after each restart.
-    fn find_corruption(&self) -> Option<StorageError> {
-        let error = self.keyspace.iter().find_map(|entry| entry.key().err())?;
-        Some(convert_error("read", &self.path, error)).filter(|error| matches!(error, StorageError::Corrupt { .. }))
     }
 }
 
@@ -145,11 +130,20 @@ impl Store for FjallStore {
     }
 
     fn commit(&self, batch: WriteBatch) -> Result<()> {
-        self.wait_for_disk_space(batch.size_bytes() as u64)?;
-        self.write_batch(batch).map_err(|error| match convert_error("write", &self.path, error) {
-            error @ StorageError::Poisoned { .. } => self.find_corruption().unwrap_or(error),
-            error => error,
-        })
+        self.wait_until_writable(batch.size_bytes() as u64)?;
+        let deletion_count = batch.writes.values().filter(|value| value.is_none()).count();
+        let mut engine_batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        for (key, value) in batch.writes {
+            match value {
+                Some(value) => engine_batch.insert(&self.keyspace, key, &value[..]),
+                None => engine_batch.remove(&self.keyspace, key),
+            }
+        }
+        *self.pre_commit_snapshot.lock() = Some(self.database.snapshot());
+        engine_batch.commit().map_err(|error| convert_error("write", &self.path, error))?;
+        *self.pre_commit_snapshot.lock() = None;
+        self.compaction_thread.count_deletions(deletion_count);
+        Ok(())
     }
 }
 
@@ -196,7 +190,7 @@ fn verify_version_files(store_path: &Path) -> io::Result<()> {
 }
 
 /// Separates failures of the environment, which a restart may cure, from damaged contents.
-fn convert_error(operation: &'static str, path: &Path, error: fjall::Error) -> StorageError {
+pub(super) fn convert_error(operation: &'static str, path: &Path, error: fjall::Error) -> StorageError {
     use io::ErrorKind::{AlreadyExists, InvalidInput, NotFound};
     match error {
         fjall::Error::Io(cause) | fjall::Error::Storage(LsmError::Io(cause))

@@ -1,9 +1,9 @@
 //! An ordered key-value store with atomic, durable batches.
 
+mod compaction;
 mod counted;
 mod fjall;
 mod memory;
-mod reclamation;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;

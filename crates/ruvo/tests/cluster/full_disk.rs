@@ -79,3 +79,28 @@ async fn disk_that_another_program_fills_delivers_and_then_recovers() {
     conversation.assert_delivered().await;
     cluster.nodes().iter().for_each(|node| node.check_running().unwrap());
 }
+
+#[tokio::test]
+async fn disk_that_a_backlog_fills_recovers_when_the_backlog_is_trimmed() {
+    let Some(cluster) = start_cluster_on_tmpfs("1500m") else { return };
+    let shard_id = cluster.list_shard_ids()[0];
+    let (mut sender, mut recipient) = (cluster.create_device(shard_id).await, cluster.create_device(shard_id).await);
+    recipient.disconnect().await;
+    sender.body_bytes = 100_000;
+    let mut message_count = 0;
+    while !is_refused_for_disk_space(&sender) {
+        sender.queue_messages(&[recipient.account_id()], message_count..message_count + 10);
+        message_count += 10;
+        sender
+            .run_until(|device| {
+                device.session.completed_sequence() == message_count || is_refused_for_disk_space(device)
+            })
+            .await;
+    }
+
+    recipient.catch_up().await;
+    recipient.disconnect().await;
+    sender.send_messages(&[recipient.account_id()], message_count..message_count + 10).await;
+    recipient.assert_received(sender.account_id(), 0..message_count + 10).await;
+    cluster.nodes().iter().for_each(|node| node.check_running().unwrap());
+}

@@ -1,0 +1,287 @@
+//! Runs the store's compactions within the available disk space.
+//!
+//! fjall's own workers are unsuitable for a disk that fills. A compaction that does not fit poisons the database and
+//! leaves its partial output behind. And only writes trigger one, so a node that refuses sends would never regain space
+//! by trimming. The keyspace therefore has a strategy that never merges, and one thread here applies the real one.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use fjall::compaction::Leveled;
+use fjall::{AbstractTree, Database, Keyspace};
+use parking_lot::Mutex;
+
+use super::fjall::convert_error;
+use crate::error::{Result, StorageError};
+use crate::local_disk::{DiskSpace, read_disk_space};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Commits wait at this number of level 0 runs, since each run costs every read a block.
+const MAX_LEVEL_0_RUN_COUNT: usize = 24;
+/// An estimate of the most that one compaction reads beyond level 0.
+const MAX_STEP_BYTES: u64 = 1 << 30;
+/// The disk is nearly full below this share of available space.
+const MIN_AVAILABLE_PERCENT: u64 = 25;
+/// A smaller store is not what fills the disk.
+const MIN_STORE_PERCENT: u64 = 1;
+/// A reclamation reads the whole store, so it waits until this share of the entries was deleted since the last one.
+const MIN_DELETED_PERCENT: usize = 10;
+/// Not a key of [`super::CountedStore`]. Deleting it gives the memtable an entry, without which it does not rotate.
+const UNUSED_KEY: [u8; 1] = [u8::MAX];
+
+/// The compaction thread of a keyspace. Dropping it waits for a running compaction.
+pub(super) struct CompactionThread {
+    compactor: Arc<Compactor>,
+    thread: Option<(Sender<()>, JoinHandle<()>)>,
+}
+
+struct Compactor {
+    keyspace: Keyspace,
+    database: Database,
+    path: Arc<Path>,
+    /// The deletions since the last reclamation.
+    deleted_count: AtomicUsize,
+    lacks_space: AtomicBool,
+    has_replaced_files: AtomicBool,
+    /// The error that ended the thread.
+    failure: Mutex<Option<StorageError>>,
+}
+
+/// Returns the strategy for fjall's workers: its thresholds are never reached.
+pub(super) fn build_inactive_strategy() -> Leveled {
+    Leveled::default().with_l0_threshold(u8::MAX).with_table_target_size(1 << 50)
+}
+
+impl CompactionThread {
+    pub fn spawn(database: Database, keyspace: Keyspace, path: Arc<Path>) -> std::io::Result<Self> {
+        let compactor = Arc::new(Compactor::new(database, keyspace, path));
+        let shared_compactor = Arc::clone(&compactor);
+        let (sender, receiver) = mpsc::channel();
+        let thread = std::thread::Builder::new().name("store-compact".to_owned()).spawn(move || {
+            let mut delay = CHECK_INTERVAL;
+            while receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+                delay = match read_disk_space(&compactor.path).and_then(|space| compactor.run_step(space)) {
+                    Ok(true) => Duration::ZERO,
+                    Ok(false) => CHECK_INTERVAL,
+                    // Another writer took the space. The delay is random, as that may be another node's compaction.
+                    Err(error) if error.is_disk_full() => {
+                        compactor.lacks_space.store(true, Ordering::Relaxed);
+                        CHECK_INTERVAL * rand::random_range(4..40)
+                    }
+                    Err(error) => return *compactor.failure.lock() = Some(error),
+                };
+            }
+        })?;
+        Ok(Self { compactor: shared_compactor, thread: Some((sender, thread)) })
+    }
+
+    pub fn count_deletions(&self, count: usize) {
+        self.compactor.deleted_count.fetch_add(count, Ordering::Relaxed);
+    }
+
+    /// Returns, once, the error of a compaction that failed for another reason than disk space.
+    pub fn take_failure(&self) -> Result<()> {
+        self.compactor.failure.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Whether commits should wait. They never wait for a compaction that lacks space: their deletions may provide it.
+    pub fn is_lagging(&self) -> bool {
+        self.compactor.keyspace.tree.l0_run_count() >= MAX_LEVEL_0_RUN_COUNT
+            && !self.compactor.lacks_space.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for CompactionThread {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.thread.take() {
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Compactor {
+    fn new(database: Database, keyspace: Keyspace, path: Arc<Path>) -> Self {
+        Self {
+            // The deletions before this start are unknown, so all entries count as deleted.
+            deleted_count: AtomicUsize::new(keyspace.approximate_len()),
+            keyspace,
+            database,
+            path,
+            lacks_space: AtomicBool::new(false),
+            has_replaced_files: AtomicBool::new(false),
+            failure: Mutex::new(None),
+        }
+    }
+
+    /// Runs at most one compaction, and returns whether it did.
+    fn run_step(&self, space: DiskSpace) -> Result<bool> {
+        let first_table_id = self.keyspace.tree.next_table_id();
+        let result = self.compact(space);
+        if result.is_err() {
+            self.remove_partial_tables(first_table_id)?;
+        }
+        result.map_err(|error| convert_error("compact", &self.path, error))
+    }
+
+    fn compact(&self, space: DiskSpace) -> fjall::Result<bool> {
+        // Half of the space is left to the other writers, and a flush that does not fit poisons the database.
+        let max_output_bytes = (space.available_bytes / 2).saturating_sub(self.database.write_buffer_size());
+        let level_0_bytes = self.keyspace.tree.current_version().l0().size();
+        let stored_bytes = self.keyspace.disk_space();
+        let lacks_space = stored_bytes.min(level_0_bytes + MAX_STEP_BYTES) > max_output_bytes;
+        self.lacks_space.store(lacks_space, Ordering::Relaxed);
+
+        let is_nearly_full = space.available_bytes < space.total_bytes / 100 * MIN_AVAILABLE_PERCENT;
+        if (is_nearly_full || lacks_space) && max_output_bytes > 0 {
+            self.remove_replaced_files()?;
+            if stored_bytes >= space.total_bytes / 100 * MIN_STORE_PERCENT
+                && self.reclaim_space(max_output_bytes.min(stored_bytes / 2))?
+            {
+                return Ok(true);
+            }
+        }
+        if lacks_space {
+            return Ok(false);
+        }
+        let watermark = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
+        let (old_version_id, old_table_ids) = (self.keyspace.tree.current_version().id(), self.list_table_ids());
+        self.keyspace.tree.compact(Arc::new(Leveled::default()), watermark)?;
+        self.has_replaced_files.fetch_or(!old_table_ids.is_subset(&self.list_table_ids()), Ordering::Relaxed);
+        Ok(self.keyspace.tree.current_version().id() != old_version_id)
+    }
+
+    fn list_table_ids(&self) -> BTreeSet<u64> {
+        self.keyspace.tree.current_version().iter_tables().map(|table| table.id()).collect()
+    }
+
+    /// Rewrites the whole store if enough was deleted, and at most `max_live_bytes` remain. Returns whether it did.
+    fn reclaim_space(&self, max_live_bytes: u64) -> fjall::Result<bool> {
+        if self.deleted_count.load(Ordering::Relaxed) * 100 <= self.keyspace.approximate_len() * MIN_DELETED_PERCENT {
+            return Ok(false);
+        }
+        let deleted_count = self.deleted_count.load(Ordering::Relaxed);
+        let mut live_bytes = 0;
+        for entry in self.keyspace.iter() {
+            let (key, value) = entry.into_inner()?;
+            live_bytes += (key.len() + value.len()) as u64;
+            if live_bytes > max_live_bytes {
+                break;
+            }
+        }
+        let does_fit = live_bytes <= max_live_bytes;
+        if does_fit {
+            tracing::info!(live_bytes, "the disk is nearly full; compacting the whole store");
+            self.flush_memtable()?;
+            self.keyspace.major_compact()?;
+            self.has_replaced_files.store(true, Ordering::Relaxed);
+            self.remove_replaced_files()?;
+        }
+        self.deleted_count.fetch_sub(deleted_count, Ordering::Relaxed);
+        Ok(does_fit)
+    }
+
+    /// fjall removes the inputs of a compaction only when the memtable rotates, which may never happen without sends.
+    fn remove_replaced_files(&self) -> fjall::Result<()> {
+        if self.has_replaced_files.swap(false, Ordering::Relaxed) {
+            self.flush_memtable()?;
+        }
+        Ok(())
+    }
+
+    fn flush_memtable(&self) -> fjall::Result<()> {
+        self.keyspace.remove(UNUSED_KEY)?;
+        self.keyspace.rotate_memtable_and_wait()
+    }
+
+    /// Removes the output of a failed compaction, which began when the next table ID was `first_table_id`.
+    fn remove_partial_tables(&self, first_table_id: u64) -> Result<()> {
+        let tree = &self.keyspace.tree;
+        // A running flush also has a table that is not yet in the version.
+        let _flush_guard = tree.get_flush_lock();
+        let table_ids = self.list_table_ids();
+        for table_id in (first_table_id..tree.next_table_id()).filter(|id| !table_ids.contains(id)) {
+            let path = self.keyspace.path().join(format!("tables/{table_id}"));
+            match std::fs::remove_file(&path) {
+                Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                    return Err(StorageError::io("remove", path, error));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use fjall::KeyspaceCreateOptions;
+
+    use super::*;
+
+    const TOTAL_BYTES: u64 = 100_000_000;
+
+    /// Returns a store with 10 MB in 5 overlapping tables.
+    fn create_compactor(path: &Path) -> Compactor {
+        let database = Database::builder(path).open().unwrap();
+        let options = || KeyspaceCreateOptions::default().compaction_strategy(Arc::new(build_inactive_strategy()));
+        let compactor = Compactor::new(database.clone(), database.keyspace("data", options).unwrap(), path.into());
+        for first_key in 0..5 {
+            (first_key..200_u8).step_by(5).for_each(|key| compactor.keyspace.insert([key], vec![key; 50_000]).unwrap());
+            compactor.flush_memtable().unwrap();
+        }
+        compactor
+    }
+
+    fn run_steps(compactor: &Compactor, available_bytes: u64) -> Result<()> {
+        while compactor.run_step(DiskSpace { available_bytes, total_bytes: TOTAL_BYTES })? {}
+        Ok(())
+    }
+
+    fn sum_table_bytes(compactor: &Compactor) -> u64 {
+        let entries = std::fs::read_dir(compactor.keyspace.path().join("tables")).unwrap();
+        entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|metadata| metadata.len()).sum()
+    }
+
+    #[test]
+    fn compaction_waits_until_its_output_fits() {
+        let directory = tempfile::tempdir().unwrap();
+        let compactor = create_compactor(directory.path());
+        run_steps(&compactor, 15_000_000).unwrap();
+        assert!(compactor.keyspace.tree.l0_run_count() >= 4);
+        run_steps(&compactor, 24_000_000).unwrap();
+        assert!(compactor.keyspace.tree.l0_run_count() <= 1);
+        assert!(sum_table_bytes(&compactor) < 11_000_000, "the replaced tables remain");
+    }
+
+    #[test]
+    fn deleted_values_leave_a_nearly_full_disk_if_the_rest_fits() {
+        let directory = tempfile::tempdir().unwrap();
+        let compactor = create_compactor(directory.path());
+        (20..200_u8).for_each(|key| compactor.keyspace.remove([key]).unwrap());
+        for (available_bytes, expected_bytes) in [(1_000_000, 10_000_000..11_000_000), (5_000_000, 0..2_000_000)] {
+            compactor.deleted_count.store(180, Ordering::Relaxed);
+            run_steps(&compactor, available_bytes).unwrap();
+            assert!(expected_bytes.contains(&sum_table_bytes(&compactor)), "available_bytes {available_bytes}");
+        }
+        assert_eq!(compactor.keyspace.len().unwrap(), 20);
+    }
+
+    #[test]
+    fn damaged_block_is_reported_as_corruption_and_leaves_no_output() {
+        let directory = tempfile::tempdir().unwrap();
+        let compactor = create_compactor(directory.path());
+        let table = std::fs::File::options().write(true).open(compactor.keyspace.path().join("tables/3")).unwrap();
+        table.write_all_at(b"damage", 1_500_000).unwrap();
+        let table_bytes = sum_table_bytes(&compactor);
+        assert!(matches!(run_steps(&compactor, TOTAL_BYTES), Err(StorageError::Corrupt { .. })));
+        assert_eq!(sum_table_bytes(&compactor), table_bytes);
+    }
+}
