@@ -1,0 +1,224 @@
+//! The results, errors and exit codes of `ruvo device` and `ruvo demo`.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::{Command, Output, Stdio};
+
+use ruvo_cluster::LocalNode;
+use serde_json::{Value, json};
+
+use crate::fixture::{TestCluster, run_successfully};
+use crate::sdk_device::create_directory_path;
+
+const UNKNOWN_ID: &str = "0123456789abcdef0123456789abcdee";
+
+/// A device directory that only commands use.
+struct CommandDevice {
+    directory: PathBuf,
+    config_path: String,
+}
+
+impl CommandDevice {
+    fn new(cluster: &TestCluster) -> Self {
+        Self {
+            directory: create_directory_path(cluster),
+            config_path: cluster.client_config_path().display().to_string(),
+        }
+    }
+
+    /// Returns the device and the result of `create-account`.
+    fn create_account(cluster: &TestCluster) -> (Self, Value) {
+        let device = Self::new(cluster);
+        let account = device.run(&["create-account", "--relay", &device.config_path]);
+        (device, account)
+    }
+
+    fn run_with_input(&self, arguments: &[&str], input: &[u8]) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ruvo"));
+        command.args(["device", "--dir"]).arg(&self.directory).args(arguments);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        // The command may fail before it has read everything.
+        let _ = child.stdin.take().unwrap().write_all(input);
+        child.wait_with_output().unwrap()
+    }
+
+    #[track_caller]
+    fn expect_exit_code(&self, arguments: &[&str], input: &[u8], expected_exit_code: i32) -> Value {
+        let output = self.run_with_input(&[&["--json"], arguments].concat(), input);
+        assert_eq!(output.status.code(), Some(expected_exit_code), "{output:?}");
+        assert_eq!(output.stderr.is_empty(), expected_exit_code == 0, "{output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    fn run(&self, arguments: &[&str]) -> Value {
+        self.expect_exit_code(arguments, b"", 0)
+    }
+
+    #[track_caller]
+    fn expect_failure(&self, arguments: &[&str], expected_code: &str) {
+        assert_eq!(self.expect_exit_code(arguments, b"", 1)["error"]["code"], expected_code);
+    }
+
+    fn read_texts(&self, conversation_id: &str) -> Value {
+        self.run(&["history", conversation_id])["messages"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|message| message["text"].clone())
+            .collect()
+    }
+}
+
+fn get_text(value: &Value, field: &str) -> String {
+    value[field].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn demo_converges() {
+    let result = run_successfully(&["demo"]);
+    assert_eq!((&result["converged"], &result["tablet"]), (&json!(true), &result["laptop"]));
+    assert_eq!(result["tablet"]["messages"][1]["deleted"], true);
+}
+
+#[test]
+fn conversation_commands_have_their_documented_results() {
+    let cluster = TestCluster::start();
+    let [(laptop, account), (friend, friend_account)] = [(); 2].map(|()| CommandDevice::create_account(&cluster));
+    let (account_id, friend_id) = (get_text(&account, "account_id"), get_text(&friend_account, "account_id"));
+    let created = laptop.run(&["create-conversation", &friend_id]);
+    let id = &get_text(&created, "conversation_id");
+    assert_eq!(created, json!({"conversation_id": id, "state": "acknowledged"}));
+    assert_eq!(friend.run(&["create-conversation", &account_id]), created);
+    assert_eq!(laptop.run(&["create-conversation", &friend_id]), created);
+
+    let first_id = get_text(&laptop.run(&["send", id, "-1 degrees"]), "message_id");
+    let second = laptop.run(&["--offline", "send", id, "second"]);
+    assert_eq!(second["state"], "pending");
+    let second_id = get_text(&second, "message_id");
+    assert_eq!(laptop.run(&["edit", id, &first_id, "edited"]), json!({"state": "acknowledged"}));
+    laptop.run(&["edit", id, &second_id, "edited, then deleted"]);
+    laptop.run(&["delete", id, &second_id]);
+    assert_eq!(friend.read_texts(id), json!([]));
+    assert_eq!(
+        friend.run(&["sync"]),
+        json!({"applied_count": 6, "pending_count": 0, "buffered_count": 0, "resync_required": false})
+    );
+
+    let history = friend.run(&["history", id]);
+    let expected_messages = json!([
+        {"message_id": first_id, "author": account_id, "text": "edited", "edited": true, "deleted": false},
+        {"message_id": second_id, "author": account_id, "text": null, "edited": false, "deleted": true},
+    ]);
+    assert_eq!(
+        history,
+        json!({"messages": expected_messages, "unread_count": 1, "has_gap": false, "digest": history["digest"]})
+    );
+    friend.run(&["mark-read", id]);
+    assert_eq!(friend.run(&["list-conversations"])["conversations"][0]["unread_count"], 0);
+
+    friend.expect_failure(&["edit", id, &first_id, "forged"], "not_author");
+    laptop.expect_failure(&["delete", id, &second_id], "message_deleted");
+    laptop.expect_failure(&["delete", id, UNKNOWN_ID], "unknown_message");
+    laptop.expect_failure(&["history", UNKNOWN_ID], "unknown_conversation");
+    laptop.expect_failure(&["create-conversation", UNKNOWN_ID], "unknown_account");
+    laptop.expect_failure(&["send", id, &"x".repeat((96 << 10) + 1)], "limit_exceeded");
+    laptop.expect_failure(&["remove-member", id, &friend_id], "not_group");
+    assert_eq!(laptop.expect_exit_code(&["history", "not-an-id"], b"", 2)["error"]["code"], "usage");
+
+    let group_id = &get_text(&laptop.run(&["create-conversation", "--group"]), "conversation_id");
+    laptop.run(&["set-state", group_id, "title", "Friday"]);
+    laptop.run(&["add-member", group_id, &friend_id]);
+    friend.run(&["sync"]);
+    assert_eq!(friend.run(&["get-state", group_id, "title"]), json!({"value": "Friday"}));
+    assert_eq!(friend.run(&["list-members", group_id])["members"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn standard_input_and_concurrent_commands_add_each_message_once() {
+    let cluster = TestCluster::start();
+    let (laptop, account) = CommandDevice::create_account(&cluster);
+    let id = &get_text(&laptop.run(&["create-conversation", &get_text(&account, "account_id")]), "conversation_id");
+    let result = laptop.expect_exit_code(&["send", id, "-"], "\u{feff}один\r\n\r\n\n\x1b[2Jtwo\nthree".as_bytes(), 0);
+    assert_eq!((result["message_ids"].as_array().unwrap().len(), &result["state"]), (3, &json!("acknowledged")));
+    assert_eq!(
+        laptop.expect_exit_code(&["send", id, "-"], b"", 0),
+        json!({"message_ids": [], "state": "acknowledged"})
+    );
+    for invalid_input in [&b"valid\n\xff\n"[..], &[b"valid\n", &[b'x'; 1 << 20][..]].concat()] {
+        assert!(
+            get_text(&laptop.expect_exit_code(&["send", id, "-"], invalid_input, 1)["error"], "message")
+                .contains("line 2")
+        );
+    }
+    assert_eq!(laptop.read_texts(id), json!(["один", "\x1b[2Jtwo", "three"]));
+    assert!(!laptop.run_with_input(&["history", id], b"").stdout.contains(&0x1b));
+
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| laptop.run(&["--timeout", "2m", "send", id, "concurrent"]));
+        }
+    });
+    assert_eq!(laptop.read_texts(id).as_array().unwrap().len(), 11);
+}
+
+#[test]
+fn timeout_leaves_the_operation_pending_for_a_later_command() {
+    let cluster = TestCluster::start();
+    let (laptop, account) = CommandDevice::create_account(&cluster);
+    let id = &get_text(&laptop.run(&["create-conversation", &get_text(&account, "account_id")]), "conversation_id");
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    assert_eq!(laptop.expect_exit_code(&["--timeout", "300ms", "send", id, "waits"], b"", 3)["state"], "pending");
+    assert_eq!(laptop.expect_exit_code(&["--timeout", "300ms", "sync"], b"", 3)["error"]["code"], "timeout");
+    let phone = CommandDevice::new(&cluster);
+    phone.expect_exit_code(&["--timeout", "300ms", "create-account", "--relay", &phone.config_path], b"", 3);
+
+    cluster.start_stopped_nodes();
+    assert_eq!(laptop.run(&["sync"])["pending_count"], 0);
+    phone.run(&["create-account", "--relay", &phone.config_path]);
+}
+
+#[test]
+fn devices_are_linked_recovered_and_revoked() {
+    let cluster = TestCluster::start();
+    let (laptop, account) = CommandDevice::create_account(&cluster);
+    let (phone, tablet, config_path) =
+        (CommandDevice::new(&cluster), CommandDevice::new(&cluster), &laptop.config_path);
+    let id = &get_text(&laptop.run(&["create-conversation", &get_text(&account, "account_id")]), "conversation_id");
+    laptop.run(&["send", id, "note"]);
+    laptop.expect_failure(&["create-account", "--relay", config_path], "device_exists");
+    laptop.expect_failure(&["revoke-device", &get_text(&account, "device_id")], "last_device");
+    laptop.expect_failure(&["approve-link", "ruvo-link-AAAA"], "invalid_link_code");
+    phone.expect_failure(&["sync"], "no_device");
+    phone.expect_failure(&["create-account", "--relay", config_path, "--token", "AAAA"], "invalid_token");
+
+    let link = phone.run(&["request-link", "--relay", config_path]);
+    phone.expect_failure(&["sync"], "link_pending");
+    for _ in 0..2 {
+        assert_eq!(laptop.run(&["approve-link", &get_text(&link, "link_code")])["device_id"], link["device_id"]);
+    }
+    let recovery_key = get_text(&account, "recovery_key");
+    let recovered =
+        tablet.expect_exit_code(&["recover-account", "--relay", config_path, "-"], recovery_key.as_bytes(), 0);
+    assert_eq!(recovered["account_id"], account["account_id"]);
+    for device in [&phone, &tablet, &laptop, &phone, &tablet] {
+        device.run(&["sync"]);
+    }
+    assert_eq!(
+        [&phone, &tablet].map(|device| device.run(&["history", id])),
+        [(); 2].map(|()| laptop.run(&["history", id]))
+    );
+
+    phone.run(&["revoke-device", &get_text(&account, "device_id")]);
+    tablet.run(&["revoke-device", &get_text(&recovered, "device_id")]);
+    for revoked_device in [&laptop, &tablet] {
+        revoked_device.expect_failure(&["sync"], "device_revoked");
+        revoked_device.expect_failure(&["send", id, "refused"], "device_revoked");
+    }
+    phone.run(&["sync"]);
+    let devices = phone.run(&["list-devices"]);
+    assert_eq!(
+        devices["devices"].as_array().unwrap().iter().map(|device| device["revoked"] == true).collect::<Vec<_>>(),
+        [true, false, true]
+    );
+}

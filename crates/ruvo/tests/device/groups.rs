@@ -1,0 +1,119 @@
+//! Membership decides who reads what, by delivery and by sync.
+
+use std::time::Instant;
+
+use ruvo_client::{Change, Error};
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
+
+#[test]
+fn member_reads_only_the_time_of_its_membership_even_by_sync() {
+    let cluster = TestCluster::start();
+    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (guest, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let conversation_id = admin.upload(admin.create_group(&[member.account_id()])).conversation_id;
+    admin.send(conversation_id, "before the add");
+    admin.publish(conversation_id, Change::AddMembers(vec![guest.account_id()]));
+    let shared_id = admin.send(conversation_id, "shared");
+    admin.send(conversation_id, "kept");
+    guest.sync_once();
+    guest.send(conversation_id, "from the guest");
+    admin.sync_once();
+    admin.publish(conversation_id, Change::RemoveMembers(vec![guest.account_id()]));
+    member.sync_once();
+    member.send(conversation_id, "after the removal");
+    admin.upload(admin.delete_message(conversation_id, shared_id));
+
+    // A recovered device asks every correspondent for everything.
+    let recovered_guest = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&recovered_guest, &admin, &member, &guest]);
+    assert_converged(&[&guest, &recovered_guest], conversation_id, &[DELETED, "kept", "from the guest"]);
+    assert_converged(
+        &[&admin, &member],
+        conversation_id,
+        &["before the add", DELETED, "kept", "from the guest", "after the removal"],
+    );
+    assert_eq!(guest.send_text(conversation_id, "refused").unwrap_err().code(), "not_member");
+    assert_eq!(
+        member.submit(conversation_id, Change::AddMembers(vec![guest.account_id()])).unwrap_err().code(),
+        "not_admin"
+    );
+}
+
+#[test]
+fn members_that_two_admins_add_concurrently_learn_of_each_other() {
+    let cluster = TestCluster::start();
+    let [first_admin, second_admin, first_guest, second_guest] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = first_admin.upload(first_admin.create_group(&[second_admin.account_id()])).conversation_id;
+    first_admin.publish(conversation_id, Change::AddAdmins(vec![second_admin.account_id()]));
+    second_admin.sync_once();
+    first_admin.publish(conversation_id, Change::AddMembers(vec![first_guest.account_id()]));
+    second_admin.publish(conversation_id, Change::AddMembers(vec![second_guest.account_id()]));
+    first_admin.sync_once();
+    first_admin.send(conversation_id, "to all four");
+
+    let devices = [&first_guest, &second_guest, &first_admin, &second_admin];
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &["to all four"]);
+    assert!(devices.iter().all(|device| device.list_members(conversation_id).unwrap().len() == 4));
+}
+
+#[test]
+fn sender_replaces_its_key_when_it_learns_of_a_revocation() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let stolen_phone = laptop.link_device(&cluster);
+    let conversation_id = friend.open_conversation(&laptop);
+    run_sync_rounds(&[&stolen_phone, &laptop]);
+    laptop.revoke_device(stolen_phone.device_id(), TIMEOUT).unwrap();
+    friend.send(conversation_id, "reveals the revocation");
+    friend.send(conversation_id, "under a new key");
+    assert!(matches!(stolen_phone.sync(TIMEOUT), Err(Error::DeviceRevoked)));
+    laptop.sync_once();
+    assert_converged(&[&laptop, &friend], conversation_id, &["reveals the revocation", "under a new key"]);
+
+    let read_session_id = |device: SdkDevice, table| {
+        let connection = rusqlite::Connection::open(device.close().join("device.sqlite")).unwrap();
+        connection.query_row(&format!("SELECT {table}"), (), |row| row.get::<_, i64>(0)).unwrap()
+    };
+    let stolen_session_id = read_session_id(stolen_phone, "session_id FROM inbound_megolm_sessions");
+    assert_ne!(read_session_id(friend, "id FROM outbound_megolm_sessions"), stolen_session_id);
+}
+
+/// The key headers of the first send exceed `MAX_HEADER_BYTES_PER_SEND` twice.
+#[test]
+#[ignore = "creates 5,000 device stores, which takes minutes and 1.5 GB of disk"]
+fn group_of_five_thousand_accounts_receives_its_messages() {
+    let cluster = TestCluster::start();
+    let create_members = || {
+        (0..625)
+            .map(|_| SdkDevice::create_account(&cluster))
+            .map(|device| (device.account_id(), device.close()))
+            .collect::<Vec<_>>()
+    };
+    let mut members: Vec<_> = std::thread::scope(|scope| {
+        [(); 8].map(|()| scope.spawn(create_members)).into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let admin = SdkDevice::open(members.remove(0).1);
+    let account_ids: Vec<_> = members.iter().map(|member| member.0).collect();
+
+    let started_at = Instant::now();
+    let conversation_id = admin.upload(admin.create_group(&account_ids)).conversation_id;
+    println!("created after {:?}", started_at.elapsed());
+    admin.send(conversation_id, "to everyone");
+    println!("sent after {:?}", started_at.elapsed());
+    admin.publish(conversation_id, Change::RemoveMembers(vec![account_ids[0]]));
+    admin.send(conversation_id, "after the removal");
+    println!("rotated after {:?}", started_at.elapsed());
+
+    for (index, (_, directory)) in members.into_iter().enumerate().step_by(49) {
+        let member = SdkDevice::open(directory);
+        member.sync_once();
+        assert_converged(
+            &[&member],
+            conversation_id,
+            &["to everyone", "after the removal"][..if index == 0 { 1 } else { 2 }],
+        );
+    }
+}

@@ -1,0 +1,21 @@
+//! Tests of the SDK and of `ruvo device`, with real encryption, on real clusters.
+
+#![allow(clippy::unwrap_used)]
+
+mod commands;
+#[allow(dead_code)]
+#[path = "../cluster/device.rs"]
+mod device;
+#[allow(dead_code)]
+#[path = "../../../ruvo-client/examples/edit_and_delete.rs"]
+mod example;
+#[allow(dead_code)]
+#[path = "../cluster/fixture.rs"]
+mod fixture;
+mod groups;
+mod interruptions;
+mod merging;
+mod privacy;
+mod restores;
+mod sdk_device;
+mod sync;

@@ -1,0 +1,112 @@
+//! Restored backups and clones of a device, and a restored relay, lose nothing.
+
+use ruvo_client::Error;
+
+use crate::fixture::{TIMEOUT, TestCluster, run_successfully};
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, wait_for_empty_mailboxes};
+
+#[test]
+fn only_device_restored_from_a_backup_recovers_through_correspondents() {
+    let cluster = TestCluster::start();
+    let [laptop, friend, new_friend] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.open_conversation(&friend);
+    laptop.send(conversation_id, "before the backup");
+    laptop.send_text(conversation_id, "unsent in the backup").unwrap();
+    let restored = laptop.copy(&cluster);
+
+    laptop.send(conversation_id, "sent after the backup");
+    let new_conversation_id = laptop.open_conversation(&new_friend);
+    laptop.send(new_conversation_id, "to a new correspondent");
+    friend.sync_once();
+    friend.send(conversation_id, "received after the backup");
+    run_sync_rounds(&[&laptop, &friend, &new_friend]);
+    wait_for_empty_mailboxes(&cluster, &[&laptop]);
+
+    restored.send(conversation_id, "after the restore");
+    assert!(restored.has_gap(conversation_id));
+    run_sync_rounds(&[&friend, &new_friend, &restored]);
+    let texts = [
+        "before the backup",
+        "unsent in the backup",
+        "sent after the backup",
+        "received after the backup",
+        "after the restore",
+    ];
+    assert_converged(&[&restored, &friend], conversation_id, &texts);
+    assert_converged(&[&restored, &new_friend], new_conversation_id, &["to a new correspondent"]);
+}
+
+#[test]
+fn backup_of_a_device_that_only_received_since_recovers() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let restored = laptop.copy(&cluster);
+    let conversation_id = friend.open_conversation(&laptop);
+    friend.send(conversation_id, "first");
+    laptop.sync_once();
+    wait_for_empty_mailboxes(&cluster, &[&laptop]);
+    friend.send(conversation_id, "second");
+
+    assert!(restored.sync_once().resync_required);
+    run_sync_rounds(&[&restored, &friend]);
+    assert_converged(&[&restored, &friend], conversation_id, &["first", "second"]);
+}
+
+#[test]
+fn superseded_clone_stops_and_keeps_its_outbox_until_it_resumes() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let conversation_id = laptop.open_conversation(&friend);
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    let clone = laptop.copy(&cluster);
+    laptop.send(conversation_id, "original");
+    clone.send(conversation_id, "clone");
+
+    laptop.send_text(conversation_id, "superseded").unwrap();
+    for _ in 0..2 {
+        assert!(matches!(laptop.sync(TIMEOUT), Err(Error::DeviceSuperseded)));
+    }
+    run_sync_rounds(&[&clone, &phone, &friend]);
+    assert_converged(&[&clone, &phone, &friend], conversation_id, &["original", "clone"]);
+
+    laptop.resume().unwrap();
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    assert_converged(&[&laptop, &phone, &friend], conversation_id, &["original", "clone", "superseded"]);
+    assert!(matches!(clone.sync(TIMEOUT), Err(Error::DeviceSuperseded)));
+}
+
+/// As in element-meta #2155.
+#[test]
+fn devices_recover_what_a_restored_relay_lost() {
+    let cluster = TestCluster::start();
+    let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    laptop.sync_once();
+    let backup_path = cluster.directory().join("backup");
+    let backup_directory = backup_path.to_str().unwrap();
+    cluster.run_admin(&["backup", "--output", backup_directory]);
+    friend.send(conversation_id, "received");
+    laptop.sync_once();
+    friend.send(conversation_id, "lost by the relay");
+
+    for node in cluster.nodes() {
+        node.wipe_disk().unwrap();
+        run_successfully(&[
+            "admin",
+            "restore",
+            "--backup",
+            backup_directory,
+            "--relay-config",
+            node.config_path().to_str().unwrap(),
+        ]);
+    }
+    cluster.start_stopped_nodes();
+    let new_conversation_id = colleague.open_conversation(&laptop);
+    colleague.send(new_conversation_id, "after the restore");
+
+    assert!(laptop.sync_once().resync_required);
+    run_sync_rounds(&[&laptop, &friend, &colleague]);
+    assert_converged(&[&laptop, &friend], conversation_id, &["received", "lost by the relay"]);
+    assert_converged(&[&laptop, &colleague], new_conversation_id, &["after the restore"]);
+}

@@ -1,0 +1,197 @@
+//! SDK devices that are offline between calls, and checks of their convergence.
+
+use std::fs;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ruvo_client::{Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, SyncReport};
+use ruvo_cluster::Administrator;
+
+use crate::fixture::{TIMEOUT, TestCluster, wait_until};
+
+/// Long enough for the rounds of a sync on a loaded machine.
+const SHORT_RETENTION: Duration = Duration::from_secs(6);
+/// The rounds within which any link or recovery completes.
+const SYNC_ROUND_COUNT: usize = 5;
+
+pub struct SdkDevice {
+    client: Client,
+    pub directory: PathBuf,
+}
+
+impl SdkDevice {
+    pub fn create_account(cluster: &TestCluster) -> Self {
+        Self::create_recoverable_account(cluster).0
+    }
+
+    pub fn create_recoverable_account(cluster: &TestCluster) -> (Self, RecoveryKey) {
+        let directory = create_directory_path(cluster);
+        let (client, key) = Client::create_account(&directory, cluster.client_config(), None, TIMEOUT).unwrap();
+        (Self { client, directory }, key)
+    }
+
+    pub fn recover_account(cluster: &TestCluster, key: &RecoveryKey) -> Self {
+        let directory = create_directory_path(cluster);
+        Self { client: Client::recover_account(&directory, cluster.client_config(), key, TIMEOUT).unwrap(), directory }
+    }
+
+    pub fn open(directory: PathBuf) -> Self {
+        Self { client: Client::open(&directory, TIMEOUT).unwrap(), directory }
+    }
+
+    /// Adds a device that has not synced yet.
+    pub fn link_device(&self, cluster: &TestCluster) -> Self {
+        let directory = create_directory_path(cluster);
+        self.approve_link(&Client::request_link(&directory, cluster.client_config(), TIMEOUT).unwrap(), TIMEOUT)
+            .unwrap();
+        self.disconnect();
+        Self { client: Client::complete_link(&directory, TIMEOUT).unwrap(), directory }
+    }
+
+    /// Closes the store and returns its directory.
+    pub fn close(self) -> PathBuf {
+        self.directory
+    }
+
+    pub fn restart(self) -> Self {
+        Self::open(self.close())
+    }
+
+    /// Returns a copy of the device, as a backup would make it.
+    pub fn copy(&self, cluster: &TestCluster) -> Self {
+        self.disconnect();
+        let directory = create_directory_path(cluster);
+        fs::create_dir(&directory).unwrap();
+        for path in list_files(&self.directory) {
+            fs::copy(&path, directory.join(path.file_name().unwrap())).unwrap();
+        }
+        Self::open(directory)
+    }
+
+    /// Damages the store with `sql`.
+    pub fn corrupt_store(self, sql: &str) -> Self {
+        let directory = self.close();
+        rusqlite::Connection::open(directory.join("device.sqlite")).unwrap().execute_batch(sql).unwrap();
+        Self::open(directory)
+    }
+
+    pub fn sync_once(&self) -> SyncReport {
+        let report = self.sync(TIMEOUT).unwrap();
+        self.disconnect();
+        report
+    }
+
+    /// Uploads without downloading, like a command that creates an operation.
+    pub fn upload(&self, receipt: ruvo_client::Result<Receipt>) -> Receipt {
+        let receipt = receipt.unwrap();
+        self.wait_for_acknowledgement(&receipt, TIMEOUT).unwrap();
+        self.flush(TIMEOUT).unwrap();
+        self.disconnect();
+        receipt
+    }
+
+    pub fn open_conversation(&self, peer: &Self) -> ConversationId {
+        self.upload(self.open_direct_conversation(peer.account_id())).conversation_id
+    }
+
+    pub fn send(&self, conversation_id: ConversationId, text: &str) -> OperationId {
+        self.upload(self.send_text(conversation_id, text)).operation_id
+    }
+
+    pub fn publish(&self, conversation_id: ConversationId, change: Change) {
+        self.upload(self.submit(conversation_id, change));
+    }
+
+    /// Makes `changes` in one transaction, uploads them, and returns their operation IDs.
+    pub fn publish_all(
+        &self,
+        conversation_id: ConversationId,
+        changes: impl IntoIterator<Item = Change>,
+    ) -> Vec<OperationId> {
+        let receipts = self.submit_batch(conversation_id, changes).unwrap();
+        self.upload(Ok(receipts[0].clone().merge(receipts.last().unwrap())));
+        receipts.iter().map(|receipt| receipt.operation_id).collect()
+    }
+
+    pub fn send_all(&self, conversation_id: ConversationId, texts: &[String]) -> Vec<OperationId> {
+        self.publish_all(conversation_id, texts.iter().map(|text| Change::Send(Content::from_text(text))))
+    }
+
+    /// Returns the displayed texts, with [`DELETED`] for a deleted message.
+    pub fn read_texts(&self, conversation_id: ConversationId) -> Vec<String> {
+        let messages = self.read_messages(conversation_id, Direction::Forward, None, 1_000_000).unwrap();
+        messages.iter().map(|message| message.text().unwrap_or(DELETED).to_owned()).collect()
+    }
+
+    pub fn has_gap(&self, conversation_id: ConversationId) -> bool {
+        self.get_conversation(conversation_id).unwrap().has_gap
+    }
+}
+
+pub const DELETED: &str = "(deleted)";
+
+impl Deref for SdkDevice {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+pub fn start_cluster_with_short_retention() -> TestCluster {
+    TestCluster::start_with(|options| options.spec.retention = SHORT_RETENTION)
+}
+
+/// Waits until every envelope for the accounts of `devices` is acknowledged or expired.
+pub fn wait_for_empty_mailboxes(cluster: &TestCluster, devices: &[&SdkDevice]) {
+    let administrator = Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap();
+    for device in devices {
+        wait_until("empty mailboxes", || {
+            let status = administrator.inspect_account(device.account_id());
+            status.is_ok_and(|status| {
+                status.mailboxes.iter().all(|mailbox| mailbox.trimmed_sequence == mailbox.last_sequence)
+            })
+        });
+    }
+}
+
+/// Lets each device sync once per round, one at a time, so that no two are online together. The order alternates, which
+/// makes some messages wait for a whole round.
+pub fn run_sync_rounds(devices: &[&SdkDevice]) {
+    let mut devices = devices.to_vec();
+    for _ in 0..SYNC_ROUND_COUNT {
+        for device in &devices {
+            device.sync_once();
+        }
+        devices.reverse();
+    }
+}
+
+/// Asserts that all `devices` show `expected_texts` without a gap, and that those of one account have one digest.
+#[track_caller]
+pub fn assert_converged(devices: &[&SdkDevice], conversation_id: ConversationId, expected_texts: &[impl AsRef<str>]) {
+    let expected_texts: Vec<&str> = expected_texts.iter().map(AsRef::as_ref).collect();
+    for (index, device) in devices.iter().enumerate() {
+        assert_eq!(device.read_texts(conversation_id), expected_texts, "device {index}");
+        assert!(!device.has_gap(conversation_id), "device {index} has a gap");
+        let first_of_account = devices.iter().find(|other| other.account_id() == device.account_id()).unwrap();
+        let [expected, actual] =
+            [first_of_account, device].map(|device| device.get_conversation(conversation_id).unwrap());
+        assert_eq!(actual, expected, "device {index}");
+    }
+}
+
+pub fn generate_texts(prefix: &str, count: usize) -> Vec<String> {
+    (0..count).map(|index| format!("{prefix} {index}")).collect()
+}
+
+pub fn create_directory_path(cluster: &TestCluster) -> PathBuf {
+    cluster.directory().join(format!("devices/{:016x}", rand::random::<u64>()))
+}
+
+/// Returns the files below `directory`.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}

@@ -1,0 +1,193 @@
+//! New devices, expired envelopes, omitted devices and undecryptable envelopes are repaired, or shown as gaps.
+
+use std::sync::mpsc;
+
+use ruvo_client::{Change, Event};
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::sdk_device::{
+    DELETED, SdkDevice, assert_converged, generate_texts, run_sync_rounds, start_cluster_with_short_retention,
+    wait_for_empty_mailboxes,
+};
+
+#[test]
+fn linked_device_gets_the_whole_history_from_its_own_account() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    let mut texts = generate_texts("message", 2_000);
+    let message_ids = friend.send_all(conversation_id, &texts);
+    friend.upload(friend.delete_message(conversation_id, message_ids[0]));
+    texts[1] = "x".repeat(ruvo_client::MAX_CONTENT_BYTES);
+    friend.upload(friend.edit_text(conversation_id, message_ids[1], &texts[1]));
+    texts[0] = DELETED.to_owned();
+    laptop.sync_once();
+    laptop.publish(conversation_id, Change::MarkRead);
+
+    let phone = laptop.link_device(&cluster);
+    phone.sync_once();
+    assert!(phone.has_gap(conversation_id));
+    run_sync_rounds(&[&phone, &laptop]);
+    assert_converged(&[&laptop, &phone], conversation_id, &texts);
+    assert_eq!(phone.get_conversation(conversation_id).unwrap().unread_count, 0);
+}
+
+/// As in element-meta #2594.
+#[test]
+fn sender_backfills_a_device_that_it_omitted() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+
+    // The sender has the old device list, and no other device comes online again.
+    let texts = generate_texts("omitted", 300);
+    friend.send_all(conversation_id, &texts);
+    assert_eq!(phone.sync_once().applied_count, 300);
+    assert_eq!(laptop.sync_once().applied_count, 300);
+    assert_converged(&[&laptop, &phone], conversation_id, &texts);
+}
+
+#[test]
+fn device_that_lost_its_keys_shows_a_gap_and_repairs_it() {
+    let cluster = TestCluster::start();
+    let (mut laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    laptop.sync_once();
+    laptop.send(conversation_id, "before");
+    friend.sync_once();
+    laptop = laptop.corrupt_store("DELETE FROM inbound_megolm_sessions; DELETE FROM olm_sessions");
+    // More than the device keeps.
+    let mut texts = generate_texts("undecryptable", 4_200);
+    friend.send_all(conversation_id, &texts);
+    assert_eq!(laptop.sync_once().applied_count, 0);
+    assert!(laptop.has_gap(conversation_id));
+
+    run_sync_rounds(&[&laptop, &friend]);
+    friend.send(conversation_id, "after");
+    laptop.sync_once();
+    texts.insert(0, "before".to_owned());
+    texts.push("after".to_owned());
+    assert_converged(&[&laptop, &friend], conversation_id, &texts);
+}
+
+/// As in Signal-Desktop #4328 and chatmail/core #6806.
+#[test]
+fn edits_wait_for_their_expired_originals_and_unsent_operations_survive() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, single_device, friend] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let conversation_id =
+        friend.upload(friend.create_group(&[laptop.account_id(), single_device.account_id()])).conversation_id;
+    run_sync_rounds(&[&phone, &laptop, &single_device]);
+    let own_ids = [&phone, &single_device].map(|device| device.send(conversation_id, "own"));
+    for (device, message_id) in [&phone, &single_device].into_iter().zip(own_ids) {
+        device.sync_once();
+        device.edit_text(conversation_id, message_id, "edited offline").unwrap();
+    }
+
+    let message_ids = friend.send_all(conversation_id, &generate_texts("original", 100));
+    for device in [&laptop, &friend] {
+        device.sync_once();
+    }
+    wait_for_empty_mailboxes(&cluster, &[&phone, &single_device]);
+    let build_edit = |&message_id| Change::Edit { message_id, content: ruvo_client::Content::from_text("edited late") };
+    friend.publish_all(conversation_id, message_ids.iter().map(build_edit));
+
+    for device in [&phone, &single_device] {
+        let report = device.sync_once();
+        assert_eq!((report.resync_required, report.buffered_count, report.pending_count), (true, 100, 0));
+        assert!(device.has_gap(conversation_id));
+    }
+    let (phone, single_device) = (phone.restart(), single_device.restart());
+    let devices = [&phone, &single_device, &laptop, &friend];
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &[vec!["edited offline"; 2], vec!["edited late"; 100]].concat());
+}
+
+#[test]
+fn devices_that_all_missed_envelopes_recover_them_from_each_other() {
+    let cluster = start_cluster_with_short_retention();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let (phone, friend_phone) = (laptop.link_device(&cluster), friend.link_device(&cluster));
+    let devices = [&laptop, &phone, &friend, &friend_phone];
+    let conversation_id = laptop.open_conversation(&friend);
+    run_sync_rounds(&devices);
+    let texts = generate_texts("expired", devices.len());
+    for (device, text) in devices.iter().zip(&texts) {
+        device.send(conversation_id, text);
+    }
+    wait_for_empty_mailboxes(&cluster, &devices);
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &texts);
+}
+
+#[test]
+fn message_without_a_surviving_copy_remains_an_explicit_gap() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let lost_phone = friend.link_device(&cluster);
+    let (conversation_id, unaffected_id) = (laptop.open_conversation(&friend), laptop.open_conversation(&colleague));
+    run_sync_rounds(&[&lost_phone, &friend, &laptop, &colleague]);
+    lost_phone.send(conversation_id, "lost");
+    wait_for_empty_mailboxes(&cluster, &[&laptop, &friend]);
+    friend.revoke_device(lost_phone.device_id(), TIMEOUT).unwrap();
+
+    run_sync_rounds(&[&laptop, &friend, &colleague]);
+    assert!(laptop.has_gap(conversation_id) && friend.has_gap(conversation_id));
+    assert!(!laptop.has_gap(unaffected_id));
+}
+
+#[test]
+fn third_account_supplies_the_signed_messages_of_an_absent_author() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, admin, author] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = admin.upload(admin.create_group(&[laptop.account_id(), author.account_id()])).conversation_id;
+    author.sync_once();
+    author.send(conversation_id, "from the author");
+    admin.sync_once();
+    wait_for_empty_mailboxes(&cluster, &[&laptop]);
+
+    run_sync_rounds(&[&laptop, &admin]);
+    assert_eq!(laptop.read_texts(conversation_id), ["from the author"]);
+    // Only the author's account knows whether it wrote more.
+    assert!(laptop.has_gap(conversation_id));
+}
+
+/// As in element-meta #2421.
+#[test]
+fn recovered_account_gets_its_history_from_a_correspondent_or_from_its_old_device() {
+    let cluster = TestCluster::start();
+    for old_device_returns in [false, true] {
+        let ((laptop, recovery_key), friend) =
+            (SdkDevice::create_recoverable_account(&cluster), SdkDevice::create_account(&cluster));
+        let conversation_id = laptop.open_conversation(&friend);
+        laptop.send(conversation_id, "question");
+        friend.sync_once();
+        friend.send(conversation_id, "answer");
+
+        let phone = SdkDevice::recover_account(&cluster, &recovery_key.to_string().parse().unwrap());
+        phone.sync_once();
+        assert!(phone.has_gap(conversation_id));
+        let devices = [&phone, if old_device_returns { &laptop } else { &friend }];
+        run_sync_rounds(&devices);
+        assert_converged(&devices, conversation_id, &["question", "answer"]);
+    }
+}
+
+#[test]
+fn audit_of_equal_histories_transfers_nothing() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let phone = laptop.link_device(&cluster);
+    let conversation_id = laptop.open_conversation(&laptop);
+    laptop.send(conversation_id, "note");
+    run_sync_rounds(&[&phone, &laptop]);
+
+    let (sender, events) = mpsc::channel();
+    phone.set_listener(move |event| drop(sender.send(event)));
+    laptop.schedule_history_audit().unwrap();
+    run_sync_rounds(&[&laptop, &phone]);
+    assert!(!events.try_iter().any(|event| matches!(event, Event::DigestMismatch(_) | Event::ConversationChanged(_))));
+}
