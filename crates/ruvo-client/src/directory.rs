@@ -137,7 +137,11 @@ impl Directory {
         }
         let entries = [&load_entries(store, account_id)?, new_entries].concat();
         let record = DeviceListEntries { entries, version: list.version() }.encode_to_vec();
-        store.execute("REPLACE INTO device_lists (account_id, entries) VALUES (?, ?)", (account_id.0, record))?;
+        store.execute(
+            "INSERT INTO device_lists (account_id, version, entries) VALUES (?, ?, ?)
+             ON CONFLICT DO UPDATE SET version = excluded.version, entries = excluded.entries",
+            (account_id.0, list.version(), record),
+        )?;
         self.cache.insert(account_id, Arc::new(list));
         Ok(())
     }
@@ -151,6 +155,11 @@ impl Directory {
 /// Returns the addresses of the devices in `list` that are not revoked.
 pub fn list_active_addresses(list: &DeviceList) -> impl Iterator<Item = DeviceAddress> {
     list.active_devices().map(|device| DeviceAddress { account_id: list.account_id(), device_index: device.index })
+}
+
+/// Records that the device has received everything from the devices that the stored lists revoke.
+pub fn mark_lists_caught_up(store: &Store) -> Result<()> {
+    store.execute("UPDATE device_lists SET caught_up_version = version WHERE caught_up_version < version", ()).map(drop)
 }
 
 /// Whether the stored list revokes a device after `version`.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 pub use arguments::DeviceArguments;
 use arguments::{ChangeCommand, ContentArguments, DeviceCommand, QueryCommand, select_scope};
-use ruvo_client::{AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Receipt};
+use ruvo_client::{AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, Receipt};
 use serde_json::{Value, json};
 pub use views::HistoryView;
 
@@ -78,15 +78,31 @@ impl Invocation<'_> {
                 self.open_client()?.revoke_device(device_id, self.compute_remaining_time())?;
                 json!({"device_id": device_id})
             }
-            DeviceCommand::Sync { audit } => {
-                let client = Client::complete_link(self.directory, self.timeout)?;
-                if audit {
-                    client.schedule_history_audit()?;
-                }
-                serde_json::to_value(client.sync(self.compute_remaining_time())?)?
-            }
+            DeviceCommand::Sync { audit } => return self.run_sync(audit),
         };
         self.print_fields(&result).map(|()| ExitCode::SUCCESS)
+    }
+
+    fn run_sync(&self, audits_history: bool) -> Result<ExitCode, Failure> {
+        let client = Client::complete_link(self.directory, self.timeout)?;
+        client.set_listener(print_warning);
+        if audits_history {
+            client.schedule_history_audit()?;
+        }
+        match client.sync(self.compute_remaining_time()) {
+            Ok(report) => self.print_fields(&serde_json::to_value(report)?).map(|()| ExitCode::SUCCESS),
+            // What was applied stays applied, and the relay reports missing envelopes only once.
+            Err(error @ Error::Timeout { .. }) => {
+                let mut result = serde_json::to_value(client.get_sync_progress()?)?;
+                let (code, message) = (error.code(), format!("{:#}", anyhow!(error)));
+                eprintln!("error: {message}");
+                if self.output.json {
+                    result["error"] = json!({"code": code, "message": message});
+                }
+                self.print_fields(&result).map(|()| TIMEOUT_EXIT_CODE.into())
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn run_change(&mut self, command: ChangeCommand) -> Result<ExitCode, Failure> {
@@ -215,13 +231,30 @@ impl Invocation<'_> {
         Client::open(self.directory, self.timeout)
     }
 
-    /// Rounded up to milliseconds, because error messages show it.
+    /// Returns whole milliseconds, because error messages show it.
     fn compute_remaining_time(&self) -> Duration {
         self.timeout.saturating_sub(Duration::from_millis(self.started_at.elapsed().as_millis() as u64))
     }
 
     fn print_fields(&self, result: &Value) -> Result<(), Failure> {
         self.output.print_result(result, || views::format_fields(result, "\n"))
+    }
+}
+
+fn print_warning(event: Event) {
+    match event {
+        Event::InvalidEnvelope { sender, reason } => {
+            eprintln!("warning: discarded an envelope of device {sender}: {reason}")
+        }
+        Event::OperationRefused { conversation_id, error } => {
+            eprintln!("warning: the relay refused an operation in conversation {conversation_id}: {error}")
+        }
+        Event::Conflict(conflict) => eprintln!("warning: an account sent conflicting operations: {conflict:?}"),
+        Event::DigestMismatch(conversation_id) => {
+            eprintln!("warning: conversation {conversation_id} differs on another device, and is being repaired")
+        }
+        Event::RestoreDetected => eprintln!("warning: this device is a restored copy, and is recovering what it lacks"),
+        _ => {}
     }
 }
 

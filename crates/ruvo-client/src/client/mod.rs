@@ -12,7 +12,7 @@ use connection::{Call, Connection, ConnectionHandle, Deadline};
 use parking_lot::Mutex;
 use ruvo_protocol::{AccountId, DeviceId};
 
-use crate::device::Device;
+use crate::device::{Counters, Device};
 use crate::profile::Membership;
 use crate::{Event, Receipt, Result};
 
@@ -41,13 +41,13 @@ struct Shared {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 #[non_exhaustive]
 pub struct SyncReport {
-    /// The operations that were newly applied during the call.
+    /// The operations that were newly applied.
     pub applied_count: u64,
     /// The own operations that are not acknowledged.
     pub pending_count: u64,
     /// The operations that wait for a dependency.
     pub buffered_count: u64,
-    /// Whether the relay reported missing envelopes during the call.
+    /// Whether the relay reported missing envelopes.
     pub resync_required: bool,
 }
 
@@ -94,13 +94,12 @@ impl Client {
     pub fn sync(&self, timeout: Duration) -> Result<SyncReport> {
         let old_counters = self.shared.device.lock().counters();
         self.wait_for_call(Call::Sync, timeout)?;
-        let mut device = self.shared.device.lock();
-        Ok(SyncReport {
-            applied_count: device.counters().applied_count - old_counters.applied_count,
-            pending_count: device.count_pending_operations()?,
-            buffered_count: device.count_buffered_operations()?,
-            resync_required: device.counters().resync_count > old_counters.resync_count,
-        })
+        self.build_sync_report(old_counters)
+    }
+
+    /// Returns what the client has done since it was opened, and what remains. It shows the progress of a sync.
+    pub fn get_sync_progress(&self) -> Result<SyncReport> {
+        self.build_sync_report(Counters::default())
     }
 
     /// Waits until the operations of `receipt` are durable in every recipient's mailbox. After a timeout they stay in
@@ -126,6 +125,16 @@ impl Client {
     /// difference. It otherwise happens once a day.
     pub fn schedule_history_audit(&self) -> Result<()> {
         self.change_device(Device::schedule_audit)
+    }
+
+    fn build_sync_report(&self, old_counters: Counters) -> Result<SyncReport> {
+        let mut device = self.shared.device.lock();
+        Ok(SyncReport {
+            applied_count: device.counters().applied_count - old_counters.applied_count,
+            pending_count: device.count_pending_operations()?,
+            buffered_count: device.count_buffered_operations()?,
+            resync_required: device.counters().resync_count > old_counters.resync_count,
+        })
     }
 
     fn wait_for_call(&self, call: Call, timeout: Duration) -> Result<()> {

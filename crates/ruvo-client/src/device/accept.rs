@@ -65,13 +65,20 @@ impl Device {
     /// Verifies the waiting operations whose author's device list has arrived, and requests the other lists.
     pub(super) fn retry_verification(&mut self) -> Result<()> {
         let sql = "SELECT DISTINCT account_id, device_index FROM unverified_operations";
-        for author in self.store.query_all::<_, Vec<_>>(sql, (), read_address)? {
+        let authors: Vec<_> = self.store.query_all(sql, (), read_address)?;
+        for &author in &authors {
             while self.directory.resolve_device(&self.store, author)?.is_some()
                 && let operations = self.take_unverified(author)?
                 && !operations.is_empty()
             {
                 self.apply_recovered_operations(operations)?;
             }
+        }
+        // Clearing the table also zeroes its root page, whose free area may hold copies of the texts.
+        if !authors.is_empty()
+            && self.store.query_value("SELECT NOT EXISTS (SELECT 1 FROM unverified_operations)", ())?
+        {
+            self.store.execute("DELETE FROM unverified_operations", ())?;
         }
         Ok(())
     }

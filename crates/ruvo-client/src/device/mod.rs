@@ -16,6 +16,8 @@ mod requests;
 mod sends;
 mod step;
 mod sync;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

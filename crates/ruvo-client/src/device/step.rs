@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use ruvo_session::{Event as SessionEvent, Session};
+use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 
 use super::{DecryptedBatch, Device};
 use crate::{Error, Event, Result};
@@ -94,6 +94,7 @@ impl Device {
     fn handle_session_event(&mut self, session: &mut Session, event: SessionEvent) -> Result<Option<SessionEnd>> {
         match event {
             SessionEvent::LoggedIn(welcome) => self.handle_welcome(*welcome)?,
+            SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
             SessionEvent::Disconnected(reason) => self.events.push(Event::Disconnected(reason)),
             SessionEvent::Stopped(reason) => {
                 self.confirm_sends(session)?;

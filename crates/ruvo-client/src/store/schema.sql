@@ -4,7 +4,14 @@
 CREATE TABLE state (name TEXT PRIMARY KEY, value BLOB NOT NULL);
 
 -- Verified device lists, as DeviceListEntries.
-CREATE TABLE device_lists (account_id BLOB PRIMARY KEY, entries BLOB NOT NULL);
+CREATE TABLE device_lists (
+    account_id BLOB PRIMARY KEY,
+    version INTEGER NOT NULL,
+    -- The version at the last catch-up. Nothing is missing from the devices that it revokes, unless a gap says so.
+    caught_up_version INTEGER NOT NULL DEFAULT 0,
+    entries BLOB NOT NULL
+);
+CREATE INDEX device_lists_changed ON device_lists (account_id) WHERE caught_up_version < version;
 
 CREATE TABLE olm_sessions (
     id INTEGER PRIMARY KEY,
@@ -102,8 +109,8 @@ CREATE INDEX unverified_operations_by_author ON unverified_operations (account_i
 CREATE TABLE gaps (
     account_id BLOB PRIMARY KEY,
     opened_at INTEGER NOT NULL,
-    -- The version of the account's device list when the gap was opened.
-    known_version INTEGER NOT NULL
+    -- The caught_up_version of the account's device list when the gap was opened.
+    caught_up_version INTEGER NOT NULL
 );
 
 -- This device's sync requests. A request's ID is its requested_at.

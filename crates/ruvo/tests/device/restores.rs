@@ -3,7 +3,9 @@
 use ruvo_client::Error;
 
 use crate::fixture::{TIMEOUT, TestCluster, run_successfully};
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, wait_for_empty_mailboxes};
+use crate::sdk_device::{
+    SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry, wait_for_trim,
+};
 
 #[test]
 fn only_device_restored_from_a_backup_recovers_through_correspondents() {
@@ -20,7 +22,7 @@ fn only_device_restored_from_a_backup_recovers_through_correspondents() {
     friend.sync_once();
     friend.send(conversation_id, "received after the backup");
     run_sync_rounds(&[&laptop, &friend, &new_friend]);
-    wait_for_empty_mailboxes(&cluster, &[&laptop]);
+    wait_for_trim(&cluster, &laptop);
 
     restored.send(conversation_id, "after the restore");
     assert!(restored.has_gap(conversation_id));
@@ -44,7 +46,7 @@ fn backup_of_a_device_that_only_received_since_recovers() {
     let conversation_id = friend.open_conversation(&laptop);
     friend.send(conversation_id, "first");
     laptop.sync_once();
-    wait_for_empty_mailboxes(&cluster, &[&laptop]);
+    wait_for_trim(&cluster, &laptop);
     friend.send(conversation_id, "second");
 
     assert!(restored.sync_once().resync_required);
@@ -74,6 +76,23 @@ fn superseded_clone_stops_and_keeps_its_outbox_until_it_resumes() {
     run_sync_rounds(&[&phone, &laptop, &friend]);
     assert_converged(&[&laptop, &phone, &friend], conversation_id, &["original", "clone", "superseded"]);
     assert!(matches!(clone.sync(TIMEOUT), Err(Error::DeviceSuperseded)));
+}
+
+#[test]
+fn correspondent_that_never_answers_leaves_a_gap_only_in_its_own_conversation() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, friend, absent_friend] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let (conversation_id, absent_id) = (laptop.open_conversation(&friend), laptop.open_conversation(&absent_friend));
+    let restored = laptop.copy(&cluster);
+    laptop.send(conversation_id, "lost with the original");
+    run_sync_rounds(&[&friend, &restored]);
+    assert!(restored.has_gap(absent_id));
+
+    // The restored device still supplies its later operations completely.
+    restored.send(conversation_id, "expired");
+    wait_for_expiry();
+    run_sync_rounds(&[&friend, &restored]);
+    assert_converged(&[&restored, &friend], conversation_id, &["lost with the original", "expired"]);
 }
 
 /// As in element-meta #2155.

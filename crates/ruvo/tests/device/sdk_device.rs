@@ -143,17 +143,20 @@ pub fn start_cluster_with_short_retention() -> TestCluster {
     TestCluster::start_with(|options| options.spec.retention = SHORT_RETENTION)
 }
 
-/// Waits until every envelope for the accounts of `devices` is acknowledged or expired.
-pub fn wait_for_empty_mailboxes(cluster: &TestCluster, devices: &[&SdkDevice]) {
+/// Waits for as long as an envelope can outlive its sending, which the relay bounds at 5 s beyond the retention period.
+pub fn wait_for_expiry() {
+    std::thread::sleep(SHORT_RETENTION + Duration::from_secs(5));
+}
+
+/// Waits until the relay has trimmed every envelope of the account of `device`.
+pub fn wait_for_trim(cluster: &TestCluster, device: &SdkDevice) {
     let administrator = Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap();
-    for device in devices {
-        wait_until("empty mailboxes", || {
-            let status = administrator.inspect_account(device.account_id());
-            status.is_ok_and(|status| {
-                status.mailboxes.iter().all(|mailbox| mailbox.trimmed_sequence == mailbox.last_sequence)
-            })
-        });
-    }
+    wait_until("empty mailboxes", || {
+        let status = administrator.inspect_account(device.account_id());
+        status.is_ok_and(|status| {
+            status.mailboxes.iter().all(|mailbox| mailbox.trimmed_sequence == mailbox.last_sequence)
+        })
+    });
 }
 
 /// Lets each device sync once per round, one at a time, so that no two are online together. The order alternates, which

@@ -7,7 +7,7 @@ use ruvo_client::{Change, Event};
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{
     DELETED, SdkDevice, assert_converged, generate_texts, run_sync_rounds, start_cluster_with_short_retention,
-    wait_for_empty_mailboxes,
+    wait_for_expiry,
 };
 
 #[test]
@@ -91,7 +91,7 @@ fn edits_wait_for_their_expired_originals_and_unsent_operations_survive() {
     for device in [&laptop, &friend] {
         device.sync_once();
     }
-    wait_for_empty_mailboxes(&cluster, &[&phone, &single_device]);
+    wait_for_expiry();
     let build_edit = |&message_id| Change::Edit { message_id, content: ruvo_client::Content::from_text("edited late") };
     friend.publish_all(conversation_id, message_ids.iter().map(build_edit));
 
@@ -118,7 +118,7 @@ fn devices_that_all_missed_envelopes_recover_them_from_each_other() {
     for (device, text) in devices.iter().zip(&texts) {
         device.send(conversation_id, text);
     }
-    wait_for_empty_mailboxes(&cluster, &devices);
+    wait_for_expiry();
     run_sync_rounds(&devices);
     assert_converged(&devices, conversation_id, &texts);
 }
@@ -131,7 +131,7 @@ fn message_without_a_surviving_copy_remains_an_explicit_gap() {
     let (conversation_id, unaffected_id) = (laptop.open_conversation(&friend), laptop.open_conversation(&colleague));
     run_sync_rounds(&[&lost_phone, &friend, &laptop, &colleague]);
     lost_phone.send(conversation_id, "lost");
-    wait_for_empty_mailboxes(&cluster, &[&laptop, &friend]);
+    wait_for_expiry();
     friend.revoke_device(lost_phone.device_id(), TIMEOUT).unwrap();
 
     run_sync_rounds(&[&laptop, &friend, &colleague]);
@@ -147,7 +147,7 @@ fn third_account_supplies_the_signed_messages_of_an_absent_author() {
     author.sync_once();
     author.send(conversation_id, "from the author");
     admin.sync_once();
-    wait_for_empty_mailboxes(&cluster, &[&laptop]);
+    wait_for_expiry();
 
     run_sync_rounds(&[&laptop, &admin]);
     assert_eq!(laptop.read_texts(conversation_id), ["from the author"]);
@@ -176,18 +176,35 @@ fn recovered_account_gets_its_history_from_a_correspondent_or_from_its_old_devic
     }
 }
 
+/// A store with an old history and current ratchets uses one dot twice, which version vectors cannot show.
 #[test]
-fn audit_of_equal_histories_transfers_nothing() {
+fn audit_finds_and_repairs_different_histories_with_equal_version_vectors() {
     let cluster = TestCluster::start();
     let laptop = SdkDevice::create_account(&cluster);
     let phone = laptop.link_device(&cluster);
     let conversation_id = laptop.open_conversation(&laptop);
-    laptop.send(conversation_id, "note");
+    run_sync_rounds(&[&phone, &laptop]);
+    let old_copy = laptop.copy(&cluster);
+    laptop.send(conversation_id, "first use of the dot");
+    let current_path = laptop.close().join("device.sqlite");
+    let laptop = old_copy.corrupt_store(&format!(
+        "ATTACH '{}' AS current; REPLACE INTO state SELECT * FROM current.state;
+         REPLACE INTO outbound_megolm_sessions SELECT * FROM current.outbound_megolm_sessions",
+        current_path.display()
+    ));
+    laptop.send(conversation_id, "second use of the dot");
     run_sync_rounds(&[&phone, &laptop]);
 
     let (sender, events) = mpsc::channel();
     phone.set_listener(move |event| drop(sender.send(event)));
-    laptop.schedule_history_audit().unwrap();
-    run_sync_rounds(&[&laptop, &phone]);
-    assert!(!events.try_iter().any(|event| matches!(event, Event::DigestMismatch(_) | Event::ConversationChanged(_))));
+    let read_digests = || [&laptop, &phone].map(|device| device.get_conversation(conversation_id).unwrap().digest);
+    // The digests differ at first only if the first operation wins the dot, which its hash decides.
+    for _ in 0..2 {
+        let [laptop_digest, phone_digest] = read_digests();
+        laptop.schedule_history_audit().unwrap();
+        run_sync_rounds(&[&laptop, &phone]);
+        let mismatch_count = events.try_iter().filter(|event| matches!(event, Event::DigestMismatch(_))).count();
+        assert_eq!(mismatch_count, usize::from(laptop_digest != phone_digest));
+        assert_converged(&[&laptop, &phone], conversation_id, &phone.read_texts(conversation_id));
+    }
 }

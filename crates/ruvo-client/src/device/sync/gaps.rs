@@ -21,7 +21,8 @@ const MAX_REPORTED_GAP_COUNT: usize = 6_000;
 pub struct Gap {
     pub account_id: AccountId,
     pub opened_at: u64,
-    pub known_version: u32,
+    /// A device that was revoked after this version of the account's list may have written missing operations.
+    pub caught_up_version: u32,
 }
 
 impl Gap {
@@ -95,15 +96,16 @@ pub fn open_enrollment_gap(
 ) -> Result<()> {
     progress.own_gap = OwnGap { is_unbounded: true, is_restored: false, asks_correspondents };
     progress.is_recovery_record_stale = true;
-    insert_gap(store, Gap { account_id, opened_at: progress.advance_sync_clock(0), known_version: 0 })
+    insert_gap(store, account_id, progress.advance_sync_clock(0))
 }
 
 /// Opens a gap, or extends an open one. Answers to earlier requests no longer count.
-fn insert_gap(store: &Store, gap: Gap) -> Result<()> {
+fn insert_gap(store: &Store, account_id: AccountId, opened_at: u64) -> Result<()> {
     store.execute(
-        "INSERT INTO gaps (account_id, opened_at, known_version) VALUES (?, ?, ?)
+        "INSERT INTO gaps (account_id, opened_at, caught_up_version)
+         VALUES (?1, ?2, coalesce((SELECT caught_up_version FROM device_lists WHERE account_id = ?1), 0))
          ON CONFLICT DO UPDATE SET opened_at = max(opened_at, excluded.opened_at)",
-        (gap.account_id.0, gap.opened_at, gap.known_version),
+        (account_id.0, opened_at),
     )?;
     Ok(())
 }
@@ -141,13 +143,8 @@ impl Device {
 
     pub(in crate::device) fn load_gap_view(&self) -> Result<GapView> {
         let own_account_id = self.account_id();
-        let sql =
-            "SELECT account_id FROM gaps WHERE account_id != ? UNION SELECT account_id FROM undecryptable_messages";
-        let mut view = GapView {
-            own_account_id,
-            account_ids: self.store.query_all(sql, [own_account_id.0], read_account_id)?,
-            own_gap_suppliers: None,
-        };
+        let mut view =
+            GapView { own_account_id, account_ids: self.list_other_gap_accounts()?, own_gap_suppliers: None };
         if let Some(gap) = self.find_own_gap()? {
             let peers = load_peers(&self.store)?;
             let account_ids = peers.keys().map(|address| address.account_id);
@@ -159,23 +156,28 @@ impl Device {
 
     /// Returns what a device of `account_id` is told about this device's gaps.
     pub(super) fn report_gaps(&self, account_id: AccountId) -> Result<ReportedGaps> {
-        let sql = "SELECT account_id FROM gaps UNION SELECT account_id FROM undecryptable_messages";
-        let mut account_ids: Vec<AccountId> = self.store.query_all(sql, (), read_account_id)?;
-        if account_id != self.account_id() {
-            account_ids.retain(|id| [account_id, self.account_id()].contains(id));
-        }
-        let OwnGap { is_unbounded, is_restored, .. } = self.progress.own_gap;
+        let own_account_id = self.account_id();
+        // The own account's gap no longer concerns a correspondent that has supplied its part, however long others take.
+        let is_own_gap_relevant = match self.find_own_gap()? {
+            Some(gap) => account_id == own_account_id || !gap.is_supplied_by(&load_peers(&self.store)?, account_id),
+            None => false,
+        };
+        let mut account_ids = self.list_other_gap_accounts()?;
+        account_ids.extend(is_own_gap_relevant.then_some(own_account_id));
+        account_ids.retain(|id| account_id == own_account_id || [account_id, own_account_id].contains(id));
+        let OwnGap { is_unbounded, is_restored, .. } =
+            if is_own_gap_relevant { self.progress.own_gap } else { OwnGap::default() };
         let is_truncated = account_ids.len() > MAX_REPORTED_GAP_COUNT;
         let account_ids = account_ids.into_iter().take(MAX_REPORTED_GAP_COUNT).map(AccountId::to_bytes).collect();
         Ok(ReportedGaps { account_ids, is_unbounded: is_unbounded || is_truncated, is_restored })
     }
 
     pub(super) fn load_gaps(&self) -> Result<Vec<Gap>> {
-        self.store.query_all("SELECT account_id, opened_at, known_version FROM gaps", (), read_gap)
+        self.store.query_all("SELECT account_id, opened_at, caught_up_version FROM gaps", (), read_gap)
     }
 
     pub(super) fn find_own_gap(&self) -> Result<Option<Gap>> {
-        let sql = "SELECT account_id, opened_at, known_version FROM gaps WHERE account_id = ?";
+        let sql = "SELECT account_id, opened_at, caught_up_version FROM gaps WHERE account_id = ?";
         self.store.query_optional(sql, [self.account_id().0], read_gap)
     }
 
@@ -186,10 +188,16 @@ impl Device {
         self.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0]).map(drop)
     }
 
+    /// Returns the other accounts with a gap, and the senders of undecryptable messages.
+    fn list_other_gap_accounts(&self) -> Result<BTreeSet<AccountId>> {
+        let sql =
+            "SELECT account_id FROM gaps WHERE account_id != ? UNION SELECT account_id FROM undecryptable_messages";
+        self.store.query_all(sql, [self.account_id().0], read_account_id)
+    }
+
     fn open_gaps(&mut self, account_ids: impl IntoIterator<Item = AccountId>, opened_at: u64) -> Result<()> {
         for account_id in account_ids {
-            let known_version = self.directory.load_list(&self.store, account_id)?.version();
-            insert_gap(&self.store, Gap { account_id, opened_at, known_version })?;
+            insert_gap(&self.store, account_id, opened_at)?;
         }
         self.session_state.sync.must_review = true;
         Ok(())
@@ -197,7 +205,7 @@ impl Device {
 }
 
 fn read_gap(row: &rusqlite::Row<'_>) -> rusqlite::Result<Gap> {
-    Ok(Gap { account_id: read_account_id(row)?, opened_at: row.get(1)?, known_version: row.get(2)? })
+    Ok(Gap { account_id: read_account_id(row)?, opened_at: row.get(1)?, caught_up_version: row.get(2)? })
 }
 
 #[cfg(test)]
@@ -207,7 +215,7 @@ mod tests {
     const OWN: AccountId = AccountId([1; 16]);
     const AUTHOR: AccountId = AccountId([2; 16]);
     const THIRD: AccountId = AccountId([3; 16]);
-    const GAP: Gap = Gap { account_id: AUTHOR, opened_at: 10, known_version: 1 };
+    const GAP: Gap = Gap { account_id: AUTHOR, opened_at: 10, caught_up_version: 1 };
 
     fn build_peers(account_id: AccountId, answered_at: u64, reported_gaps: ReportedGaps) -> Peers {
         let address = DeviceAddress { account_id, device_index: DeviceIndex(1) };

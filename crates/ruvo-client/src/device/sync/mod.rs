@@ -96,9 +96,13 @@ impl Device {
         }
     }
 
-    /// Starts the exchanges again whose messages were discarded with an incarnation's sends.
+    /// Starts the exchanges again whose messages were discarded with an incarnation's sends. The rest of an answer
+    /// would claim to be complete, so it is dropped, and the peer's reply to a new request replaces its old request.
     pub(super) fn restart_sync_exchanges(&mut self) -> Result<()> {
-        self.store.execute("UPDATE sync_transfers SET cursor = NULL", ())?;
+        for peer in self.list_transfer_peers()? {
+            self.schedule_exchange(peer)?;
+        }
+        self.store.execute("DELETE FROM sync_transfers", ())?;
         peers::repeat_unanswered_requests(&self.store)
     }
 

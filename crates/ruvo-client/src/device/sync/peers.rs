@@ -90,6 +90,11 @@ pub fn repeat_unanswered_requests(store: &Store) -> Result<()> {
     store.execute(sql, [RequestState::Due as u8]).map(drop)
 }
 
+/// Returns the devices that sent an undecryptable sync message after the latest request to them.
+pub fn list_voided_peers(store: &Store) -> Result<Vec<DeviceAddress>> {
+    store.query_all("SELECT account_id, device_index FROM sync_peers WHERE voided_at >= requested_at", (), read_address)
+}
+
 /// Records an answer, and returns false if it is outdated, voided or unsolicited.
 pub fn record_answer(store: &Store, peer: DeviceAddress, request_id: u64, gaps: &ReportedGaps) -> Result<bool> {
     let Ok(request_id) = i64::try_from(request_id) else { return Ok(false) };

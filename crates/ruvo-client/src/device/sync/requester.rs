@@ -21,7 +21,7 @@ use crate::wire::{
 /// The requests that one step builds, which bounds how long other callers wait for the device.
 const MAX_STEP_REQUEST_COUNT: usize = 32;
 /// The least time between a request and another one that an undecryptable sync message causes. It keeps two devices
-/// that cannot decrypt each other's messages from flooding each other.
+/// that cannot decrypt each other's messages from flooding each other. The next periodic review repeats it otherwise.
 const MIN_REPAIR_INTERVAL_MS: u64 = 60_000;
 
 impl Device {

@@ -147,8 +147,7 @@ impl Device {
         if !self.session_state.sync.has_transfers {
             return Ok(());
         }
-        let peers: Vec<_> =
-            self.store.query_all("SELECT DISTINCT account_id, device_index FROM sync_transfers", (), read_address)?;
+        let peers = self.list_transfer_peers()?;
         self.session_state.sync.has_transfers = !peers.is_empty();
         let mut page_count = 0;
         for peer in peers {
@@ -210,6 +209,10 @@ impl Device {
             self.send_sync_message(session, peer, device_message::Kind::Operations(batch))?;
         }
         Ok(page.next_cursor)
+    }
+
+    pub(super) fn list_transfer_peers(&self) -> Result<Vec<DeviceAddress>> {
+        self.store.query_all("SELECT DISTINCT account_id, device_index FROM sync_transfers", (), read_address)
     }
 
     fn find_first_transfer(&self, peer: DeviceAddress) -> Result<Option<(i64, Transfer)>> {

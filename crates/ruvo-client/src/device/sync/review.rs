@@ -6,11 +6,11 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gaps::Gap;
-use super::peers::{Peers, RequestState, load_peers, schedule_request};
+use super::peers::{Peers, RequestState, list_voided_peers, load_peers, schedule_request};
 use crate::Result;
 use crate::crypto::inbound_megolm;
 use crate::device::Device;
-use crate::directory::has_revocation_after;
+use crate::directory::{has_revocation_after, mark_lists_caught_up};
 use crate::store::read_account_id;
 
 /// How often a device repeats a request about an open gap, and compares digests with its account's other devices.
@@ -34,6 +34,13 @@ impl Device {
             inbound_megolm::delete_expired_sessions(&self.store, self.relay_time_ms)?;
             self.session_state.requests.must_check_prekeys |= self.identity.rotate_fallback_key(self.relay_time_ms);
         }
+        // The own account's gap may still extend to any other account.
+        if self.find_own_gap()?.is_none() {
+            mark_lists_caught_up(&self.store)?;
+        }
+        for device in list_voided_peers(&self.store)? {
+            self.schedule_exchange(device)?;
+        }
         let summaries = self.history.run(&self.store, |history| history.list_conversations())?;
         let conversations_with_holes = summaries.iter().filter(|summary| summary.has_gap).map(|summary| summary.id);
         self.session_state.sync.changed_conversations.extend(conversations_with_holes);
@@ -43,7 +50,7 @@ impl Device {
     pub(super) fn review_gaps(&mut self) -> Result<()> {
         let Some(own_devices) = self.resolve_peers(self.account_id())? else { return Ok(()) };
         let mut peers = load_peers(&self.store)?;
-        self.review_own_gap(&peers, &own_devices)?;
+        self.review_own_gap(&mut peers, &own_devices)?;
 
         let asks_other_accounts = !self.is_waiting_for_own_devices();
         for gap in self.load_gaps()? {
@@ -53,12 +60,11 @@ impl Device {
                 continue;
             }
             let authors = if asks_other_accounts { self.resolve_peers(gap.account_id)? } else { None };
-            let outdated_at = gap.opened_at.max(self.compute_retry_time());
-            for &device in own_devices.iter().chain(authors.iter().flatten()) {
-                if peers.get(&device).is_none_or(|peer| peer.requested_at <= outdated_at) {
-                    self.start_exchange(&mut peers, device)?;
-                }
-            }
+            self.start_outdated_exchanges(
+                &mut peers,
+                &[own_devices.clone(), authors.unwrap_or_default()].concat(),
+                gap.opened_at,
+            )?;
         }
         self.review_undecryptable_messages(&mut peers, &own_devices)?;
 
@@ -94,7 +100,7 @@ impl Device {
     }
 
     /// Closes the own account's gap, or widens the search for it to the correspondents.
-    fn review_own_gap(&mut self, peers: &Peers, own_devices: &[DeviceAddress]) -> Result<()> {
+    fn review_own_gap(&mut self, peers: &mut Peers, own_devices: &[DeviceAddress]) -> Result<()> {
         let Some(gap) = self.find_own_gap()? else { return Ok(()) };
         let is_answered = gap.is_answered_by_all(peers, own_devices);
         let may_have_lost_author = self.progress.own_gap.is_restored || self.may_have_lost_author(gap, peers)?;
@@ -111,18 +117,29 @@ impl Device {
         let reported_accounts =
             gap.list_answers(peers, gap.account_id).flat_map(|peer| &peer.reported_gaps.account_ids);
         self.open_correspondent_gaps(reported_accounts.filter_map(|bytes| bytes[..].try_into().ok()))?;
-        self.open_correspondent_gaps(correspondents.iter().copied())?;
+        self.open_correspondent_gaps(correspondents)?;
 
         // Each device has what it wrote, unless it was restored or is gone. The recipients then have it.
-        let mut is_supplied = is_answered && !self.progress.is_recovery_record_stale;
-        if is_supplied && may_have_lost_author {
-            let gap_accounts = self.load_gaps()?.into_iter().map(|gap| gap.account_id);
-            for account_id in correspondents.into_iter().chain(gap_accounts).filter(|&id| id != gap.account_id) {
-                is_supplied &= gap.is_supplied_by(peers, account_id)
-                    || self.resolve_peers(account_id)?.is_some_and(|devices| devices.is_empty());
+        let is_supplied_by_correspondents =
+            self.progress.own_gap.asks_correspondents && self.review_suppliers(gap, peers)?;
+        let is_supplied = is_answered
+            && !self.progress.is_recovery_record_stale
+            && (!may_have_lost_author || is_supplied_by_correspondents);
+        if has_complete_answer || is_supplied { self.close_gap(gap) } else { Ok(()) }
+    }
+
+    /// Returns whether every account with a gap has supplied the own account's operations, and asks again those that
+    /// could not a day ago.
+    fn review_suppliers(&mut self, own_gap: Gap, peers: &mut Peers) -> Result<bool> {
+        let mut is_supplied = true;
+        for Gap { account_id, .. } in self.load_gaps()? {
+            if account_id != own_gap.account_id && !own_gap.is_supplied_by(peers, account_id) {
+                let devices = self.resolve_peers(account_id)?;
+                is_supplied &= devices.as_ref().is_some_and(Vec::is_empty);
+                self.start_outdated_exchanges(peers, &devices.unwrap_or_default(), own_gap.opened_at)?;
             }
         }
-        if has_complete_answer || is_supplied { self.close_gap(gap) } else { Ok(()) }
+        Ok(is_supplied)
     }
 
     /// Whether another account's gap is supplied: by one device that has everything, or by each device that wrote.
@@ -134,7 +151,7 @@ impl Device {
     }
 
     fn may_have_lost_author(&self, gap: Gap, peers: &Peers) -> Result<bool> {
-        Ok(gap.has_restored_author(peers) || has_revocation_after(&self.store, gap.account_id, gap.known_version)?)
+        Ok(gap.has_restored_author(peers) || has_revocation_after(&self.store, gap.account_id, gap.caught_up_version)?)
     }
 
     fn review_undecryptable_messages(&mut self, peers: &mut Peers, own_devices: &[DeviceAddress]) -> Result<()> {
@@ -184,6 +201,17 @@ impl Device {
             self.store.execute(sql, (conversation_id.0, author.0, self.relay_time_ms))?;
         }
         Ok(true)
+    }
+
+    /// Asks those of `devices` that were not asked recently and after `opened_at`.
+    fn start_outdated_exchanges(&mut self, peers: &mut Peers, devices: &[DeviceAddress], opened_at: u64) -> Result<()> {
+        let outdated_at = opened_at.max(self.compute_retry_time());
+        for &device in devices {
+            if peers.get(&device).is_none_or(|peer| peer.requested_at <= outdated_at) {
+                self.start_exchange(peers, device)?;
+            }
+        }
+        Ok(())
     }
 
     /// Asks those of `devices` whose answer to a recent request is not on its way.
