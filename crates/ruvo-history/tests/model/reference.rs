@@ -1,0 +1,279 @@
+//! The model: a function from a set of operations to what a device shows. It is slow on purpose, and keeps no state.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use ruvo_history::{Action, Content, Dot, Header, Identity, Lane, Member, Operation, Role};
+use ruvo_protocol::AccountId;
+
+use crate::membership::{Membership, is_membership_operation, list_parents};
+
+/// What a device shows of one conversation.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    pub messages: Vec<ShownMessage>,
+    pub members: Vec<Member>,
+    pub registers: BTreeMap<(Lane, String), Bytes>,
+    pub unread_count: usize,
+    pub buffered_count: usize,
+    pub has_gap: bool,
+    /// The version vector that the device sends to its own account.
+    pub known_dots: BTreeSet<Dot>,
+    /// The dot of each stored operation that still has its content.
+    pub content_dots: BTreeSet<Dot>,
+    /// The dots that several operations claim.
+    pub conflicting_dots: BTreeSet<Dot>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct ShownMessage {
+    pub timestamp: u64,
+    pub dot: Dot,
+    pub identity: Identity,
+    /// `None` if the message is deleted.
+    pub content: Option<Content>,
+    pub is_edited: bool,
+    pub is_unread: bool,
+}
+
+/// What an operation acts on.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Message(Identity),
+    Register(Lane, String),
+    Other,
+}
+
+/// The operations of one conversation on a device of one account.
+pub struct Model<'a> {
+    account_id: AccountId,
+    operations: &'a [Operation],
+    headers: Vec<&'a Header>,
+    membership: Membership<'a>,
+}
+
+impl<'a> Model<'a> {
+    /// `operations` may contain duplicates, with or without content.
+    pub fn new(account_id: AccountId, operations: &'a [Operation]) -> Self {
+        let by_encoding: BTreeMap<_, _> =
+            operations.iter().map(|operation| (&operation.header.encoded, &*operation.header)).collect();
+        let headers: Vec<_> = by_encoding.into_values().collect();
+        let membership = Membership::new(headers.iter().copied());
+        Self { account_id, operations, headers, membership }
+    }
+
+    pub fn compute_outcome(&self) -> Outcome {
+        let mut messages = Vec::new();
+        let mut registers = BTreeMap::new();
+        for subject in self.headers.iter().map(|header| get_subject(header)).collect::<BTreeSet<_>>() {
+            let candidates = self.list_candidates(&subject);
+            match subject {
+                Subject::Message(identity) => messages.extend(self.show_message(identity, &candidates)),
+                Subject::Register(lane, key) => {
+                    if let Some(Action::SetState { value, .. }) = candidates.last().map(|last| &last.payload.action) {
+                        registers.insert((lane, key), value.clone());
+                    }
+                }
+                Subject::Other => {}
+            }
+        }
+        messages.sort_by_key(|message| (message.timestamp, message.dot));
+
+        let buffered_count = self.select(|header| self.is_waiting(header)).count();
+        let mut known_dots: BTreeSet<_> =
+            self.headers.iter().flat_map(|header| self.list_covered_dots(header)).collect();
+        let has_hole = known_dots
+            .iter()
+            .any(|dot| dot.counter > 1 && !known_dots.contains(&Dot { counter: dot.counter - 1, ..*dot }));
+        let lacks_membership = self
+            .headers
+            .iter()
+            .any(|header| !self.is_loser(header) && !self.membership.contains_all(list_parents(header)));
+        for header in self.select(|header| self.is_awaiting_content(header)) {
+            known_dots.remove(&header.dot());
+        }
+        Outcome {
+            unread_count: messages.iter().filter(|message| message.is_unread).count(),
+            messages,
+            members: self.list_members(),
+            registers,
+            buffered_count,
+            has_gap: buffered_count > 0 || has_hole || lacks_membership,
+            known_dots,
+            content_dots: self.select(|header| self.find_content(header).is_some()).map(Header::dot).collect(),
+            conflicting_dots: self.select(|header| self.is_outranked(header)).map(Header::dot).collect(),
+        }
+    }
+
+    /// Whether sync may give the message-lane or private operation `header` to `account_id`.
+    pub fn may_read(&self, account_id: AccountId, header: &Header) -> bool {
+        let payload = &header.payload;
+        match payload.direct_peer {
+            _ if account_id == self.account_id => true,
+            _ if payload.lane == Lane::Private => false,
+            _ if account_id == payload.identity.author => true,
+            Some(peer) => account_id == peer,
+            None => self.membership.is_in_audience(account_id, header) == Some(true),
+        }
+    }
+
+    fn select(&self, predicate: impl Fn(&Header) -> bool) -> impl Iterator<Item = &'a Header> {
+        self.headers.iter().copied().filter(move |header| predicate(header))
+    }
+
+    fn is_outranked(&self, header: &Header) -> bool {
+        self.headers.iter().any(|other| other.dot() == header.dot() && other.compute_hash() < header.compute_hash())
+    }
+
+    fn is_loser(&self, header: &Header) -> bool {
+        let is_preferred = |other: &&Header| {
+            other.payload.identity == header.payload.identity
+                && get_subject(other) == get_subject(header)
+                && is_revocable(other)
+                && !self.is_outranked(other)
+                && other.compute_payload_hash() < header.compute_payload_hash()
+        };
+        is_revocable(header) && (self.is_outranked(header) || self.headers.iter().any(is_preferred))
+    }
+
+    fn is_erased(&self, subject: &Subject) -> bool {
+        self.headers.iter().any(|header| {
+            matches!(header.payload.action, Action::Delete { .. })
+                && get_subject(header) == *subject
+                && !is_foreign(header)
+        })
+    }
+
+    fn find_content(&self, header: &Header) -> Option<&'a Bytes> {
+        let mut duplicates = self.operations.iter().filter(|operation| operation.header.encoded == header.encoded);
+        duplicates.find_map(|operation| operation.content.as_ref()).filter(|_| !self.is_erased(&get_subject(header)))
+    }
+
+    fn is_awaiting_content(&self, header: &Header) -> bool {
+        header.payload.content_hash.is_some()
+            && !self.is_erased(&get_subject(header))
+            && self.find_content(header).is_none()
+    }
+
+    fn is_competing(&self, header: &Header) -> bool {
+        !self.is_awaiting_content(header) && !is_foreign(header) && !self.is_loser(header)
+    }
+
+    fn is_candidate(&self, header: &Header) -> bool {
+        self.is_competing(header)
+            && self.membership.contains_all(&header.payload.authorization)
+            && self.membership.is_authorized(header)
+    }
+
+    /// Returns the candidates with `subject`, by ascending timestamp and dot.
+    fn list_candidates(&self, subject: &Subject) -> Vec<&'a Header> {
+        let mut candidates: Vec<_> =
+            self.select(|header| get_subject(header) == *subject && self.is_candidate(header)).collect();
+        candidates.sort_by_key(|header| (header.placement.timestamp, header.dot()));
+        candidates
+    }
+
+    /// Whether `header` is in the causal buffer or awaits its content.
+    fn is_waiting(&self, header: &Header) -> bool {
+        if is_membership_operation(header) {
+            return !self.membership.contains_all(list_parents(header));
+        }
+        if !self.is_competing(header) {
+            return self.is_awaiting_content(header);
+        }
+        let is_authorization_missing = !self.membership.contains_all(&header.payload.authorization);
+        match header.payload.action {
+            Action::Message | Action::SetState { .. } => is_authorization_missing,
+            Action::Edit { target, .. } => {
+                is_authorization_missing || self.is_candidate(header) && self.is_message_missing(target)
+            }
+            Action::Delete { target } => self.is_message_missing(target),
+            _ => false,
+        }
+    }
+
+    fn is_message_missing(&self, identity: Identity) -> bool {
+        let originals: Vec<_> = self
+            .select(|header| header.payload.identity == identity && get_subject(header) == Subject::Message(identity))
+            .filter(|header| matches!(header.payload.action, Action::Message | Action::NoOp))
+            .collect();
+        let is_displayed =
+            originals.iter().any(|header| header.payload.action == Action::Message && self.is_candidate(header));
+        !is_displayed
+            && (originals.is_empty()
+                || originals.iter().any(|header| !self.is_loser(header) && self.is_waiting(header)))
+    }
+
+    fn show_message(&self, identity: Identity, candidates: &[&Header]) -> Option<ShownMessage> {
+        let original = candidates.iter().find(|header| header.payload.action == Action::Message)?;
+        let edits: Vec<_> =
+            candidates.iter().filter(|header| matches!(header.payload.action, Action::Edit { .. })).collect();
+        let is_superseded = |edit: &Header| {
+            edits.iter().any(|other| {
+                matches!(&other.payload.action, Action::Edit { supersedes, .. } if supersedes.contains(&edit.payload.identity.id))
+            })
+        };
+        let latest_edit = edits.iter().rfind(|edit| !is_superseded(edit)).or(edits.last()).copied();
+        let content = self.find_content(latest_edit.unwrap_or(original));
+        let is_read = self.headers.iter().any(|header| {
+            matches!(&header.payload.action, Action::MarkRead(read_dots) if read_dots.contains(original.dot()))
+        });
+        Some(ShownMessage {
+            timestamp: original.placement.timestamp,
+            dot: original.dot(),
+            identity,
+            content: content.map(|bytes| Content::decode(bytes.clone()).expect("content is well-formed")),
+            is_edited: content.is_some() && latest_edit.is_some(),
+            is_unread: content.is_some() && identity.author != self.account_id && !is_read,
+        })
+    }
+
+    fn list_members(&self) -> Vec<Member> {
+        let mut account_ids = BTreeSet::new();
+        for payload in self.headers.iter().map(|header| &header.payload) {
+            account_ids.insert(payload.identity.author);
+            account_ids.extend(payload.direct_peer);
+            if let Action::CreateGroup { members } | Action::ChangeMembers { add_members: members, .. } =
+                &payload.action
+            {
+                account_ids.extend(members);
+            }
+        }
+        let is_direct = self.headers.iter().any(|header| header.payload.direct_peer.is_some());
+        account_ids
+            .into_iter()
+            .filter(|&account_id| is_direct || self.membership.has_role(account_id, Role::Member))
+            .map(|account_id| Member { account_id, is_admin: self.membership.has_role(account_id, Role::Admin) })
+            .collect()
+    }
+
+    /// Returns the dot of `header` and the preceding dots that were not addressed to the local account.
+    fn list_covered_dots(&self, header: &Header) -> impl Iterator<Item = Dot> + use<> {
+        let placement = &header.placement;
+        let exception = placement.previous_exceptions.iter().find(|(account_id, _)| *account_id == self.account_id);
+        let previous_counter = exception.map_or(placement.previous_counter, |(_, counter)| *counter);
+        let stream = header.dot().stream;
+        (previous_counter + 1..=placement.counter).map(move |counter| Dot { stream, counter })
+    }
+}
+
+fn get_subject(header: &Header) -> Subject {
+    match &header.payload.action {
+        _ if is_membership_operation(header) => Subject::Other,
+        Action::Message | Action::NoOp if header.payload.lane == Lane::Message => {
+            Subject::Message(header.payload.identity)
+        }
+        Action::Edit { target, .. } | Action::Delete { target } => Subject::Message(*target),
+        Action::SetState { key, .. } => Subject::Register(header.payload.lane, key.clone()),
+        _ => Subject::Other,
+    }
+}
+
+fn is_revocable(header: &Header) -> bool {
+    !is_membership_operation(header) && !matches!(header.payload.action, Action::Delete { .. } | Action::MarkRead(_))
+}
+
+/// Whether `header` edits or deletes another account's message.
+fn is_foreign(header: &Header) -> bool {
+    matches!(get_subject(header), Subject::Message(target) if target.author != header.payload.identity.author)
+}
