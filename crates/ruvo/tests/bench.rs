@@ -1,5 +1,7 @@
 //! `ruvo bench` on real processes. No test asserts a speed.
 
+#![allow(clippy::unwrap_used)]
+
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::sync::Mutex;
