@@ -1,4 +1,5 @@
-//! The device's state machine. It uses its store, but no socket, thread or clock.
+//! The device's state machine. It uses its store, but no socket or clock. It takes no seed, because vodozemac draws
+//! its keys from the thread's generator.
 //!
 //! The caller owns the [`Session`](ruvo_session::Session) and its transport. After each round of inputs it calls
 //! [`Device::step`], which handles them in one transaction. The session transmits nothing during the call, so no send

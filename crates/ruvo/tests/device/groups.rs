@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use ruvo_client::{Change, Error};
+use ruvo_client::{AccountId, Change, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
@@ -79,6 +79,27 @@ fn sender_replaces_its_key_when_it_learns_of_a_revocation() {
     };
     let stolen_session_id = read_session_id(stolen_phone, "session_id FROM inbound_megolm_sessions");
     assert_ne!(read_session_id(friend, "id FROM outbound_megolm_sessions"), stolen_session_id);
+}
+
+#[test]
+fn only_admins_supply_other_members_messages_in_a_large_group() {
+    let cluster = TestCluster::start();
+    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (lost_laptop, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    // Accounts that do not exist only make the group large.
+    let account_ids = (1..=40).map(|seed| AccountId([seed; 16])).chain([member.account_id(), lost_laptop.account_id()]);
+    let conversation_id = admin.upload(admin.create_group(&account_ids.collect::<Vec<_>>())).conversation_id;
+    for (device, text) in [(&admin, "admin"), (&member, "member"), (&lost_laptop, "own")] {
+        device.sync_once();
+        device.send(conversation_id, text);
+    }
+
+    let phone = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&phone, &member]);
+    assert!(phone.has_gap(conversation_id));
+    assert_eq!(phone.sync_once().buffered_count, 1);
+    run_sync_rounds(&[&phone, &admin]);
+    assert_converged(&[&phone, &admin, &member], conversation_id, &["admin", "member", "own"]);
 }
 
 /// The key headers of the first send exceed `MAX_HEADER_BYTES_PER_SEND` twice.

@@ -4,7 +4,7 @@ use std::sync::mpsc;
 
 use ruvo_client::{Change, Event};
 
-use crate::fixture::{TIMEOUT, TestCluster};
+use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::sdk_device::{
     DELETED, SdkDevice, assert_converged, generate_texts, run_sync_rounds, start_cluster_with_short_retention,
     wait_for_expiry,
@@ -47,6 +47,41 @@ fn sender_backfills_a_device_that_it_omitted() {
     assert_eq!(phone.sync_once().applied_count, 300);
     assert_eq!(laptop.sync_once().applied_count, 300);
     assert_converged(&[&laptop, &phone], conversation_id, &texts);
+}
+
+#[test]
+fn device_that_is_linked_during_a_stream_of_sends_gets_each_once() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    let texts = generate_texts("concurrent", 3_000);
+    let phone = std::thread::scope(|scope| {
+        scope.spawn(|| friend.send_all(conversation_id, &texts));
+        wait_until("the first message", || {
+            laptop.sync_once();
+            !laptop.read_texts(conversation_id).is_empty()
+        });
+        let phone = laptop.link_device(&cluster);
+        phone.connect().unwrap();
+        phone
+    });
+    run_sync_rounds(&[&phone, &laptop]);
+    assert_converged(&[&laptop, &phone], conversation_id, &texts);
+}
+
+#[test]
+fn device_forwards_what_it_recovered_to_its_own_account() {
+    let cluster = start_cluster_with_short_retention();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let conversation_id = laptop.open_conversation(&friend);
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    friend.send(conversation_id, "expired");
+    wait_for_expiry();
+    for device in [&laptop, &friend, &laptop, &phone] {
+        device.sync_once();
+    }
+    assert_eq!(phone.read_texts(conversation_id), ["expired"]);
 }
 
 #[test]
