@@ -1,0 +1,134 @@
+//! Measures a device on a real cluster, with real decryption and durable commits: catching up, sending meanwhile,
+//! resuming after a crash, linking, and local calls on the resulting store. `docs/device-performance.md` has the method.
+
+mod measured;
+mod traffic;
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use measured::{Measurement, Task};
+use ruvo_client::{Client, Conversation};
+use ruvo_cluster::{ClusterOptions, LocalCluster};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TIMEOUT: Duration = Duration::from_secs(1_800);
+
+#[derive(Parser)]
+struct Arguments {
+    /// The operations that wait for the measured account.
+    #[arg(long, default_value_t = 300_000)]
+    operations: usize,
+    /// The runs of the catch-up and of the link, each with a device of its own.
+    #[arg(long, default_value_t = 3)]
+    repeat: usize,
+    /// Another build of this benchmark, whose runs alternate with this one's.
+    #[arg(long)]
+    compare: Option<PathBuf>,
+    /// Runs one task on the device in `--directory`, and prints its measurement.
+    #[arg(long, hide = true, requires = "directory")]
+    task: Option<Task>,
+    #[arg(long, hide = true)]
+    directory: Option<PathBuf>,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+/// A build of this benchmark. Each task runs in a new process, so that its peak memory is its own.
+struct Program {
+    name: &'static str,
+    path: PathBuf,
+}
+
+impl Program {
+    fn spawn_task(&self, task: Task, directory: &Path) -> Result<Child> {
+        let mut command = Command::new(&self.path);
+        Ok(command.args(["--task", &task.to_string(), "--directory"]).arg(directory).stdout(Stdio::piped()).spawn()?)
+    }
+
+    fn run_task(&self, label: &str, task: Task, directory: &Path) -> Result<Measurement> {
+        let output = self.spawn_task(task, directory)?.wait_with_output()?;
+        ensure!(output.status.success(), "task {task} ended with {}", output.status);
+        let measurement = serde_json::from_slice(&output.stdout)?;
+        println!("{:5} {label:24} {measurement}", self.name);
+        Ok(measurement)
+    }
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    if let Some((task, directory)) = arguments.task.zip(arguments.directory) {
+        println!("{}", serde_json::to_string(&measured::run_task(task, &directory)?)?);
+        return Ok(());
+    }
+    let own_program = Program { name: "this", path: std::env::current_exe()? };
+    let other_program = arguments.compare.map(|path| Program { name: "other", path });
+    let programs: Vec<_> = [&own_program].into_iter().chain(&other_program).collect();
+    let runs = programs.repeat(arguments.repeat);
+
+    let cluster = LocalCluster::create_temporary(ClusterOptions::new(env!("CARGO_BIN_EXE_ruvo")))?;
+    cluster.start()?;
+    cluster.wait_until_ready(TIMEOUT)?;
+    let reader_directory = cluster.directory().join("reader");
+    let reader = Client::create_account(&reader_directory, cluster.client_config(), None, TIMEOUT)?.0;
+    let mut directories = Vec::new();
+    for index in 0..runs.len() + programs.len() + 1 {
+        let directory = link_device(&cluster, &reader, &format!("offline-{index}"))?;
+        Client::open(&directory, TIMEOUT)?.sync(TIMEOUT)?;
+        directories.push(directory);
+    }
+    traffic::generate_backlog(&cluster, &reader, arguments.operations)?;
+    let expected = reader.list_conversations()?;
+    drop(reader);
+
+    let mut directories = directories.iter();
+    let mut catch_up_time = Duration::ZERO;
+    for (program, directory) in runs.iter().zip(&mut directories) {
+        catch_up_time = program.run_task("catch up", Task::Sync, directory)?.duration;
+        check_and_delete(directory, &expected)?;
+    }
+    if let Some(directory) = directories.next() {
+        let mut process = own_program.spawn_task(Task::Sync, directory)?;
+        std::thread::sleep(catch_up_time / 2);
+        process.kill()?;
+        process.wait()?;
+        own_program.run_task("resume after kill -9", Task::Sync, directory)?;
+        check_and_delete(directory, &expected)?;
+    }
+    for (index, program) in runs.iter().enumerate() {
+        let directory = link_device(&cluster, &Client::open(&reader_directory, TIMEOUT)?, &format!("linked-{index}"))?;
+        Client::open(&directory, TIMEOUT)?.sync(TIMEOUT)?;
+        program.run_task("link: upload history", Task::Sync, &reader_directory)?;
+        program.run_task("link: download history", Task::Sync, &directory)?;
+        let device_id = Client::open(&directory, TIMEOUT)?.device_id();
+        check_and_delete(&directory, &expected)?;
+        Client::open(&reader_directory, TIMEOUT)?.revoke_device(device_id, TIMEOUT)?;
+    }
+    for (program, directory) in programs.iter().zip(directories) {
+        program.run_task("catch up while sending", Task::SyncWhileSending, directory)?;
+        program.run_task("local calls", Task::LocalCalls, directory)?;
+    }
+    Ok(())
+}
+
+/// Adds a device to the account of `approver`, and returns its directory.
+fn link_device(cluster: &LocalCluster, approver: &Client, name: &str) -> Result<PathBuf> {
+    let directory = cluster.directory().join(name);
+    approver.approve_link(&Client::request_link(&directory, cluster.client_config(), TIMEOUT)?, TIMEOUT)?;
+    Client::complete_link(&directory, TIMEOUT)?;
+    Ok(directory)
+}
+
+/// Compares the digests and unread counts of the device in `directory` with `expected`, and frees its disk space.
+fn check_and_delete(directory: &Path, expected: &[Conversation]) -> Result<()> {
+    let summarize = |conversation: &Conversation| (conversation.id, conversation.digest, conversation.unread_count);
+    let actual = Client::open(directory, TIMEOUT)?.list_conversations()?;
+    ensure!(actual.iter().map(summarize).eq(expected.iter().map(summarize)), "{} has diverged", directory.display());
+    Ok(std::fs::remove_dir_all(directory)?)
+}

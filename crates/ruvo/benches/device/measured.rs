@@ -1,0 +1,120 @@
+//! The tasks of the measured process.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use clap::ValueEnum;
+use rustix::time::{ClockId, clock_gettime};
+use ruvo_client::{Client, Direction};
+use serde::{Deserialize, Serialize};
+
+use crate::TIMEOUT;
+
+const SEND_INTERVAL: Duration = Duration::from_millis(100);
+const LOCAL_CALL_COUNT: usize = 20;
+const PAGE_LENGTH: usize = 50;
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Task {
+    /// Opens the store, syncs once and closes the store.
+    Sync,
+    /// The same, while another thread sends messages and reads pages.
+    SyncWhileSending,
+    /// Repeatedly opens the store, lists the conversations, reads a page and sends, without a connection.
+    LocalCalls,
+}
+
+impl fmt::Display for Task {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}
+
+/// What one task cost.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Measurement {
+    pub duration: Duration,
+    cpu_time: Duration,
+    peak_rss_bytes: u64,
+    applied_count: u64,
+    /// The durations of each kind of call.
+    latencies: BTreeMap<String, Vec<Duration>>,
+}
+
+impl Measurement {
+    fn time_call<T>(&mut self, name: &str, call: impl FnOnce() -> ruvo_client::Result<T>) -> Result<T> {
+        let start = Instant::now();
+        let result = call()?;
+        self.latencies.entry(name.to_owned()).or_default().push(start.elapsed());
+        Ok(result)
+    }
+
+    /// Reads a page with the unread count, and sends a message.
+    fn use_conversation(&mut self, client: &Client, id: ruvo_client::ConversationId) -> Result<ruvo_client::Receipt> {
+        self.time_call("read a page", || {
+            client.get_conversation(id)?;
+            client.read_messages(id, Direction::Backward, None, PAGE_LENGTH)
+        })?;
+        self.time_call("send", || client.send_text(id, "Hello"))
+    }
+}
+
+impl fmt::Display for Measurement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { duration, cpu_time, peak_rss_bytes, applied_count, .. } = self;
+        write!(formatter, "{duration:.2?}, CPU {cpu_time:.2?}, {} MiB, {applied_count} applied", peak_rss_bytes >> 20)?;
+        for (name, mut durations) in self.latencies.clone() {
+            durations.sort();
+            let (median, max) = (durations[durations.len() / 2], durations[durations.len() - 1]);
+            write!(formatter, "\n        {name}: median {median:.1?}, max {max:.1?} of {}", durations.len())?;
+        }
+        Ok(())
+    }
+}
+
+pub fn run_task(task: Task, directory: &Path) -> Result<Measurement> {
+    let start = Instant::now();
+    let mut measurement = Measurement::default();
+    match task {
+        Task::Sync => measurement.applied_count = Client::open(directory, TIMEOUT)?.sync(TIMEOUT)?.applied_count,
+        Task::SyncWhileSending => sync_while_sending(&Client::open(directory, TIMEOUT)?, &mut measurement)?,
+        Task::LocalCalls => (0..LOCAL_CALL_COUNT).try_for_each(|_| make_local_calls(directory, &mut measurement))?,
+    }
+    measurement.duration = start.elapsed();
+    measurement.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
+    measurement.peak_rss_bytes = read_peak_rss_bytes()?;
+    Ok(measurement)
+}
+
+fn sync_while_sending(client: &Client, measurement: &mut Measurement) -> Result<()> {
+    let conversation_id = client.open_direct_conversation(client.account_id())?.conversation_id;
+    std::thread::scope(|scope| {
+        let sync = scope.spawn(|| client.sync(TIMEOUT));
+        while !sync.is_finished() {
+            std::thread::sleep(SEND_INTERVAL);
+            let receipt = measurement.use_conversation(client, conversation_id)?;
+            measurement.time_call("acknowledgement", || client.wait_for_acknowledgement(&receipt, TIMEOUT))?;
+        }
+        measurement.applied_count = sync.join().map_err(|_| anyhow!("the sync panicked"))??.applied_count;
+        Ok(())
+    })
+}
+
+fn make_local_calls(directory: &Path, measurement: &mut Measurement) -> Result<()> {
+    let client = measurement.time_call("open", || Client::open(directory, TIMEOUT))?;
+    let conversations = measurement.time_call("list conversations", || client.list_conversations())?;
+    let is_largest = |conversation: &&ruvo_client::Conversation| {
+        conversation.direct_peer.is_some_and(|peer| peer != client.account_id())
+    };
+    let conversation = conversations.iter().find(is_largest).context("the direct conversation is missing")?;
+    measurement.use_conversation(&client, conversation.id).map(drop)
+}
+
+fn read_peak_rss_bytes() -> Result<u64> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    Ok(value.context("/proc/self/status has no VmHWM")?.parse::<u64>()? << 10)
+}

@@ -1,0 +1,108 @@
+//! Fills an account's mailboxes through the SDK.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ruvo_client::{Change, Client, Content, ConversationId, OperationId};
+use ruvo_cluster::LocalCluster;
+
+use crate::TIMEOUT;
+
+const GROUP_SENDER_COUNT: usize = 50;
+const GROUP_COUNT: usize = 50;
+const SENDERS_PER_GROUP: usize = 8;
+/// The operations that a group's sender submits at once. The sender of the direct conversation submits 25 times as
+/// many, so that all senders finish together.
+const BATCH_LENGTH: usize = 8;
+/// A sender's latest messages in a conversation, among which its edits and deletes choose.
+const TARGET_COUNT: usize = 100;
+const READ_MARKER_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Sends about `operation_count` operations to the account of `reader`, which receives them and marks them as read.
+///
+/// A third are from one sender in a direct conversation, and the rest from the members of groups. 80% are messages of
+/// 20 to 380 bytes, 15% are edits and 5% are deletes.
+pub fn generate_backlog(cluster: &LocalCluster, reader: &Client, operation_count: usize) -> Result<()> {
+    let create_sender = |index| {
+        let directory = cluster.directory().join(format!("sender-{index}"));
+        Ok(Client::create_account(directory, cluster.client_config(), None, TIMEOUT)?.0)
+    };
+    let senders: Vec<Client> = (0..=GROUP_SENDER_COUNT).map(create_sender).collect::<Result<_>>()?;
+    let mut conversations = vec![Vec::new(); senders.len()];
+    conversations[0].push(senders[0].open_direct_conversation(reader.account_id())?.conversation_id);
+    for group_index in 0..GROUP_COUNT {
+        let indexes = (0..SENDERS_PER_GROUP).map(|offset| 1 + (group_index + offset) % GROUP_SENDER_COUNT);
+        let members: Vec<_> = indexes.clone().map(|index| senders[index].account_id()).collect();
+        let conversation_id = reader.create_group(&members)?.conversation_id;
+        indexes.for_each(|index| conversations[index].push(conversation_id));
+    }
+    reader.sync(TIMEOUT)?;
+    for sender in &senders {
+        sender.sync(TIMEOUT)?;
+        sender.disconnect();
+    }
+
+    std::thread::scope(|scope| {
+        let start_sender = |(index, (sender, conversation_ids)): (usize, (_, &Vec<_>))| {
+            let weight = if index == 0 { GROUP_SENDER_COUNT / 2 } else { 1 };
+            let batch_count = operation_count.div_ceil(BATCH_LENGTH * GROUP_SENDER_COUNT * 3 / 2);
+            let conversation_ids = conversation_ids.clone();
+            scope.spawn(move || {
+                send_batches(sender, &conversation_ids, batch_count, BATCH_LENGTH * weight, index as u64)
+            })
+        };
+        let threads: Vec<_> = senders.iter().zip(&conversations).enumerate().map(start_sender).collect();
+        let mut rng = ChaCha8Rng::seed_from_u64(u64::MAX);
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            std::thread::sleep(READ_MARKER_INTERVAL);
+            if let Some(&conversation_id) = conversations[1..].choose(&mut rng).and_then(|ids| ids.first()) {
+                reader.submit(conversation_id, Change::MarkRead)?;
+            }
+        }
+        threads.into_iter().try_for_each(|thread| thread.join().map_err(|_| anyhow!("a sender panicked"))?)
+    })?;
+    reader.sync(TIMEOUT)?;
+    Ok(())
+}
+
+fn send_batches(
+    sender: &Client,
+    conversation_ids: &[ConversationId],
+    batch_count: usize,
+    batch_length: usize,
+    seed: u64,
+) -> Result<()> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut targets = vec![VecDeque::new(); conversation_ids.len()];
+    for _ in 0..batch_count {
+        let index = rng.random_range(0..conversation_ids.len());
+        let targets = &mut targets[index];
+        let changes: Vec<_> = (0..batch_length).map(|_| draw_change(targets, &mut rng)).collect();
+        let receipts = sender.submit_batch(conversation_ids[index], changes.clone())?;
+        for (_, receipt) in changes.iter().zip(&receipts).filter(|(change, _)| matches!(change, Change::Send(_))) {
+            targets.truncate(TARGET_COUNT - 1);
+            targets.push_front(receipt.operation_id);
+        }
+        sender.wait_for_acknowledgement(&receipts[0].clone().merge(&receipts[batch_length - 1]), TIMEOUT)?;
+    }
+    Ok(())
+}
+
+fn draw_change(targets: &mut VecDeque<OperationId>, rng: &mut ChaCha8Rng) -> Change {
+    let length = rng.random_range(20..=380);
+    let content = Content::from_text(Alphanumeric.sample_string(rng, length));
+    let index = rng.random_range(0..targets.len().max(1));
+    match (rng.random_range(0..100), targets.get(index).copied()) {
+        (0..15, Some(message_id)) => Change::Edit { message_id, content },
+        (15..20, Some(message_id)) => {
+            targets.remove(index);
+            Change::Delete { message_id }
+        }
+        _ => Change::Send(content),
+    }
+}
