@@ -4,6 +4,7 @@ mod device_network;
 mod fault_point;
 mod host;
 mod peer_network;
+mod replica_monitor;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -19,6 +20,7 @@ pub use self::device_network::Segment;
 pub use self::fault_point::FaultPoint;
 pub use self::host::{Host, Input};
 use self::peer_network::PeerLink;
+use self::replica_monitor::ReplicaMonitor;
 use crate::scenario::Scenario;
 use crate::scheduler::{Scheduler, Time};
 use crate::{CheckResult, ensure};
@@ -82,6 +84,7 @@ pub struct Cluster {
     /// The point at which the next node to reach it is interrupted, and whether that fault ends its process.
     pub armed_point: Option<(FaultPoint, bool)>,
     pub interruptions: VecDeque<Interruption>,
+    monitor: ReplicaMonitor,
 }
 
 impl Cluster {
@@ -107,6 +110,7 @@ impl Cluster {
             frame_fault_probability: 0.0,
             armed_point: None,
             interruptions: VecDeque::new(),
+            monitor: ReplicaMonitor::default(),
             hosts,
         }
     }
@@ -252,7 +256,7 @@ impl Cluster {
         {
             self.interruptions.push_back(Interruption::Exited(node_id));
         }
-        Ok(())
+        self.monitor_replicas(node_id)
     }
 
     fn handle_exit(&mut self, node_id: NodeId, error: &NodeError) -> CheckResult {

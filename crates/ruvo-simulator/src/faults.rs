@@ -76,8 +76,8 @@ pub struct FaultInjector {
     scenario: Rc<Scenario>,
     /// `None` once performed.
     repairs: Vec<Option<Repair>>,
-    /// The fault that waits for the cluster's armed point.
-    aimed_fault: Fault,
+    /// The fault that waits for the cluster's armed point, and that point.
+    aimed_fault: (Fault, FaultPoint),
     /// By node ID.
     images: Vec<Vec<DiskImage>>,
     /// When a disk last lost data that no other replica may have had.
@@ -96,7 +96,7 @@ impl FaultInjector {
         Self {
             scenario,
             repairs: Vec::new(),
-            aimed_fault: Fault::Kill,
+            aimed_fault: (Fault::Kill, FaultPoint::DuringStart),
             images,
             last_data_loss_time: None,
             is_stopped: false,
@@ -128,11 +128,8 @@ impl FaultInjector {
                 let delay = scheduler.random.draw_around(self.scenario.fault_interval / if is_burst { 20 } else { 1 });
                 scheduler.schedule_after(delay, FaultTask::Inject);
                 let Some(fault) = scheduler.random.choose_weighted(&self.scenario.fault_weights) else { return };
-                let ends_process =
-                    matches!(fault, Fault::Kill | Fault::Reboot | Fault::PowerLoss | Fault::CorrelatedPowerLoss);
-                if scheduler.random.draw_bool(0.4) {
-                    cluster.armed_point = Some((scheduler.random.choose(&FaultPoint::ALL), ends_process));
-                    self.aimed_fault = fault;
+                if scheduler.random.draw_bool(0.5) {
+                    self.aim_fault(fault, scheduler.random.choose(&FaultPoint::ALL), cluster);
                 } else {
                     let node_id = NodeId(scheduler.random.draw_index(cluster.hosts.len()) as u32);
                     self.inject_fault(fault, node_id, cluster, scheduler);
@@ -146,8 +143,13 @@ impl FaultInjector {
         while let Some(interruption) = cluster.interruptions.pop_front() {
             let (fault, node_id) = match interruption {
                 Interruption::PointReached(node_id) => {
-                    scheduler.add_count("aimed_faults", 1);
-                    (self.aimed_fault, node_id)
+                    let (fault, point) = self.aimed_fault;
+                    scheduler.add_count(&format!("aimed_faults.{point:?}"), 1);
+                    // Many bugs need the same accident twice in a row, such as the loss of two new leaders.
+                    if scheduler.random.draw_bool(0.4) {
+                        self.aim_fault(fault, point, cluster);
+                    }
+                    (fault, node_id)
                 }
                 Interruption::Exited(node_id) if !self.is_stopped && scheduler.random.draw_bool(0.3) => {
                     (Fault::PowerLoss, node_id)
@@ -164,6 +166,12 @@ impl FaultInjector {
         cluster.armed_point = None;
         (0..self.repairs.len()).for_each(|index| self.perform_repair(index, cluster, scheduler));
         cluster.hosts.iter_mut().for_each(|host| host.disk_latency = host.disk_latency.min(FINAL_DISK_LATENCY));
+    }
+
+    fn aim_fault(&mut self, fault: Fault, point: FaultPoint, cluster: &mut Cluster) {
+        let ends_process = matches!(fault, Fault::Kill | Fault::Reboot | Fault::PowerLoss | Fault::CorrelatedPowerLoss);
+        cluster.armed_point = Some((point, ends_process));
+        self.aimed_fault = (fault, point);
     }
 
     fn inject_fault(&mut self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {
@@ -233,7 +241,9 @@ impl FaultInjector {
                 return host.disk.flip_random_bit();
             }
         };
-        let duration = if self.is_stopped { Duration::ZERO } else { scheduler.random.draw_millis(20..=5_000) };
+        // A restart within milliseconds meets the frames that were meant for the previous process.
+        let is_brief = self.is_stopped || scheduler.random.draw_bool(0.15);
+        let duration = scheduler.random.draw_millis(if is_brief { 1..=20 } else { 20..=5_000 });
         scheduler.schedule_after(duration, FaultTask::Repair(self.repairs.len()));
         self.repairs.push(Some(repair));
     }

@@ -10,7 +10,9 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
     let summary = run_seeds(0..200);
     assert_eq!(summary.failures, []);
     for name in [
-        "aimed_faults",
+        "aimed_faults.AfterCheckpoint",
+        "aimed_faults.AtForwardAck",
+        "aimed_faults.DuringSnapshot",
         "deferred_sends.DiskFull",
         "deferred_sends.Overloaded",
         "resyncs.EpochChanged",

@@ -10,6 +10,8 @@ use ruvo_shard::format::{LogEntry, command};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
 use super::{Cluster, Interruption};
+use crate::CheckResult;
+use crate::scenario::Severity;
 use crate::scheduler::Scheduler;
 
 /// A step of the protocol. A crash at a frame falls just before or just after it, and loses the rest of the round.
@@ -36,10 +38,22 @@ pub enum FaultPoint {
     AtForwardAck,
     /// While a follower passes its devices' sends and trims to the leader.
     AtSubmission,
+    /// On a replica without a leader, typically just after its vote.
+    DuringElection,
+    AfterElection,
+    /// On a leader, before the followers learn of the commit.
+    AfterCommit,
+    /// Before the log is compacted.
+    AfterCheckpoint,
+    DuringSnapshot,
+    AfterSnapshot,
+    /// After a replica that may have forgotten something has adopted a new term.
+    DuringRecovery,
+    AfterRecovery,
 }
 
 impl FaultPoint {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 20] = [
         Self::DuringStart,
         Self::DuringWalAppend,
         Self::DuringStoreWrite,
@@ -52,6 +66,14 @@ impl FaultPoint {
         Self::AtForward,
         Self::AtForwardAck,
         Self::AtSubmission,
+        Self::DuringElection,
+        Self::AfterElection,
+        Self::AfterCommit,
+        Self::AfterCheckpoint,
+        Self::DuringSnapshot,
+        Self::AfterSnapshot,
+        Self::DuringRecovery,
+        Self::AfterRecovery,
     ];
 
     fn matches_effect(self, effect: &Effect) -> bool {
@@ -95,6 +117,20 @@ impl Cluster {
     /// Interrupts the node if `effect` is at the armed point. Returns whether its process ends.
     pub(super) fn intercept_effect(&mut self, node_id: NodeId, effect: &Effect) -> bool {
         self.reach_point(node_id, |point| point.matches_effect(effect))
+    }
+
+    /// Checks the node's replicas after a round, and interrupts it if one of them is at the armed point.
+    pub(super) fn monitor_replicas(&mut self, node_id: NodeId) -> CheckResult {
+        let Some(process) = &self.hosts[node_id.0 as usize].process else { return Ok(()) };
+        for shard in process.node.status().shards {
+            // A majority that goes back in time may repeat a term.
+            if self.scenario.severity != Severity::DataLoss {
+                self.monitor.check_leader(node_id, &shard)?;
+            }
+            let is_reached = self.monitor.record_status(node_id, &shard, self.armed_point.map(|(point, _)| point));
+            self.reach_point(node_id, |_| is_reached);
+        }
+        Ok(())
     }
 
     pub(super) fn run_job(
