@@ -1,0 +1,228 @@
+"""Faults of a local cluster. Each one starts with all nodes ready, and ends with all of them running."""
+
+import asyncio
+import random
+import signal
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+from .cluster import ClusterError, LocalCluster
+from .record import Recorder
+
+
+class FaultInjector:
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        recorder: Recorder,
+        prepare_crash: Callable[[], Awaitable[None]],
+        recovery_timeout_s: float,
+        seed: int,
+    ) -> None:
+        self._cluster = cluster
+        self._recorder = recorder
+        self._prepare_crash = prepare_crash
+        self._recovery_timeout_s = recovery_timeout_s
+        self._rng = random.Random(seed)
+
+    async def inject_faults(self, faults: Sequence["Fault"], duration_s: float) -> int:
+        """Goes through `faults` in random orders until `duration_s` has passed, and returns how many it injected."""
+        end_s = time.monotonic() + duration_s
+        remaining: list[Fault] = []
+        fault_count = 0
+        while time.monotonic() < end_s:
+            await asyncio.sleep(self._rng.uniform(0.2, 2.5))
+            await self._wait_until_ready()
+            if remaining := remaining or self._rng.sample(faults, len(faults)):
+                fault = remaining.pop()
+                self._recorder.record_note(f"fault {fault.__name__}")
+                await fault(self)
+                await self._wait_until_ready()
+                fault_count += 1
+        return fault_count
+
+    async def kill_leader(self) -> None:
+        await self._crash_and_restart([self._choose_leader()])
+
+    async def kill_several(self) -> None:
+        await self._crash_and_restart(self._choose_several())
+
+    async def kill_again_during_start(self) -> None:
+        node = self._choose_leader()
+        await self._crash_and_restart([node], is_reboot=self._rng.random() < 0.5)
+        await self._interrupt_recovery(node)
+
+    async def stop_gracefully(self) -> None:
+        node = self._choose_leader()
+        await self._cluster.stop_node(node)
+        await self._restart([node])
+
+    async def reboot_leader(self) -> None:
+        await self._crash_and_restart([self._choose_leader()], is_reboot=True)
+
+    async def reboot_several(self) -> None:
+        await self._crash_and_restart(self._choose_several(), is_reboot=True)
+
+    async def reboot_all(self) -> None:
+        await self._crash_and_restart(self._cluster.nodes, is_reboot=True)
+
+    async def pause_leader(self) -> None:
+        await self._pause([self._choose_leader()], self._rng.uniform(0.3, 5))
+
+    async def pause_in_turn(self) -> None:
+        """Pauses each node before the previous one has caught up."""
+        for node in self._choose_several():
+            await self._pause([node], self._rng.uniform(0.5, 2))
+
+    async def kill_leader_of_lagging_follower(self) -> None:
+        """Leaves the entries that were committed during a pause on only one running node."""
+        leader = self._choose_leader()
+        follower = self._choose_other(leader)
+        await self._pause([follower], self._rng.uniform(1, 3), lambda: self._crash([leader]))
+        await self._restart([leader])
+
+    async def wipe_disk(self) -> None:
+        node = self._choose_leader()
+        await self._crash([node], is_reboot=self._rng.random() < 0.5)
+        self._cluster.wipe_disk(node)
+        await self._restart([node])
+        if self._rng.random() < 0.5:
+            await self._interrupt_recovery(node)
+
+    async def restore_old_disk(self) -> None:
+        node = await self._choose_node_with_saved_disk()
+        await self._crash([node], is_reboot=self._rng.random() < 0.5)
+        self._cluster.restore_disk(node)
+        await self._restart([node])
+
+    async def lose_disk_beside_lagging_follower(self) -> None:
+        """Lets a node with an old or empty disk meet a follower that lags, while the only current node is paused."""
+        node = await self._choose_node_with_saved_disk()
+        follower = self._choose_other(node)
+        is_reboot = self._rng.random() < 0.5
+        await self._pause([follower], self._rng.uniform(1.5, 3), lambda: self._crash([node], is_reboot=is_reboot))
+        self._rng.choice([self._cluster.wipe_disk, self._cluster.restore_disk])(node)
+        others = [other for other in self._cluster.nodes if other not in (node, follower)]
+        await asyncio.gather(self._pause(others, 4), self._cluster.start_node(node))
+
+    async def corrupt_disk(self) -> None:
+        node = self._choose_leader()
+        await self._crash([node], is_reboot=self._rng.random() < 0.5)
+        self._recorder.record_note(self._cluster.corrupt_disk(node, self._rng))
+        for _ in range(3):
+            await self._wait_until_ready(corrupt_node=node)
+            await asyncio.sleep(1)
+        # Damage that no read has found yet would make the next disk fault a fault of the majority.
+        await self._cluster.stop_node(node, is_reboot=True)
+        self._cluster.wipe_disk(node)
+        await self._cluster.start_node(node)
+
+    async def lose_disk_and_reboot_all(self) -> None:
+        """The relay cannot rule out a loss after this, and may start a new epoch."""
+        node = self._choose_leader()
+        await self._crash(self._cluster.nodes, is_reboot=True)
+        self._cluster.wipe_disk(node)
+        await self._restart(self._cluster.nodes)
+
+    async def lose_the_only_current_disks(self) -> None:
+        """Loses acknowledged data: one node lags, one gets an old disk, and one an empty disk."""
+        old_node = await self._choose_node_with_saved_disk()
+        follower = self._choose_other(old_node)
+        others = [node for node in self._cluster.nodes if node != follower]
+        await self._pause([follower], self._rng.uniform(1.5, 3), lambda: self._crash(self._cluster.nodes))
+        self._cluster.restore_disk(old_node)
+        self._cluster.wipe_disk(next(node for node in others if node != old_node))
+        await self._cluster.stop_node(old_node, is_reboot=True)
+        await self._restart(self._cluster.nodes)
+
+    def _choose_leader(self) -> int:
+        return self._rng.choices(
+            self._cluster.nodes, [self._cluster.leader_counts[node] + 0.1 for node in self._cluster.nodes]
+        )[0]
+
+    def _choose_other(self, node: int) -> int:
+        return self._rng.choice([other for other in self._cluster.nodes if other != node])
+
+    def _choose_several(self) -> list[int]:
+        return self._rng.sample(self._cluster.nodes, self._rng.randint(2, len(self._cluster.nodes)))
+
+    async def _choose_node_with_saved_disk(self) -> int:
+        node = self._choose_leader()
+        if not self._cluster.has_saved_disk(node) or self._rng.random() < 0.5:
+            await self._crash([node])
+            self._cluster.save_disk(node)
+            await self._restart([node])
+            await self._wait_until_ready()
+        return node
+
+    async def _crash(self, nodes: list[int], *, is_reboot: bool = False) -> None:
+        await self._prepare_crash()
+        self._recorder.record_note(f"{'rebooting' if is_reboot else 'killing'} nodes {nodes}")
+        for node in nodes:
+            self._cluster.send_signal(node, signal.SIGKILL)
+        for node in nodes:
+            await self._cluster.stop_node(node, is_reboot=is_reboot)
+
+    async def _restart(self, nodes: list[int]) -> None:
+        for node in self._rng.sample(nodes, len(nodes)):
+            await asyncio.sleep(self._rng.choice([0, self._rng.uniform(0, 4 / len(nodes))]))
+            self._recorder.record_note(f"starting node {node}")
+            await self._cluster.start_node(node)
+
+    async def _crash_and_restart(self, nodes: list[int], *, is_reboot: bool = False) -> None:
+        await self._crash(nodes, is_reboot=is_reboot)
+        await self._restart(nodes)
+
+    async def _interrupt_recovery(self, node: int) -> None:
+        await asyncio.sleep(self._rng.uniform(0, 0.5))
+        self._recorder.record_note(f"rebooting node {node} during its start")
+        await self._cluster.stop_node(node, is_reboot=True)
+        await self._restart([node])
+
+    async def _pause(
+        self, nodes: list[int], duration_s: float, before_resume: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        self._recorder.record_note(f"pausing nodes {nodes} for {duration_s:.1f} s")
+        for node in nodes:
+            self._cluster.send_signal(node, signal.SIGSTOP)
+        await asyncio.sleep(duration_s)
+        if before_resume:
+            await before_resume()
+        for node in nodes:
+            self._cluster.resume_node(node)
+
+    async def _wait_until_ready(self, corrupt_node: int | None = None) -> None:
+        try:
+            async with asyncio.timeout(self._recovery_timeout_s):
+                await self._cluster.wait_until_ready(corrupt_node)
+        except TimeoutError as error:
+            status_path = await self._cluster.save_admin_status()
+            raise ClusterError(
+                f"the nodes are not ready after {self._recovery_timeout_s} s; see {status_path}"
+            ) from error
+
+
+Fault = Callable[[FaultInjector], Awaitable[None]]
+
+PROCESS_FAULTS: tuple[Fault, ...] = (
+    FaultInjector.kill_leader,
+    FaultInjector.kill_several,
+    FaultInjector.kill_again_during_start,
+    FaultInjector.stop_gracefully,
+    FaultInjector.reboot_leader,
+    FaultInjector.reboot_several,
+    FaultInjector.reboot_all,
+    FaultInjector.pause_leader,
+    FaultInjector.pause_in_turn,
+    FaultInjector.kill_leader_of_lagging_follower,
+)
+DISK_FAULTS: tuple[Fault, ...] = (
+    FaultInjector.wipe_disk,
+    FaultInjector.restore_old_disk,
+    FaultInjector.lose_disk_beside_lagging_follower,
+    FaultInjector.corrupt_disk,
+)
+MAJORITY_DISK_FAULTS: tuple[Fault, ...] = (
+    FaultInjector.lose_disk_and_reboot_all,
+    FaultInjector.lose_the_only_current_disks,
+)
