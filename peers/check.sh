@@ -5,8 +5,8 @@ cd "$(dirname "$0")"
 tool_directory=../target/peers
 
 shellcheck ./*.sh
-python3 -m venv "$tool_directory/python"
-PATH=$tool_directory/python/bin:$PATH
+python3 -m venv ../target/python
+PATH=../target/python/bin:$PATH
 pip install --quiet --disable-pip-version-check -r requirements-lint.txt
 ruff format --no-cache --check .
 ruff check --no-cache .
