@@ -219,10 +219,11 @@ impl Shard {
         Ok(PrekeyRecord { incarnation, epoch: self.epoch, fallback_key: record.fallback_key, ..Default::default() })
     }
 
-    fn find_incarnation(&mut self, address: DeviceAddress) -> Result<Option<u64>, StorageError> {
+    /// Returns the device's incarnation and the epoch of its last login.
+    fn find_incarnation(&mut self, address: DeviceAddress) -> Result<Option<(u64, u64)>, StorageError> {
         let device =
             self.accounts.get(address.account_id)?.and_then(|account| account.find_device(address.device_index));
-        Ok(device.map(|device| device.sends.incarnation))
+        Ok(device.map(|device| (device.sends.incarnation, device.sends.epoch)))
     }
 
     fn publish_prekeys(
@@ -231,9 +232,14 @@ impl Shard {
         incarnation: u64,
         request: wire::PublishPrekeys,
     ) -> RequestResult<()> {
-        let current = self.find_incarnation(device).map_err(Storage)?.ok_or_else(|| build_revoked_error(device))?;
+        let (current, login_epoch) =
+            self.find_incarnation(device).map_err(Storage)?.ok_or_else(|| build_revoked_error(device))?;
         if current != incarnation {
             return Err(build_superseded_error(current).into());
+        }
+        // A new epoch forgets publication_sequence, so a retry from before it would offer claimed keys again.
+        if login_epoch != self.epoch {
+            return Err(Error::new(ErrorCode::Unavailable, "the shard's epoch changed since the login").into());
         }
         let mut record = self.read_prekeys(device, incarnation).map_err(Storage)?;
         if request.publication_sequence > record.publication_sequence {
@@ -252,7 +258,7 @@ impl Shard {
         let mut prekeys = Vec::new();
         for &device_index in &request.device_indexes {
             let device = DeviceAddress { account_id, device_index: DeviceIndex(device_index) };
-            let Some(incarnation) = self.find_incarnation(device).map_err(Storage)? else { continue };
+            let Some((incarnation, _)) = self.find_incarnation(device).map_err(Storage)? else { continue };
             let mut record = self.read_prekeys(device, incarnation).map_err(Storage)?;
             let is_fallback = record.one_time_keys.is_empty();
             let prekey = if is_fallback { record.fallback_key.clone() } else { Some(record.one_time_keys.remove(0)) };

@@ -1,11 +1,11 @@
 //! Device lists, incarnations, prekeys and tokens.
 
 use ruvo_protocol::DeviceList;
-use ruvo_protocol::wire::{AppendDeviceList, ClaimPrekeys, ErrorCode, PublishPrekeys};
+use ruvo_protocol::wire::{AppendDeviceList, ClaimPrekeys, ErrorCode, GetLinkRecord, PublishPrekeys, PutLinkRecord};
 
 use super::*;
-use crate::format::RedeemToken;
 use crate::format::shard_request::Kind;
+use crate::format::{RedeemToken, StoreLinkRecord};
 
 fn get_error_code(response: Option<response::Kind>) -> Option<ErrorCode> {
     response.map(|kind| match kind {
@@ -32,11 +32,12 @@ fn a_one_time_key_is_issued_once_despite_retries_and_restores() {
     shard.write_checkpoint();
 
     assert_eq!(claim_prekey(&mut shard, &account), "first");
-    shard.request(account.build_origin(), publish);
+    shard.request(account.build_origin(), publish.clone());
     assert_eq!(claim_prekey(&mut shard, &account), "second");
     assert_eq!(claim_prekey(&mut shard, &account), "fallback");
     shard.restart();
     shard.shard.apply_epoch(99);
+    assert_eq!(get_error_code(shard.request(account.build_origin(), publish)), Some(ErrorCode::Unavailable));
     assert_eq!(claim_prekey(&mut shard, &account), "fallback");
 }
 
@@ -94,4 +95,22 @@ fn a_token_serves_one_account_even_after_its_record_is_reclaimed() {
     shard.write_checkpoint();
     assert_eq!(shard.shard.state.get(&crate::keys::Table::Token.build_key(&[&[5; 16]])).unwrap(), None);
     assert_eq!(get_error_code(shard.request(second.build_origin(), redeem)), Some(ErrorCode::InvalidToken));
+}
+
+#[test]
+fn a_node_whose_clock_is_behind_does_not_shorten_the_life_of_a_link_record() {
+    let account = TestAccount::new(1);
+    let mut shard = TestShard::new(HashRange::FULL, &[&account]);
+    let link_id = Bytes::from_static(&[5; 16]);
+    let put = Some(PutLinkRecord { link_id: link_id.clone(), record: "record".into() });
+    let store = Kind::StoreLinkRecord(StoreLinkRecord { put, node_time_ms: 1, lifetime_ms: 100 });
+    let get = Kind::GetLinkRecord(GetLinkRecord { link_id });
+    assert_eq!(get_error_code(shard.request(account.build_origin(), store.clone())), Some(ErrorCode::Unavailable));
+
+    shard.apply(build_time(5_000));
+    assert_eq!(shard.request(account.build_origin(), store), None);
+    shard.apply(build_time(5_099));
+    assert_eq!(shard.request(account.build_origin(), get.clone()), Some(response::Kind::Record("record".into())));
+    shard.apply(build_time(5_100));
+    assert_eq!(get_error_code(shard.request(account.build_origin(), get)), Some(ErrorCode::NotFound));
 }
