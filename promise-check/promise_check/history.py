@@ -72,6 +72,7 @@ class Subscription:
     time_s: float
     cursor: relay.Cursor | None
     # Whether the relay had delivered the cursor's sequence, or had reported it as missing, in the connection's epoch.
+    # An absent cursor is valid unless the device saw an earlier epoch, whose envelopes may be lost.
     is_cursor_valid: bool
 
 
@@ -182,6 +183,7 @@ class History:
         self.unexplained: list[str] = []
         self._operations_by_id: dict[tuple[int, int], Operation] = {}
         self._incomplete: dict[int, list[Operation]] = defaultdict(list)
+        self._first_epochs: dict[DeviceAddress, int] = {}
         self._challenges: dict[int, relay.Challenge] = {}
         self._logins_by_connection: dict[int, Login] = {}
         for event in events:
@@ -292,7 +294,10 @@ class History:
         self, index: int, time_s: float, login: Login, mailbox: Mailbox, subscribe: relay.Subscribe
     ) -> None:
         cursor = subscribe.cursor if subscribe.HasField("cursor") else None
-        is_valid = cursor is None or (cursor.epoch == mailbox.epoch and cursor.sequence <= mailbox.last_sequence)
+        if cursor:
+            is_valid = cursor.epoch == mailbox.epoch and cursor.sequence <= mailbox.last_sequence
+        else:
+            is_valid = self._first_epochs[login.address] == mailbox.epoch
         login.subscription = Subscription(index, time_s, cursor, is_valid)
         login.next_sequence = subscribe.cursor.sequence + 1 if is_valid else None
         login.credit_bytes = subscribe.credit_bytes
@@ -322,6 +327,7 @@ class History:
     def _add_welcome(self, event: Event, login: Login, welcome: relay.Welcome) -> None:
         login.welcome_index, login.welcome = event.index, welcome
         login.mailbox = self.mailboxes.setdefault((login.address, welcome.epoch), Mailbox(login.address, welcome.epoch))
+        self._first_epochs.setdefault(login.address, welcome.epoch)
         self.epoch_indexes.setdefault(welcome.epoch, event.index)
         self.incarnation_indexes.setdefault(login.message.incarnation, event.index)
         if addition := self.find_addition(login.address):

@@ -274,6 +274,19 @@ def test_epoch_changes(script: Script) -> None:
     assert script.find_kinds(Expectations(RETENTION_S, allows_data_loss=True)) == set()
 
 
+def test_new_epoch_is_hidden_from_a_device_without_a_cursor(script: Script) -> None:
+    script.get_received("replacement answer").welcome.epoch = 5
+    script.add_step("subscribes", 8, relay.ClientMessage(subscribe=relay.Subscribe()))
+    script.add_step("answer", 8, relay.ServerMessage(caught_up=relay.CaughtUp()))
+    assert script.find_kinds(Expectations(RETENTION_S, allows_data_loss=True)) == {"silent_gap"}
+
+
+def test_new_device_is_told_of_an_epoch_change(script: Script) -> None:
+    script.add_step("subscribes", 8, relay.ClientMessage(subscribe=relay.Subscribe()))
+    script.add_step("answer", 8, build_resync(relay.RESYNC_REASON_EPOCH_CHANGED, 0, 0))
+    assert script.find_kinds() == {"false_gap"}
+
+
 def test_epoch_returns(script: Script) -> None:
     script.get_received("clone answer").welcome.CopyFrom(relay.Welcome(epoch=5, device_list_version=1))
     assert "stale_read" in script.find_kinds(Expectations(RETENTION_S, allows_data_loss=True))

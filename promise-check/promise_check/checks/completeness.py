@@ -115,8 +115,12 @@ class MailboxAudit:
             return "precedes Subscribe"
         if message.resume_cursor.epoch != self._mailbox.epoch:
             return f"resumes in epoch {message.resume_cursor.epoch:x}"
-        if subscription.cursor and not subscription.is_cursor_valid:
-            is_ahead = subscription.cursor.epoch == self._mailbox.epoch
+        if subscription.cursor is None and message.reason == relay.RESYNC_REASON_EPOCH_CHANGED:
+            addition = self._history.find_addition(self._mailbox.address)
+            is_older = addition and addition.sent_index < self._history.epoch_indexes[self._mailbox.epoch]
+            return None if is_older else "answers a device that was added in this epoch"
+        if not subscription.is_cursor_valid:
+            is_ahead = subscription.cursor and subscription.cursor.epoch == self._mailbox.epoch
             expected = relay.RESYNC_REASON_CURSOR_AHEAD if is_ahead else relay.RESYNC_REASON_EPOCH_CHANGED
             return (
                 None
