@@ -6,9 +6,12 @@ import os
 import random
 import shutil
 import signal
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+from .network import Network
 
 
 class ClusterError(Exception):
@@ -19,33 +22,38 @@ class LocalCluster:
     def __init__(self, ruvo_path: Path, directory: Path, node_count: int) -> None:
         self._ruvo_path = ruvo_path
         self._directory = directory
+        self._admin_arguments = ("admin", "--config", directory / "admin.toml")
         self.nodes = list(range(node_count))
         self.client_config_path = directory / "client.toml"
         self.leader_counts: dict[int, int] = {}
+        self.network = Network()
         self._pids: dict[int, int] = {}
 
-    async def create(self, retention_s: int, node_settings: str) -> None:
-        """Starts the cluster, with `node_settings` appended to each relay.toml."""
-        await self._run_command("start", "--nodes", len(self.nodes), "--retention", f"{retention_s}s")
-        if node_settings:
-            await self._run_command("stop")
-            for node in self.nodes:
-                with (self._directory / f"node-{node}" / "relay.toml").open("a") as file:
-                    file.write(f"\n{node_settings}\n")
-            await self._run_command("start")
+    async def create(self, retention_s: int, node_settings: str, *, has_proxies: bool) -> None:
+        """Starts the cluster with `node_settings` in each relay.toml, and if `has_proxies`, connected by `network`."""
+        await self._run_cluster_command("start", "--nodes", len(self.nodes), "--retention", f"{retention_s}s")
+        await self._run_cluster_command("stop")
+        for node in self.nodes:
+            with (self._get_node_directory(node) / "relay.toml").open("a") as file:
+                file.write(f"\n{node_settings}\n")
+            if has_proxies:
+                await self._insert_proxies(node)
+        await self._run_cluster_command("start")
         await self.wait_until_ready()
 
     async def destroy(self) -> None:
         """Ends the processes and deletes the data, but keeps the logs."""
-        await self._run_command("stop", "--simulate-reboot")
+        await self._run_cluster_command("stop", "--simulate-reboot")
+        self.network.close()
+        shutil.rmtree(self._directory / "backup", ignore_errors=True)
         for node in self.nodes:
             self.wipe_disk(node)
-            shutil.rmtree(self._get_backup_directory(node), ignore_errors=True)
+            shutil.rmtree(self._get_saved_disk_directory(node), ignore_errors=True)
 
     async def wait_until_ready(self, corrupt_node: int | None = None) -> None:
         """Restarts `corrupt_node` whenever it exits, as docs/operations.md says. Any other exit is an error."""
         while True:
-            statuses = (await self._run_command("status"))["nodes"]
+            statuses = (await self._run_cluster_command("status"))["nodes"]
             self._pids = {status["index"]: status["pid"] for status in statuses if status["running"]}
             self.leader_counts = {status["index"]: status["leader_count"] for status in statuses}
             if all(status["ready"] for status in statuses):
@@ -72,31 +80,46 @@ class LocalCluster:
     async def save_admin_status(self) -> Path:
         """Writes what each replica waits for to a file, and returns its path."""
         path = self._directory / "status.json"
-        with path.open("w") as file:
-            command = ["admin", "--config", str(self._directory / "admin.toml"), "--json", "status"]
-            await (await asyncio.create_subprocess_exec(self._ruvo_path, *command, stdout=file)).wait()
+        path.write_bytes((await self._run_ruvo(*self._admin_arguments, "status"))[1])
         return path
 
+    async def create_backup(self) -> None:
+        shutil.rmtree(self._directory / "backup", ignore_errors=True)
+        await self._run_json_command(*self._admin_arguments, "backup", "--output", self._directory / "backup")
+
+    async def restore_backup(self, node: int) -> None:
+        self.wipe_disk(node)
+        config_path = self._get_node_directory(node) / "relay.toml"
+        await self._run_json_command(
+            *self._admin_arguments, "restore", "--backup", self._directory / "backup", "--relay-config", config_path
+        )
+
+    async def recover_shards(self) -> int:
+        """Forces the recovery of each shard, and returns how many did not refuse."""
+        shards = tomllib.loads((self._get_node_directory(0) / "cluster.toml").read_text())["shards"]
+        results = [await self._run_ruvo(*self._admin_arguments, "recover-shard", shard["shard_id"]) for shard in shards]
+        return sum(exit_code == 0 for exit_code, _ in results)
+
     async def start_node(self, node: int) -> None:
-        await self._run_command("start", "--node", node)
+        await self._run_cluster_command("start", "--node", node)
 
     async def stop_node(self, node: int, *, is_reboot: bool = False) -> None:
         """Returns when the process has ended."""
-        await self._run_command("stop", "--node", node, *(["--simulate-reboot"] if is_reboot else []))
+        await self._run_cluster_command("stop", "--node", node, *(["--simulate-reboot"] if is_reboot else []))
 
     def wipe_disk(self, node: int) -> None:
         shutil.rmtree(self._get_data_directory(node), ignore_errors=True)
 
     def save_disk(self, node: int) -> None:
-        shutil.rmtree(self._get_backup_directory(node), ignore_errors=True)
-        shutil.copytree(self._get_data_directory(node), self._get_backup_directory(node))
+        shutil.rmtree(self._get_saved_disk_directory(node), ignore_errors=True)
+        shutil.copytree(self._get_data_directory(node), self._get_saved_disk_directory(node))
 
     def has_saved_disk(self, node: int) -> bool:
-        return self._get_backup_directory(node).exists()
+        return self._get_saved_disk_directory(node).exists()
 
     def restore_disk(self, node: int) -> None:
         self.wipe_disk(node)
-        shutil.copytree(self._get_backup_directory(node), self._get_data_directory(node))
+        shutil.copytree(self._get_saved_disk_directory(node), self._get_data_directory(node))
 
     def corrupt_disk(self, node: int, rng: random.Random) -> str:
         """Flips a bit in, truncates or deletes a random file, and returns what it did."""
@@ -115,19 +138,42 @@ class LocalCluster:
             path.write_bytes(content)
         return f"{action} {path.relative_to(self._directory)} at offset {offset}"
 
-    def _get_data_directory(self, node: int) -> Path:
-        return self._directory / f"node-{node}" / "data"
+    async def _insert_proxies(self, node: int) -> None:
+        """Replaces the other nodes' peer addresses in the cluster map of `node`."""
+        path = self._get_node_directory(node) / "cluster.toml"
+        text = path.read_text()
+        for peer in tomllib.loads(text)["nodes"]:
+            if peer["node_id"] != node:
+                address = await self.network.start_proxy(node, peer["node_id"], peer["peer_address"])
+                text = text.replace(f'"{peer["peer_address"]}"', f'"{address}"')
+        path.write_text(text)
 
-    def _get_backup_directory(self, node: int) -> Path:
+    def _get_node_directory(self, node: int) -> Path:
+        return self._directory / f"node-{node}"
+
+    def _get_data_directory(self, node: int) -> Path:
+        return self._get_node_directory(node) / "data"
+
+    def _get_saved_disk_directory(self, node: int) -> Path:
         return self._directory / f"old-disk-{node}"
 
-    async def _run_command(self, *arguments: object) -> dict[str, Any]:
-        command = ["cluster", *map(str, arguments), "--dir", str(self._directory), "--json"]
-        process = await asyncio.create_subprocess_exec(
-            self._ruvo_path, *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE
-        )
-        output, error_output = await process.communicate()
-        if process.returncode:
-            raise ClusterError(f"ruvo {' '.join(command)} exited with {process.returncode}: {error_output.decode()}")
+    async def _run_cluster_command(self, *arguments: object) -> dict[str, Any]:
+        return await self._run_json_command("cluster", *arguments, "--dir", self._directory)
+
+    async def _run_json_command(self, *arguments: object) -> dict[str, Any]:
+        exit_code, output = await self._run_ruvo(*arguments)
+        if exit_code:
+            raise ClusterError(f"ruvo {' '.join(map(str, arguments))} exited with {exit_code}: {output.decode()}")
         result: dict[str, Any] = json.loads(output)
         return result
+
+    async def _run_ruvo(self, *arguments: object) -> tuple[int, bytes]:
+        process = await asyncio.create_subprocess_exec(
+            self._ruvo_path,
+            *map(str, arguments),
+            "--json",
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.DEVNULL,
+        )
+        output, _ = await process.communicate()
+        return await process.wait(), output

@@ -1,6 +1,7 @@
 """Faults of a local cluster. Each one starts with all nodes ready, and ends with all of them running."""
 
 import asyncio
+import itertools
 import random
 import signal
 import time
@@ -135,6 +136,60 @@ class FaultInjector:
         await self._cluster.stop_node(old_node, is_reboot=True)
         await self._restart(self._cluster.nodes)
 
+    async def restore_backup(self) -> None:
+        """Loses everything since a backup, on all nodes or on all but one."""
+        await self._cluster.create_backup()
+        await asyncio.sleep(self._rng.uniform(0.5, 3))
+        await self._crash(self._cluster.nodes, is_reboot=True)
+        for node in self._rng.sample(self._cluster.nodes, len(self._cluster.nodes) - self._rng.randrange(2)):
+            await self._cluster.restore_backup(node)
+        await self._restart(self._cluster.nodes)
+
+    async def force_recovery(self) -> None:
+        """Abandons the only node with the latest entries, which later returns with them."""
+        old_node = await self._choose_node_with_saved_disk()
+        follower, abandoned = self._rng.sample([node for node in self._cluster.nodes if node != old_node], 2)
+        await self._pause(
+            [follower], self._rng.uniform(1.5, 3), lambda: self._crash([old_node, abandoned], is_reboot=True)
+        )
+        self._cluster.restore_disk(old_node)
+        await self._cluster.start_node(old_node)
+        await asyncio.sleep(2)
+        self._recorder.record_note(f"forced the recovery of {await self._cluster.recover_shards()} shards")
+        await asyncio.sleep(self._rng.uniform(0, 3))
+        await self._restart([abandoned])
+
+    async def isolate_leader(self) -> None:
+        """Devices still reach the isolated node."""
+        await self._partition(self._list_links(self._choose_leader()))
+
+    async def block_random_links(self) -> None:
+        """Changes the partition several times, without time to recover. A link may be blocked in one direction."""
+        for _ in range(3):
+            links = itertools.permutations(self._cluster.nodes, 2)
+            await self._partition([link for link in links if self._rng.random() < 0.35])
+
+    async def isolate_follower_and_restart_leader(self) -> None:
+        leader = self._choose_leader()
+        self._cluster.network.block_links(self._list_links(self._choose_other(leader)))
+        await asyncio.sleep(self._rng.uniform(0.5, 2))
+        await self._crash([leader], is_reboot=True)
+        if self._rng.random() < 0.5:
+            self._cluster.wipe_disk(leader)
+        self._cluster.network.open_all_links()
+        await self._restart([leader])
+        await self.block_random_links()
+
+    async def _partition(self, links: list[tuple[int, int]]) -> None:
+        await self._prepare_crash()
+        self._recorder.record_note(f"blocking links {links}")
+        self._cluster.network.block_links(links)
+        await asyncio.sleep(self._rng.uniform(0.3, 4))
+        self._cluster.network.open_all_links()
+
+    def _list_links(self, node: int) -> list[tuple[int, int]]:
+        return [link for link in itertools.permutations(self._cluster.nodes, 2) if node in link]
+
     def _choose_leader(self) -> int:
         return self._rng.choices(
             self._cluster.nodes, [self._cluster.leader_counts[node] + 0.1 for node in self._cluster.nodes]
@@ -225,4 +280,11 @@ DISK_FAULTS: tuple[Fault, ...] = (
 MAJORITY_DISK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.lose_disk_and_reboot_all,
     FaultInjector.lose_the_only_current_disks,
+    FaultInjector.restore_backup,
+    FaultInjector.force_recovery,
+)
+NETWORK_FAULTS: tuple[Fault, ...] = (
+    FaultInjector.isolate_leader,
+    FaultInjector.block_random_links,
+    FaultInjector.isolate_follower_and_restart_leader,
 )

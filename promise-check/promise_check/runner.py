@@ -12,7 +12,7 @@ import relay_pb2 as relay
 from .checks import Expectations, Violation, find_violations
 from .cluster import ClusterError, LocalCluster
 from .connection import Connector
-from .faults import DISK_FAULTS, MAJORITY_DISK_FAULTS, PROCESS_FAULTS, Fault, FaultInjector
+from .faults import DISK_FAULTS, MAJORITY_DISK_FAULTS, NETWORK_FAULTS, PROCESS_FAULTS, Fault, FaultInjector
 from .history import NEVER, History
 from .record import Recorder, read_events
 from .workload import Workload, WorkloadOptions
@@ -32,6 +32,7 @@ class Scenario:
 SCENARIOS = {
     "processes": Scenario(PROCESS_FAULTS, Expectations(DEFAULT_RETENTION_S)),
     "disks": Scenario(PROCESS_FAULTS[::3] + DISK_FAULTS * 2, Expectations(DEFAULT_RETENTION_S)),
+    "partitions": Scenario(NETWORK_FAULTS, Expectations(DEFAULT_RETENTION_S)),
     "retention": Scenario(PROCESS_FAULTS + DISK_FAULTS, Expectations(SHORT_RETENTION_S)),
     "expiry": Scenario((), Expectations(SHORT_RETENTION_S, is_fault_free=True)),
     "data-loss": Scenario(
@@ -109,7 +110,9 @@ async def _record_run(recorder: Recorder, result: RunResult) -> None:
     cluster = LocalCluster(options.ruvo_path, options.directory / "cluster", options.node_count)
     try:
         await cluster.create(
-            int(options.scenario.expectations.retention_s), SMALL_MEMORY_SETTINGS if options.seed % 2 else ""
+            int(options.scenario.expectations.retention_s),
+            SMALL_MEMORY_SETTINGS if options.seed % 2 else "",
+            has_proxies=any(fault in NETWORK_FAULTS for fault in options.scenario.faults),
         )
         await _run_workload(Connector(cluster.client_config_path, recorder), cluster, recorder, result)
     finally:
