@@ -39,6 +39,10 @@ A group of 5,000 accounts with one device each, on a local 3-node cluster, in th
 | The sender keeps each session's first key, and resends it on request | The store then decrypts a week of recorded ciphertext, including deleted messages |
 | **The sender keeps the key at each incomplete send's index** | Chosen. 229 bytes per send, gone at its completion |
 
+Exporting a key costs a signature, so the sends of one step share the key of the first. That alone shortened a pipelined
+upload of 30,000 messages from 5.4 to 5.8 s to 4.6 to 4.8 s (three alternating runs, dev profile, reserved cores). The upload
+is bound by one core; a third of it is the two remaining signatures per message.
+
 Even the chosen key decrypts the stored ciphertext of a message that is deleted before its acknowledgement, and a retry
 needs those bytes. An erasure therefore discards the keys of all incomplete sends. Receivers advance their ratchets past
 each stored message for the same reason; the stored first index then tells a replay from a message without a key.

@@ -42,6 +42,9 @@ conversation once per member. For the same reason, in groups above 32 accounts o
   the correspondent, and a test covers it.
 - **A false completion**, found by reading. A new incarnation discards unaccepted sends, which may be pages of an answer
   whose `SyncComplete` would still follow. It now drops unfinished answers and starts new exchanges.
+- **Two more silent gaps**, found by reading. "All devices have answered" used a device list that could lack the author, so
+  an answer now states its account's list version. And "all correspondents have answered" is true of notes to oneself,
+  which nobody else has; such conversations now keep their gap.
 - **A stalled repair**, found by reading. "A sync envelope never starts another sync" prevents loops, but left an
   undecryptable answer unrepaired until the daily retry. It now repeats the request at most once a minute or once per
   connection.

@@ -20,6 +20,8 @@ const MAX_HEADER_BYTES_PER_SEND: usize = 1 << 20;
 pub struct PreparedAudience {
     pub account_ids: Arc<[AccountId]>,
     pub megolm: OutboundSession,
+    /// Decrypts everything encrypted since the session was loaded. Exporting one per send would cost a signature each.
+    key: MegolmKey,
     /// Without headers, and without accounts that do not exist.
     recipients: Vec<Recipient>,
     /// The devices that lack the key, by index into `recipients`.
@@ -48,8 +50,13 @@ impl Device {
         let Some(lists) = lists.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
 
         let megolm = OutboundSession::load_or_create(&self.store, &account_ids, self.relay_time_ms)?;
-        let mut audience =
-            PreparedAudience { account_ids, megolm, recipients: Vec::new(), keyless_devices: Vec::new() };
+        let mut audience = PreparedAudience {
+            account_ids,
+            key: megolm.export_key(),
+            megolm,
+            recipients: Vec::new(),
+            keyless_devices: Vec::new(),
+        };
         let mut is_ready = true;
         for list in lists.iter().filter(|list| list.version() > 0) {
             let mut peers = self.list_peers(list);
@@ -70,20 +77,14 @@ impl Device {
         audience: &mut PreparedAudience,
         operations: &[Operation],
     ) -> Result<u64> {
-        let key = audience.megolm.export_key();
-        let recipients = self.attach_key_headers(session, audience, &key)?;
+        let recipients = self.attach_key_headers(session, audience)?;
         let plaintext = OperationBatch { operations: operations.iter().map(Operation::encode).collect() };
         let ciphertext = audience.megolm.encrypt(&plaintext.encode_to_vec());
-        self.queue_send(session, recipients, Some(body::Kind::Megolm(ciphertext)), Some(&key))
+        self.queue_send(session, recipients, Some(body::Kind::Megolm(ciphertext)), Some(&audience.key))
     }
 
     /// Returns the recipients with their key headers. Headers that do not fit go ahead, in sends without a body.
-    fn attach_key_headers(
-        &mut self,
-        session: &mut Session,
-        audience: &mut PreparedAudience,
-        next_key: &MegolmKey,
-    ) -> Result<Vec<Recipient>> {
+    fn attach_key_headers(&mut self, session: &mut Session, audience: &mut PreparedAudience) -> Result<Vec<Recipient>> {
         let mut recipients = audience.recipients.clone();
         if audience.keyless_devices.is_empty() {
             return Ok(recipients);
@@ -94,7 +95,8 @@ impl Device {
             [audience.megolm.id()],
             |row| row.get::<_, Vec<u8>>(0),
         )?;
-        let key = earliest_key.map_or_else(|| next_key.clone(), |key| MegolmKey { key: key.into(), ..*next_key });
+        let key =
+            earliest_key.map_or_else(|| audience.key.clone(), |key| MegolmKey { key: key.into(), ..audience.key });
 
         let mut header_bytes = 0;
         for (index, peers) in std::mem::take(&mut audience.keyless_devices) {

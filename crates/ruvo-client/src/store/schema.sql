@@ -113,6 +113,9 @@ CREATE TABLE gaps (
     caught_up_version INTEGER NOT NULL
 );
 
+-- The conversations with a gap that no device can fill.
+CREATE TABLE unrecoverable_conversations (conversation_id BLOB PRIMARY KEY) WITHOUT ROWID;
+
 -- This device's sync requests. A request's ID is its requested_at.
 CREATE TABLE sync_peers (
     account_id BLOB NOT NULL,

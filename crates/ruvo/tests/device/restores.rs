@@ -14,8 +14,10 @@ fn only_device_restored_from_a_backup_recovers_through_correspondents() {
     let conversation_id = laptop.open_conversation(&friend);
     laptop.send(conversation_id, "before the backup");
     laptop.send_text(conversation_id, "unsent in the backup").unwrap();
+    let notes_id = laptop.open_direct_conversation(laptop.account_id()).unwrap().conversation_id;
     let restored = laptop.copy(&cluster);
 
+    laptop.send(notes_id, "no other copy");
     laptop.send(conversation_id, "sent after the backup");
     let new_conversation_id = laptop.open_conversation(&new_friend);
     laptop.send(new_conversation_id, "to a new correspondent");
@@ -36,6 +38,7 @@ fn only_device_restored_from_a_backup_recovers_through_correspondents() {
     ];
     assert_converged(&[&restored, &friend], conversation_id, &texts);
     assert_converged(&[&restored, &new_friend], new_conversation_id, &["to a new correspondent"]);
+    assert!(restored.has_gap(notes_id));
 }
 
 #[test]

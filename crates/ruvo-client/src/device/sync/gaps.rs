@@ -63,10 +63,14 @@ pub struct GapView {
     account_ids: BTreeSet<AccountId>,
     /// If the own account has a gap, the correspondents that have supplied its operations.
     own_gap_suppliers: Option<BTreeSet<AccountId>>,
+    unrecoverable_conversations: BTreeSet<ConversationId>,
 }
 
 impl GapView {
     pub fn affects_conversation(&self, history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {
+        if self.unrecoverable_conversations.contains(&id) {
+            return Ok(true);
+        }
         for &account_id in &self.account_ids {
             if history.is_shared(id, account_id)? {
                 return Ok(true);
@@ -143,8 +147,16 @@ impl Device {
 
     pub(in crate::device) fn load_gap_view(&self) -> Result<GapView> {
         let own_account_id = self.account_id();
-        let mut view =
-            GapView { own_account_id, account_ids: self.list_other_gap_accounts()?, own_gap_suppliers: None };
+        let mut view = GapView {
+            own_account_id,
+            account_ids: self.list_other_gap_accounts()?,
+            own_gap_suppliers: None,
+            unrecoverable_conversations: self.store.query_all(
+                "SELECT conversation_id FROM unrecoverable_conversations",
+                (),
+                |row| row.get(0).map(ConversationId),
+            )?,
+        };
         if let Some(gap) = self.find_own_gap()? {
             let peers = load_peers(&self.store)?;
             let account_ids = peers.keys().map(|address| address.account_id);
@@ -155,7 +167,7 @@ impl Device {
     }
 
     /// Returns what a device of `account_id` is told about this device's gaps.
-    pub(super) fn report_gaps(&self, account_id: AccountId) -> Result<ReportedGaps> {
+    pub(super) fn report_gaps(&mut self, account_id: AccountId) -> Result<ReportedGaps> {
         let own_account_id = self.account_id();
         // The own account's gap no longer concerns a correspondent that has supplied its part, however long others take.
         let is_own_gap_relevant = match self.find_own_gap()? {
@@ -169,7 +181,8 @@ impl Device {
             if is_own_gap_relevant { self.progress.own_gap } else { OwnGap::default() };
         let is_truncated = account_ids.len() > MAX_REPORTED_GAP_COUNT;
         let account_ids = account_ids.into_iter().take(MAX_REPORTED_GAP_COUNT).map(AccountId::to_bytes).collect();
-        Ok(ReportedGaps { account_ids, is_unbounded: is_unbounded || is_truncated, is_restored })
+        let device_list_version = self.directory.load_list(&self.store, own_account_id)?.version();
+        Ok(ReportedGaps { account_ids, is_unbounded: is_unbounded || is_truncated, is_restored, device_list_version })
     }
 
     pub(super) fn load_gaps(&self) -> Result<Vec<Gap>> {
@@ -179,6 +192,18 @@ impl Device {
     pub(super) fn find_own_gap(&self) -> Result<Option<Gap>> {
         let sql = "SELECT account_id, opened_at, caught_up_version FROM gaps WHERE account_id = ?";
         self.store.query_optional(sql, [self.account_id().0], read_gap)
+    }
+
+    /// Records that what a lost or restored device wrote in conversations without another member is gone.
+    pub(super) fn mark_unrecoverable_conversations(&mut self) -> Result<()> {
+        for summary in self.history.run(&self.store, |history| history.list_conversations())? {
+            let members = self.history.run(&self.store, |history| history.list_members(summary.id))?;
+            if members.iter().all(|member| member.account_id == self.account_id()) {
+                self.store
+                    .execute("REPLACE INTO unrecoverable_conversations (conversation_id) VALUES (?)", [summary.id.0])?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn close_gap(&mut self, gap: Gap) -> Result<()> {

@@ -125,6 +125,9 @@ impl Device {
         let is_supplied = is_answered
             && !self.progress.is_recovery_record_stale
             && (!may_have_lost_author || is_supplied_by_correspondents);
+        if is_supplied && may_have_lost_author && !has_complete_answer {
+            self.mark_unrecoverable_conversations()?;
+        }
         if has_complete_answer || is_supplied { self.close_gap(gap) } else { Ok(()) }
     }
 
@@ -144,6 +147,10 @@ impl Device {
 
     /// Whether another account's gap is supplied: by one device that has everything, or by each device that wrote.
     fn is_gap_supplied(&mut self, gap: Gap, peers: &Peers, asks_other_accounts: bool) -> Result<bool> {
+        // An answer may reveal devices that the stored list lacks. Lookups of the list wait until it has them.
+        for peer in gap.list_answers(peers, gap.account_id) {
+            self.directory.resolve_list(&self.store, gap.account_id, peer.reported_gaps.device_list_version)?;
+        }
         Ok(gap.has_complete_answer(peers, self.account_id())
             || (asks_other_accounts
                 && self.resolve_peers(gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices))
