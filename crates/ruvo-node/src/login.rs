@@ -133,14 +133,16 @@ impl Node {
                     Error::new(ErrorCode::Unauthenticated, format!("device {device} is not in the device list")).into()
                 });
             };
-            pending.verify(&listed_device.signing_key)?;
-            if (listed_device.sends.incarnation, listed_device.sends.epoch) != (incarnation, epoch) {
+            let has_incarnation = (listed_device.sends.incarnation, listed_device.sends.epoch) == (incarnation, epoch);
+            welcome.send_state = Some(listed_device.sends.build_ack(|_| true));
+            let (signing_key, one_time_key_count) = shard.read_login_keys(device, incarnation)?;
+            pending.verify(&signing_key)?;
+            if !has_incarnation {
                 let start = StartIncarnation { replaced_incarnation: pending.login.replaced_incarnation };
                 self.send_login_request(connection_id, shard_request::Kind::StartIncarnation(start));
                 return Ok(());
             }
-            welcome.send_state = Some(listed_device.sends.build_ack(|_| true));
-            welcome.one_time_key_count = shard.count_one_time_keys(device, incarnation)? as u32;
+            welcome.one_time_key_count = one_time_key_count as u32;
         }
 
         let subscribe = pending.login.subscribe.take();

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::{Bytes, BytesMut};
 use prost::encoding::{self, WireType};
 use ruvo_protocol::NodeId;
-use ruvo_protocol::wire::{Envelope, ServerMessage, server_message};
+use ruvo_protocol::wire::{ServerMessage, server_message};
+use ruvo_shard::EnvelopeView;
 
 use crate::effect::{ConnectionId, Effect};
 use crate::peer_wire::{PeerMessage, peer_message};
@@ -71,8 +72,8 @@ impl Output {
     }
 
     /// Adds an envelope to the next `Deliver`, and returns the size of its envelopes.
-    pub fn write_envelope(&mut self, envelope: &Envelope) -> usize {
-        encoding::message::encode(DELIVER_ENVELOPES_TAG, envelope, &mut self.envelopes);
+    pub fn write_envelope(&mut self, envelope: EnvelopeView<'_>) -> usize {
+        envelope.encode_field(DELIVER_ENVELOPES_TAG, &mut self.envelopes);
         self.envelopes.len()
     }
 
@@ -109,16 +110,21 @@ impl Output {
 #[cfg(test)]
 mod tests {
     use prost::Message;
-    use ruvo_protocol::wire::{Deliver, ServerFrame};
+    use ruvo_protocol::wire::{Deliver, Envelope, ServerFrame};
 
     use super::*;
 
     #[test]
-    fn deliver_equals_the_generated_encoding() {
-        let envelope = Envelope { body: vec![7; 300].into(), sender_device_index: 2, ..Envelope::default() };
+    fn deliver_decodes_to_its_envelopes() {
+        let envelope = Envelope {
+            body: vec![7; 300].into(),
+            sender_device_index: 2,
+            sender_account_id: vec![1; 16].into(),
+            header: "header".into(),
+        };
         let mut output = Output::new(NodeId(0));
-        output.write_envelope(&envelope);
-        output.write_envelope(&envelope);
+        output.write_envelope((&envelope).into());
+        output.write_envelope((&envelope).into());
         output.finish_deliver(1_000);
         output.finish_device_frame(ConnectionId(1));
 
@@ -126,6 +132,6 @@ mod tests {
         let expected =
             ServerFrame { messages: vec![ServerMessage { kind: Some(server_message::Kind::Deliver(deliver)) }] };
         let Some(Effect::SendToDevice { frame, .. }) = output.effects.pop_front() else { panic!("no frame") };
-        assert_eq!(frame, expected.encode_to_vec());
+        assert_eq!(ServerFrame::decode(frame), Ok(expected));
     }
 }

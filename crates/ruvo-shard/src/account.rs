@@ -1,39 +1,32 @@
 //! The in-memory state of an account and its devices.
 
 use bytes::Bytes;
-use ruvo_protocol::wire::{Envelope, Recipient, RecipientResult, SendAck, SendResult};
+use ruvo_protocol::wire::{Recipient, RecipientResult, SendAck, SendResult};
 use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_storage::StorageError;
+use smallvec::SmallVec;
 
-use crate::format::{AccountRecord, DeviceRecord, MailboxRecord, SendState};
-use crate::mailbox::{DatedEnvelope, Mailbox};
+use crate::envelope_log::EnvelopeLog;
+use crate::format::{AccountRecord, DeviceRecord, SendState};
+use crate::mailbox::{LoggedOperation, Mailbox};
 
 /// What sends and deliveries need to know of an account.
+#[derive(Default)]
 pub struct Account {
     pub(crate) device_list_version: u32,
     pub(crate) outbox_bytes: u64,
-    /// The active devices, in index order.
-    pub(crate) devices: Vec<Device>,
+    /// The active devices, in index order. They are inline, which saves a cache miss per append.
+    pub(crate) devices: SmallVec<[Device; 3]>,
 }
 
 /// An active device.
 pub struct Device {
     /// The device within its account.
     pub index: DeviceIndex,
-    /// The Ed25519 key that verifies its logins.
-    pub signing_key: [u8; 32],
     /// Its current incarnation and that incarnation's sends.
-    pub sends: SendState,
+    pub sends: Box<SendState>,
     /// Its envelopes.
     pub mailbox: Mailbox,
-}
-
-/// An operation that is being appended to mailboxes.
-pub struct Operation<'a> {
-    pub sender_account_id: &'a Bytes,
-    pub sender_device_index: u32,
-    pub body: &'a Bytes,
-    pub period: u64,
 }
 
 impl Account {
@@ -56,49 +49,44 @@ impl Account {
         self.devices.iter_mut().find(|device| device.index == index)
     }
 
-    /// Appends `operation` to the mailboxes that `recipient` addresses, and returns their number.
-    pub(crate) fn append_operation(&mut self, operation: &Operation<'_>, recipient: &Recipient) -> usize {
-        let is_sender_account = recipient.account_id == operation.sender_account_id;
-        let mut envelope_count = 0;
-        for device in &mut self.devices {
+    /// Appends `operation` to the mailboxes that `recipient` addresses, except that of `sender_device_index`, and
+    /// returns whether there are any.
+    pub(crate) fn append_operation(
+        &mut self,
+        log: &mut EnvelopeLog,
+        operation: LoggedOperation,
+        recipient: &Recipient,
+        sender_device_index: Option<u32>,
+    ) -> bool {
+        let mut is_extended = false;
+        for device in self.devices.iter_mut().filter(|device| Some(device.index.0) != sender_device_index) {
             let header = recipient.headers.iter().find(|header| header.device_index == device.index.0);
-            if (is_sender_account && device.index.0 == operation.sender_device_index)
-                || (recipient.explicit_devices && header.is_none())
-            {
-                continue;
+            if header.is_some() || !recipient.explicit_devices {
+                device.mailbox.append(log, operation, header.map_or(&[], |header| &header.header));
+                is_extended = true;
             }
-            let envelope = Envelope {
-                sender_account_id: operation.sender_account_id.clone(),
-                sender_device_index: operation.sender_device_index,
-                body: operation.body.clone(),
-                header: header.map_or_else(Bytes::new, |header| header.header.clone()),
-            };
-            device.mailbox.append(DatedEnvelope { envelope, period: operation.period });
-            envelope_count += 1;
         }
-        envelope_count
+        is_extended
     }
 
     pub(crate) fn from_record(account_id: AccountId, record: AccountRecord) -> Result<Self, StorageError> {
         let parse_device = |record: DeviceRecord| {
-            let mut sends = record.sends?;
+            let mut sends = Box::new(record.sends?);
             sends.results = sends.results.iter().map(copy_result).collect();
-            let signing_key = record.signing_key[..].try_into().ok()?;
             let mailbox = Mailbox::new(record.mailbox?);
-            Some(Device { index: DeviceIndex(record.device_index), signing_key, sends, mailbox })
+            Some(Device { index: DeviceIndex(record.device_index), sends, mailbox })
         };
         let devices: Option<_> = record.devices.into_iter().map(parse_device).collect();
         let devices = devices.ok_or_else(|| StorageError::corrupt(format!("account {account_id} is malformed")))?;
         Ok(Self { device_list_version: record.device_list_version, outbox_bytes: record.outbox_bytes, devices })
     }
 
-    /// Returns the record, in which each mailbox has only its `last_sequence` so far.
+    /// Returns the record, without the mailboxes.
     pub(crate) fn to_record(&self) -> AccountRecord {
         let build_device_record = |device: &Device| DeviceRecord {
             device_index: device.index.0,
-            signing_key: Bytes::copy_from_slice(&device.signing_key),
-            sends: Some(device.sends.clone()),
-            mailbox: Some(MailboxRecord { last_sequence: device.mailbox.last_sequence(), ..MailboxRecord::default() }),
+            sends: Some(SendState::clone(&device.sends)),
+            mailbox: None,
         };
         let devices = self.devices.iter().map(build_device_record).collect();
         AccountRecord { device_list_version: self.device_list_version, outbox_bytes: self.outbox_bytes, devices }

@@ -12,10 +12,11 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
 use crate::FORMAT_VERSION;
-use crate::chunk::{delete_chunks, write_chunk_changes};
+use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
+use crate::envelope_log::EnvelopeLog;
 use crate::format::{AccountRecord, ShardRecord};
 use crate::keys::Table;
-use crate::mailbox::ChunkChanges;
+use crate::mailbox::Tail;
 use crate::reclamation::reclaim_expired;
 use crate::record_overlay::RecordChanges;
 use crate::shard::Shard;
@@ -28,6 +29,10 @@ const ACCOUNT_BYTES: usize = 512;
 pub struct CheckpointProgress {
     captured: Option<CheckpointWrite>,
     account_ids: Vec<AccountId>,
+    /// The captured mailboxes, in the order of the captured accounts and their devices.
+    tails: Vec<Tail>,
+    /// The blocks of the envelope log that the checkpoint covers.
+    block_count: usize,
     /// The memory that completing the checkpoint frees.
     bytes: usize,
     /// Set by the write if it left expired data in the store.
@@ -39,6 +44,7 @@ pub struct CheckpointWrite {
     shard: ShardRecord,
     accounts: Vec<(AccountId, AccountRecord)>,
     chunks: Vec<(DeviceAddress, ChunkChanges)>,
+    envelope_log: EnvelopeLog,
     revoked_devices: Vec<DeviceAddress>,
     records: Arc<RecordChanges>,
     outbox: RecordChanges,
@@ -46,9 +52,12 @@ pub struct CheckpointWrite {
 }
 
 impl Shard {
-    /// An estimate of the memory that the next checkpoint would free.
+    /// An estimate of the memory that the next checkpoint would free; 0 only if there is nothing to write.
     pub fn modified_bytes(&self) -> usize {
-        self.unstored_bytes + self.accounts.modified_count() * ACCOUNT_BYTES
+        usize::from(self.is_modified)
+            + self.envelope_log.count_bytes(self.checkpoint.block_count)
+            + self.records.written_bytes()
+            + self.accounts.modified_count() * ACCOUNT_BYTES
     }
 
     /// An estimate of the memory that the checkpoint in progress will free.
@@ -64,10 +73,17 @@ impl Shard {
     /// Captures the state after the last applied entry.
     pub fn begin_checkpoint(&mut self) {
         self.checkpoint.bytes = self.modified_bytes();
-        self.unstored_bytes = 0;
+        self.is_modified = false;
+        let envelope_log;
+        (envelope_log, self.checkpoint.block_count) = self.envelope_log.seal();
         let mut account_ids = self.accounts.begin_checkpoint();
         account_ids.sort_unstable();
-        let accounts = account_ids.iter().map(|&id| (id, self.accounts.get_for_checkpoint(id).to_record())).collect();
+        let capture_account = |&account_id| {
+            let account = self.accounts.get_for_checkpoint(account_id);
+            self.checkpoint.tails.extend(account.devices.iter_mut().map(|device| device.mailbox.begin_checkpoint()));
+            (account_id, account.to_record())
+        };
+        let accounts = account_ids.iter().map(capture_account).collect();
         self.checkpoint.account_ids = account_ids;
         let (progress, outbox) = self.outbox.begin_checkpoint();
         let shard = ShardRecord {
@@ -82,6 +98,7 @@ impl Shard {
             shard,
             accounts,
             chunks: Vec::new(),
+            envelope_log,
             revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
             records: self.records.begin_checkpoint(),
             outbox,
@@ -93,9 +110,10 @@ impl Shard {
     pub fn prepare_checkpoint_write(&mut self) -> CheckpointWrite {
         let mut write = self.checkpoint.captured.take().expect("begin_checkpoint precedes prepare_checkpoint_write");
         let expired_period = write.shard.retention.as_ref().map_or(0, |retention| retention.expired_period);
+        let mut tails = std::mem::take(&mut self.checkpoint.tails).into_iter();
         for &mut (account_id, ref mut record) in &mut write.accounts {
             let account = self.accounts.get_for_checkpoint(account_id);
-            for device_record in &mut record.devices {
+            for (device_record, tail) in record.devices.iter_mut().zip(&mut tails) {
                 let address = DeviceAddress { account_id, device_index: DeviceIndex(device_record.device_index) };
                 let mailbox = match account.find_device_mut(address.device_index) {
                     Some(device) => &mut device.mailbox,
@@ -104,10 +122,9 @@ impl Shard {
                         &mut revoked.expect("a captured device is active or was revoked since").1
                     }
                 };
-                let captured = device_record.mailbox.get_or_insert_default();
-                let (mailbox_record, changes) = mailbox.plan_checkpoint(captured.last_sequence, expired_period);
-                *captured = mailbox_record;
-                if changes.trimmed_ends.is_some() || !changes.envelopes.is_empty() {
+                let (mailbox_record, changes) = mailbox.plan_checkpoint(tail, expired_period);
+                device_record.mailbox = Some(mailbox_record);
+                if changes.trimmed_ends.is_some() || changes.envelope_count > 0 {
                     write.chunks.push((address, changes));
                 }
             }
@@ -122,6 +139,7 @@ impl Shard {
                 device.mailbox.complete_checkpoint();
             }
         }
+        self.envelope_log.release_blocks(std::mem::take(&mut self.checkpoint.block_count));
         self.checkpoint.bytes = 0;
         self.accounts.complete_checkpoint();
         self.records.complete_checkpoint();
@@ -139,9 +157,7 @@ impl CheckpointWrite {
         for (account_id, record) in self.accounts {
             writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
         }
-        for (device, changes) in self.chunks {
-            write_chunk_changes(state, writer, device, changes)?;
-        }
+        write_chunk_changes(state, writer, &self.envelope_log, self.chunks)?;
         for device in self.revoked_devices {
             delete_chunks(state, writer, device, 0..=u64::MAX)?;
         }

@@ -4,19 +4,33 @@ use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
-use prost::Message;
 use ruvo_protocol::DeviceAddress;
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
+use crate::envelope_log::{EnvelopeLog, LogAddress};
 use crate::format::Chunk;
 use crate::keys::{build_chunk_key, build_mailbox_expiry_key, decode_value, parse_chunk_sequence};
-use crate::mailbox::{ChunkChanges, DatedEnvelope};
 
 /// A chunk ends with the envelope that reaches this size.
-const CHUNK_BYTES: u64 = 64 << 10;
+pub const CHUNK_BYTES: u64 = 64 << 10;
 /// The senders that `ResyncRequired` lists.
 const MAX_EXPIRED_SENDER_COUNT: usize = 10_000;
+
+const CHUNK_ENVELOPES_TAG: u32 = 1;
+const CHUNK_PERIODS_TAG: u32 = 2;
+
+/// What a checkpoint changes in the chunks of one mailbox.
+pub struct ChunkChanges {
+    /// The chunks that end in this range are trimmed.
+    pub trimmed_ends: Option<RangeInclusive<u64>>,
+    /// The new envelopes, which end at `last_address` and `last_sequence`.
+    pub envelope_count: u64,
+    pub last_address: LogAddress,
+    pub last_sequence: u64,
+    /// Whether the mailbox needs an entry in the expiry index, as no remaining chunk is sure to have one.
+    pub needs_expiry_entry: bool,
+}
 
 /// The accounts that sent a run of expired envelopes.
 #[derive(Default)]
@@ -46,16 +60,6 @@ impl ExpiredSenders {
         let expired_sender_ids = self.account_ids.into_iter().collect();
         Chunk { expired_sender_ids, expired_senders_incomplete: self.is_incomplete, ..Chunk::default() }
     }
-}
-
-/// Returns how many of `envelopes` the first chunk holds.
-pub fn count_first_chunk(envelopes: &[DatedEnvelope]) -> usize {
-    let mut chunk_bytes = 0;
-    let last_index = envelopes.iter().position(|dated| {
-        chunk_bytes += dated.envelope.credit_bytes();
-        chunk_bytes >= CHUNK_BYTES
-    });
-    last_index.map_or(envelopes.len(), |index| index + 1)
 }
 
 /// Visits each chunk of `device` that ends at or after `first_end`, with its last sequence and its encoded size.
@@ -97,26 +101,38 @@ pub fn delete_chunks(
     })
 }
 
+/// Applies the `changes` of each mailbox, whose new envelopes are in `log`.
 pub fn write_chunk_changes(
     state: &StateReader,
     writer: &mut StateWriter,
-    device: DeviceAddress,
-    changes: ChunkChanges,
+    log: &EnvelopeLog,
+    changes: Vec<(DeviceAddress, ChunkChanges)>,
 ) -> Result<(), StorageError> {
-    if let Some(ends) = changes.trimmed_ends {
-        delete_chunks(state, writer, device, ends)?;
-    }
-    let mut needs_expiry_entry = changes.needs_expiry_entry;
-    let mut remaining = changes.envelopes.into_iter();
-    while remaining.len() > 0 {
-        let envelope_count = count_first_chunk(remaining.as_slice());
-        let (envelopes, periods): (Vec<_>, Vec<_>) =
-            remaining.by_ref().take(envelope_count).map(|dated| (dated.envelope, dated.period)).unzip();
-        if std::mem::take(&mut needs_expiry_entry) {
-            writer.put(&build_mailbox_expiry_key(periods[envelope_count - 1], device), Bytes::new());
+    let (mut addresses, mut periods, mut chunk) = (Vec::new(), Vec::new(), Vec::new());
+    for (device, mut changes) in changes {
+        if let Some(ends) = changes.trimmed_ends {
+            delete_chunks(state, writer, device, ends)?;
         }
-        let key = build_chunk_key(device, changes.last_sequence - remaining.len() as u64);
-        writer.put(&key, Chunk { envelopes, periods, ..Chunk::default() }.encode_to_vec());
+        addresses.extend(log.walk_back(changes.last_address, changes.envelope_count));
+        let mut chunk_credit_bytes = 0;
+        while let Some(address) = addresses.pop() {
+            let (envelope, period) = log.read_envelope(address);
+            envelope.encode_field(CHUNK_ENVELOPES_TAG, &mut chunk);
+            periods.push(period);
+            chunk_credit_bytes += envelope.credit_bytes();
+            if chunk_credit_bytes < CHUNK_BYTES && !addresses.is_empty() {
+                continue;
+            }
+            prost::encoding::uint64::encode_packed(CHUNK_PERIODS_TAG, &periods, &mut chunk);
+            let key = build_chunk_key(device, changes.last_sequence - addresses.len() as u64);
+            writer.put(&key, Bytes::copy_from_slice(&chunk));
+            if std::mem::take(&mut changes.needs_expiry_entry) {
+                writer.put(&build_mailbox_expiry_key(period, device), Bytes::new());
+            }
+            chunk.clear();
+            periods.clear();
+            chunk_credit_bytes = 0;
+        }
     }
     Ok(())
 }

@@ -5,7 +5,8 @@ use ruvo_protocol::wire::RecipientResult;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId};
 use ruvo_storage::StorageError;
 
-use crate::account::{Operation, copy_recipient_result};
+use crate::account::copy_recipient_result;
+use crate::envelope_log::EnvelopeView;
 use crate::format::{BatchHeader, ForwardAck, ForwardBatch, ForwardItem, ItemResult};
 use crate::outbox::PendingOperation;
 use crate::partition::parse_shard_hash;
@@ -59,13 +60,13 @@ impl Shard {
             let recipients = if self.watermarks.is_applied(sender_hash, header.source_epoch, item.position) {
                 self.recompute_results(item)?
             } else {
-                let operation = Operation {
+                let operation = EnvelopeView {
                     sender_account_id: &item.sender_account_id,
                     sender_device_index: item.sender_device_index,
                     body: &item.body,
-                    period: self.retention.assign_period(),
+                    header: &[],
                 };
-                self.append_operation(&operation, &item.recipients)?
+                self.append_operation(operation, &item.recipients)?
             };
             if !recipients.is_empty() {
                 results.push(ItemResult { position: item.position, recipients });

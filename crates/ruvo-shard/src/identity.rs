@@ -9,10 +9,10 @@ use ruvo_storage::StorageError;
 use crate::account::{Account, Device};
 use crate::format::shard_request::Kind;
 use crate::format::{
-    DeviceListRecord, ExpiringRecord, MailboxRecord, Origin, PrekeyRecord, RedeemToken, SendState, ShardRequest,
+    DeviceListRecord, ExpiringRecord, KeyRecord, MailboxRecord, Origin, RedeemToken, SendState, ShardRequest,
     StoreLinkRecord,
 };
-use crate::keys::{Table, build_prekeys_key, build_record_expiry_key};
+use crate::keys::{Table, build_device_keys_key, build_record_expiry_key};
 use crate::mailbox::Mailbox;
 use crate::partition::parse_shard_hash;
 use crate::shard::{Shard, ShardEvent};
@@ -71,9 +71,13 @@ impl Shard {
         Ok(self.read_device_list(account_id)?.1.recovery_key().copied())
     }
 
-    /// Returns the number of one-time keys that `device` has published in `incarnation` and that are unclaimed.
-    pub fn count_one_time_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<usize, StorageError> {
-        Ok(self.read_prekeys(device, incarnation)?.one_time_keys.len())
+    /// Returns the key that verifies the logins of the active `device`, and its unclaimed one-time keys in `incarnation`.
+    pub fn read_login_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<([u8; 32], usize), StorageError> {
+        let record = self.read_keys(device, incarnation)?;
+        let signing_key = record.signing_key[..].try_into();
+        let signing_key =
+            signing_key.map_err(|_| StorageError::corrupt(format!("device {device} has no signing key")))?;
+        Ok((signing_key, record.one_time_keys.len()))
     }
 
     pub(crate) fn execute_request(&mut self, request: ShardRequest) -> Result<Response, StorageError> {
@@ -173,22 +177,24 @@ impl Shard {
         self.records.put(Table::DeviceList.build_account_key(account_id), &record);
 
         if list.version() == 1 {
-            self.accounts.create(account_id, Account { device_list_version: 0, outbox_bytes: 0, devices: Vec::new() });
+            self.accounts.create(account_id, Account::default());
         }
         let account = self.accounts.modify(account_id).map_err(Storage)?.expect("an account with a device list exists");
         account.device_list_version = list.version();
-        let is_revoked = |device: &mut Device| list.find_device(device.index).is_some_and(|listed| listed.revoked);
-        for revoked in account.devices.extract_if(.., is_revoked) {
+        let is_revoked = |device: &Device| list.find_device(device.index).is_some_and(|listed| listed.revoked);
+        if let Some(index) = account.devices.iter().position(is_revoked) {
+            let revoked = account.devices.remove(index);
             let device = DeviceAddress { account_id, device_index: revoked.index };
-            self.records.delete(build_prekeys_key(device));
+            self.records.delete(build_device_keys_key(device));
             self.revoked_mailboxes.push((device, revoked.mailbox));
         }
         if let Some(&ruvo_protocol::Device { index, signing_key, .. }) = added_device {
             let mailbox = Mailbox::new(MailboxRecord { created_epoch: self.epoch, ..MailboxRecord::default() });
             account.devices.reserve_exact(1);
-            account.devices.push(Device { index, signing_key, sends: SendState::default(), mailbox });
-            let key = build_prekeys_key(DeviceAddress { account_id, device_index: index });
-            self.records.put(key, &PrekeyRecord { fallback_key, ..PrekeyRecord::default() });
+            account.devices.push(Device { index, sends: Box::default(), mailbox });
+            let key = build_device_keys_key(DeviceAddress { account_id, device_index: index });
+            let signing_key = Bytes::copy_from_slice(&signing_key);
+            self.records.put(key, &KeyRecord { signing_key, fallback_key, ..KeyRecord::default() });
         }
         self.events.push(ShardEvent::DevicesChanged { account_id });
         Ok(())
@@ -203,20 +209,20 @@ impl Shard {
             if sends.incarnation != 0 && sends.incarnation != replaced && sends.epoch == self.epoch {
                 return Err(build_superseded_error(sends.incarnation).into());
             }
-            *sends = SendState { incarnation, ..SendState::default() };
+            **sends = SendState { incarnation, ..SendState::default() };
             self.events.push(ShardEvent::DevicesChanged { account_id: address.account_id });
         }
         sends.epoch = self.epoch;
         Ok(())
     }
 
-    /// Reads the prekeys of `device`, without one-time keys from another incarnation or epoch.
-    fn read_prekeys(&self, device: DeviceAddress, incarnation: u64) -> Result<PrekeyRecord, StorageError> {
-        let record: PrekeyRecord = self.records.get(&build_prekeys_key(device))?.unwrap_or_default();
+    /// Reads the keys of `device`, without one-time keys from another incarnation or epoch.
+    fn read_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<KeyRecord, StorageError> {
+        let record: KeyRecord = self.records.get(&build_device_keys_key(device))?.unwrap_or_default();
         if (record.incarnation, record.epoch) == (incarnation, self.epoch) {
             return Ok(record);
         }
-        Ok(PrekeyRecord { incarnation, epoch: self.epoch, fallback_key: record.fallback_key, ..Default::default() })
+        Ok(KeyRecord { incarnation, epoch: self.epoch, publication_sequence: 0, one_time_keys: Vec::new(), ..record })
     }
 
     /// Returns the device's incarnation and the epoch of its last login.
@@ -241,13 +247,13 @@ impl Shard {
         if login_epoch != self.epoch {
             return Err(Error::new(ErrorCode::Unavailable, "the shard's epoch changed since the login").into());
         }
-        let mut record = self.read_prekeys(device, incarnation).map_err(Storage)?;
+        let mut record = self.read_keys(device, incarnation).map_err(Storage)?;
         if request.publication_sequence > record.publication_sequence {
             record.publication_sequence = request.publication_sequence;
             record.one_time_keys.extend(request.one_time_keys);
             record.one_time_keys.drain(..record.one_time_keys.len().saturating_sub(MAX_ONE_TIME_KEY_COUNT));
             record.fallback_key = request.fallback_key.or(record.fallback_key);
-            self.records.put(build_prekeys_key(device), &record);
+            self.records.put(build_device_keys_key(device), &record);
         }
         Ok(())
     }
@@ -259,11 +265,11 @@ impl Shard {
         for &device_index in &request.device_indexes {
             let device = DeviceAddress { account_id, device_index: DeviceIndex(device_index) };
             let Some((incarnation, _)) = self.find_incarnation(device).map_err(Storage)? else { continue };
-            let mut record = self.read_prekeys(device, incarnation).map_err(Storage)?;
+            let mut record = self.read_keys(device, incarnation).map_err(Storage)?;
             let is_fallback = record.one_time_keys.is_empty();
             let prekey = if is_fallback { record.fallback_key.clone() } else { Some(record.one_time_keys.remove(0)) };
             if !is_fallback {
-                self.records.put(build_prekeys_key(device), &record);
+                self.records.put(build_device_keys_key(device), &record);
             }
             prekeys.push(wire::ClaimedPrekey { device_index, prekey, is_fallback });
         }

@@ -17,8 +17,8 @@ pub enum Table {
     Outbox = 4,
     /// Account: `DeviceListRecord`.
     DeviceList = 5,
-    /// Account, device index: `PrekeyRecord`.
-    Prekeys = 6,
+    /// Account, device index: `KeyRecord`.
+    Keys = 6,
     /// Account: the opaque recovery record.
     Recovery = 7,
     /// Link ID: `ExpiringRecord`.
@@ -48,8 +48,8 @@ impl Table {
     }
 }
 
-pub fn build_prekeys_key(device: DeviceAddress) -> Vec<u8> {
-    Table::Prekeys.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes()])
+pub fn build_device_keys_key(device: DeviceAddress) -> Vec<u8> {
+    Table::Keys.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes()])
 }
 
 pub fn build_chunk_key(device: DeviceAddress, last_sequence: u64) -> Vec<u8> {

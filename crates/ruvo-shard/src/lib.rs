@@ -8,6 +8,7 @@ mod account;
 mod account_cache;
 mod checkpoint;
 mod chunk;
+mod envelope_log;
 mod forwards;
 mod identity;
 mod keys;
@@ -24,6 +25,7 @@ mod watermarks;
 
 pub use account::{Account, Device};
 pub use checkpoint::CheckpointWrite;
+pub use envelope_log::EnvelopeView;
 pub use identity::{build_revoked_error, build_superseded_error, build_unknown_account_error};
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};

@@ -1,43 +1,44 @@
 //! One device's queue of envelopes.
 
-use std::collections::VecDeque;
-
-use ruvo_protocol::wire::Envelope;
-
+use crate::chunk::{CHUNK_BYTES, ChunkChanges};
+use crate::envelope_log::{EnvelopeLog, LogAddress};
 use crate::format::MailboxRecord;
 
-/// An envelope and the period with which it expires.
-#[derive(Clone)]
-pub struct DatedEnvelope {
-    pub envelope: Envelope,
-    pub period: u64,
-}
-
-/// The envelopes above `trimmed_sequence` through `last_sequence`. The latest are in memory, the others in chunks.
+/// The envelopes above `trimmed_sequence` through `last_sequence`. The latest are in the shard's envelope log, and the
+/// others in chunks.
 pub struct Mailbox {
+    tail: Tail,
     trimmed_sequence: u64,
-    last_sequence: u64,
-    /// Ends at `last_sequence`.
-    recent_envelopes: VecDeque<DatedEnvelope>,
+    /// The highest sequence that is not in the envelope log.
+    released_sequence: u64,
     /// What the store holds once the checkpoint being written, if any, completes.
     stored: MailboxRecord,
 }
 
-/// What a checkpoint changes in the chunks of one mailbox.
-pub struct ChunkChanges {
-    /// The chunks that end in this range are trimmed.
-    pub trimmed_ends: Option<std::ops::RangeInclusive<u64>>,
-    /// New envelopes, which end at `last_sequence`.
-    pub envelopes: Vec<DatedEnvelope>,
-    pub last_sequence: u64,
-    /// Whether the mailbox needs an entry in the expiry index, as no remaining chunk is sure to have one.
-    pub needs_expiry_entry: bool,
+/// The end of a mailbox.
+#[derive(Clone, Copy, Default)]
+pub struct Tail {
+    sequence: u64,
+    address: LogAddress,
+    period: u64,
+    /// The size of the envelopes since the last checkpoint began.
+    recent_bytes: u64,
+}
+
+/// An operation in the envelope log.
+#[derive(Clone, Copy)]
+pub struct LoggedOperation {
+    pub address: LogAddress,
+    pub period: u64,
+    /// The credit of an envelope without a header.
+    pub credit_bytes: u64,
 }
 
 impl Mailbox {
     pub(crate) fn new(stored: MailboxRecord) -> Self {
         let MailboxRecord { trimmed_sequence, last_sequence, .. } = stored;
-        Self { trimmed_sequence, last_sequence, recent_envelopes: VecDeque::new(), stored }
+        let tail = Tail { sequence: last_sequence, ..Tail::default() };
+        Self { tail, trimmed_sequence, released_sequence: last_sequence, stored }
     }
 
     /// The highest acknowledged sequence.
@@ -47,39 +48,52 @@ impl Mailbox {
 
     /// The sequence of the last envelope ever appended.
     pub fn last_sequence(&self) -> u64 {
-        self.last_sequence
+        self.tail.sequence
+    }
+
+    pub(crate) fn released_sequence(&self) -> u64 {
+        self.released_sequence
     }
 
     pub(crate) fn created_epoch(&self) -> u64 {
         self.stored.created_epoch
     }
 
-    pub(crate) fn append(&mut self, envelope: DatedEnvelope) {
-        self.last_sequence += 1;
-        self.recent_envelopes.push_back(envelope);
+    pub(crate) fn append(&mut self, log: &mut EnvelopeLog, operation: LoggedOperation, header: &[u8]) {
+        self.tail = Tail {
+            sequence: self.tail.sequence + 1,
+            address: log.append_envelope(self.tail.address, operation.address, header),
+            period: operation.period,
+            recent_bytes: self.tail.recent_bytes + operation.credit_bytes + header.len() as u64,
+        };
     }
 
     pub(crate) fn trim(&mut self, sequence: u64) {
         assert!(
-            sequence <= self.last_sequence,
+            sequence <= self.tail.sequence,
             "trim sequence {sequence} exceeds last_sequence {}",
-            self.last_sequence
+            self.tail.sequence
         );
         self.trimmed_sequence = self.trimmed_sequence.max(sequence);
-        self.release_through(sequence);
     }
 
-    /// Returns the envelopes after `sequence`, or `None` if the next one is not in memory.
-    pub(crate) fn iterate_after(&self, sequence: u64) -> Option<impl Iterator<Item = &DatedEnvelope>> {
-        let skipped_count = sequence.checked_sub(self.released_sequence())?;
-        Some(self.recent_envelopes.range(skipped_count as usize..))
+    /// Returns the addresses of the envelopes after `sequence`, newest first. They must all be in `log`.
+    pub(crate) fn walk_back(&self, log: &EnvelopeLog, sequence: u64) -> impl Iterator<Item = LogAddress> {
+        assert!(sequence >= self.released_sequence, "sequence {sequence} precedes the envelope log");
+        log.walk_back(self.tail.address, self.tail.sequence - sequence)
     }
 
-    /// Plans a checkpoint of the mailbox as it was when it ended at `last_sequence`, but with all trims up to now, and
-    /// returns its record. Replaying those trims later has no effect, so the store may have them early.
-    pub(crate) fn plan_checkpoint(&mut self, last_sequence: u64, expired_period: u64) -> (MailboxRecord, ChunkChanges) {
+    pub(crate) fn begin_checkpoint(&mut self) -> Tail {
+        let tail = self.tail;
+        self.tail.recent_bytes = 0;
+        tail
+    }
+
+    /// Plans a checkpoint of the mailbox as it was at `tail`, but with all trims up to now, and returns its record.
+    /// Replaying those trims later has no effect, so the store may have them early.
+    pub(crate) fn plan_checkpoint(&mut self, tail: Tail, expired_period: u64) -> (MailboxRecord, ChunkChanges) {
         let previous = self.stored;
-        let trimmed_sequence = self.trimmed_sequence.min(last_sequence);
+        let trimmed_sequence = self.trimmed_sequence.min(tail.sequence);
         let had_chunks = previous.trimmed_sequence < previous.last_sequence;
         let keeps_chunks = trimmed_sequence < previous.last_sequence;
         let trimmed_ends = if !had_chunks || trimmed_sequence == previous.trimmed_sequence {
@@ -90,33 +104,24 @@ impl Mailbox {
             Some(previous.trimmed_sequence + 1..=trimmed_sequence.min(previous.last_sequence))
         };
 
-        let envelope_count = (last_sequence - trimmed_sequence.max(previous.last_sequence)) as usize;
-        let envelopes: Vec<_> = self.recent_envelopes.range(..envelope_count).cloned().collect();
-        self.stored = MailboxRecord { trimmed_sequence, last_sequence, ..previous };
-        if let Some(last) = envelopes.last() {
-            self.stored.last_period = last.period;
-            self.stored.has_single_chunk =
-                !keeps_chunks && crate::chunk::count_first_chunk(&envelopes) == envelope_count;
+        let envelope_count = tail.sequence - trimmed_sequence.max(previous.last_sequence);
+        self.stored = MailboxRecord { trimmed_sequence, last_sequence: tail.sequence, ..previous };
+        if envelope_count > 0 {
+            self.stored.last_period = tail.period;
+            self.stored.has_single_chunk = !keeps_chunks && tail.recent_bytes < CHUNK_BYTES;
         }
-        let needs_expiry_entry = !keeps_chunks || previous.last_period <= expired_period;
-        (self.stored, ChunkChanges { trimmed_ends, envelopes, last_sequence, needs_expiry_entry })
+        let changes = ChunkChanges {
+            trimmed_ends,
+            envelope_count,
+            last_address: tail.address,
+            last_sequence: tail.sequence,
+            needs_expiry_entry: !keeps_chunks || previous.last_period <= expired_period,
+        };
+        (self.stored, changes)
     }
 
-    /// Frees the envelopes that the completed checkpoint wrote.
+    /// Makes readers use the chunks that the completed checkpoint wrote.
     pub(crate) fn complete_checkpoint(&mut self) {
-        self.release_through(self.stored.last_sequence);
-    }
-
-    /// The highest sequence that is not in memory.
-    fn released_sequence(&self) -> u64 {
-        self.last_sequence - self.recent_envelopes.len() as u64
-    }
-
-    fn release_through(&mut self, sequence: u64) {
-        if sequence == self.last_sequence {
-            self.recent_envelopes = VecDeque::new();
-        } else {
-            self.recent_envelopes.drain(..sequence.saturating_sub(self.released_sequence()) as usize);
-        }
+        self.released_sequence = self.stored.last_sequence;
     }
 }

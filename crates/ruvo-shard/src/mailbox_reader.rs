@@ -2,12 +2,15 @@
 
 use std::ops::ControlFlow;
 
-use ruvo_protocol::wire::{Cursor, Envelope, ResyncReason, ResyncRequired};
+use ruvo_protocol::wire::{Cursor, ResyncReason, ResyncRequired};
 use ruvo_protocol::{ClusterId, DeviceAddress};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
+use smallvec::SmallVec;
 
+use crate::account_cache::AccountCache;
 use crate::chunk::{ExpiredSenders, scan_chunks};
+use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
 use crate::format::Chunk;
 use crate::mailbox::Mailbox;
 use crate::shard::Shard;
@@ -20,6 +23,10 @@ pub struct MailboxReader {
     delivered_sequence: u64,
     /// The expired envelopes after `delivered_sequence` that have been skipped so far.
     gap: Option<Box<Gap>>,
+    /// Addresses in the envelope log from `newest_listed_sequence` downward. The log links backward, so without them a
+    /// reader that is far behind would walk all of it for each frame.
+    listed_addresses: SmallVec<[LogAddress; 2]>,
+    newest_listed_sequence: u64,
 }
 
 #[derive(Default)]
@@ -64,13 +71,20 @@ impl Shard {
         cursor: Option<&Cursor>,
     ) -> Result<Result<MailboxReader, ResyncRequired>, StorageError> {
         let epoch = self.epoch;
-        let mailbox = self.load_mailbox(device)?;
+        let mailbox = load_mailbox(&mut self.accounts, device)?;
         let is_current_epoch = match cursor {
             Some(cursor) => cursor.epoch == epoch && cursor.cluster_id == cluster_id.0[..],
             None => mailbox.created_epoch() == epoch,
         };
         let delivered_sequence = cursor.map_or(0, |cursor| cursor.sequence);
-        let reader = MailboxReader { device, cluster_id, delivered_sequence, gap: None };
+        let reader = MailboxReader {
+            device,
+            cluster_id,
+            delivered_sequence,
+            gap: None,
+            listed_addresses: SmallVec::new(),
+            newest_listed_sequence: 0,
+        };
         let reason = if !is_current_epoch {
             ResyncReason::EpochChanged
         } else if delivered_sequence > mailbox.last_sequence() {
@@ -90,10 +104,10 @@ impl Shard {
         &mut self,
         reader: &mut MailboxReader,
         page: Option<Page>,
-        mut deliver: impl FnMut(&Envelope) -> bool,
+        mut deliver: impl FnMut(EnvelopeView<'_>) -> bool,
     ) -> Result<ReadStatus, StorageError> {
         let (epoch, expired_period) = (self.epoch, self.retention.expired_period);
-        let mailbox = self.load_mailbox(reader.device)?;
+        let mailbox = load_mailbox(&mut self.accounts, reader.device)?;
         // A page was read earlier, so trimming and expiry are checked now.
         if reader.delivered_sequence < mailbox.trimmed_sequence() {
             return Ok(ReadStatus::Resync(reader.build_resync(
@@ -107,12 +121,10 @@ impl Shard {
             flow = reader.visit_page(&page, expired_period, &mut deliver)?;
         }
         if flow.is_continue() {
-            let Some(mut envelopes) = mailbox.iterate_after(reader.next_sequence() - 1) else {
+            if reader.next_sequence() <= mailbox.released_sequence() {
                 return Ok(ReadStatus::PageRequired);
-            };
-            flow = envelopes.try_for_each(|dated| {
-                reader.visit_envelope(&dated.envelope, dated.period <= expired_period, &mut deliver)
-            });
+            }
+            flow = reader.visit_log(mailbox, &self.envelope_log, expired_period, &mut deliver);
         }
         Ok(match reader.gap.take() {
             Some(gap) => ReadStatus::Resync(ResyncRequired {
@@ -129,12 +141,11 @@ impl Shard {
     pub fn prepare_page_read(&self, reader: &MailboxReader, max_bytes: usize) -> PageRead {
         PageRead { state: self.state.clone(), device: reader.device, first_sequence: reader.next_sequence(), max_bytes }
     }
+}
 
-    fn load_mailbox(&mut self, address: DeviceAddress) -> Result<&Mailbox, StorageError> {
-        let device =
-            self.accounts.get(address.account_id)?.and_then(|account| account.find_device(address.device_index));
-        Ok(&device.unwrap_or_else(|| panic!("device {address} is read but not active")).mailbox)
-    }
+fn load_mailbox(accounts: &mut AccountCache, address: DeviceAddress) -> Result<&Mailbox, StorageError> {
+    let device = accounts.get(address.account_id)?.and_then(|account| account.find_device(address.device_index));
+    Ok(&device.unwrap_or_else(|| panic!("device {address} is read but not active")).mailbox)
 }
 
 impl MailboxReader {
@@ -151,7 +162,7 @@ impl MailboxReader {
         &mut self,
         page: &Page,
         expired_period: u64,
-        deliver: &mut impl FnMut(&Envelope) -> bool,
+        deliver: &mut impl FnMut(EnvelopeView<'_>) -> bool,
     ) -> Result<ControlFlow<()>, StorageError> {
         let device = self.device;
         let build_error = |sequence| StorageError::corrupt(format!("no chunk of {device} has sequence {sequence}"));
@@ -169,7 +180,7 @@ impl MailboxReader {
             let read_count = chunk.envelopes.len().checked_sub(unread_count);
             let read_count = read_count.ok_or_else(|| build_error(self.next_sequence()))?;
             for (envelope, &period) in chunk.envelopes.iter().zip(&chunk.periods).skip(read_count) {
-                if self.visit_envelope(envelope, period <= expired_period, deliver).is_break() {
+                if self.visit_envelope(envelope.into(), period <= expired_period, deliver).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
             }
@@ -177,18 +188,39 @@ impl MailboxReader {
         Ok(ControlFlow::Continue(()))
     }
 
+    fn visit_log(
+        &mut self,
+        mailbox: &Mailbox,
+        log: &EnvelopeLog,
+        expired_period: u64,
+        deliver: &mut impl FnMut(EnvelopeView<'_>) -> bool,
+    ) -> ControlFlow<()> {
+        while self.next_sequence() <= mailbox.last_sequence() {
+            let sequence = self.next_sequence();
+            if sequence > self.newest_listed_sequence {
+                self.listed_addresses = mailbox.walk_back(log, sequence - 1).collect();
+                self.newest_listed_sequence = mailbox.last_sequence();
+            }
+            let address = self.listed_addresses[(self.newest_listed_sequence - sequence) as usize];
+            let (envelope, period) = log.read_envelope(address);
+            self.visit_envelope(envelope, period <= expired_period, deliver)?;
+        }
+        self.listed_addresses = SmallVec::new();
+        ControlFlow::Continue(())
+    }
+
     /// Skips an expired envelope, stops at the end of a gap, and otherwise offers the envelope to `deliver`.
     fn visit_envelope(
         &mut self,
-        envelope: &Envelope,
+        envelope: EnvelopeView<'_>,
         is_expired: bool,
-        deliver: &mut impl FnMut(&Envelope) -> bool,
+        deliver: &mut impl FnMut(EnvelopeView<'_>) -> bool,
     ) -> ControlFlow<()> {
         if is_expired {
             let sequence = self.next_sequence();
             let gap = self.gap.get_or_insert_default();
             gap.last_sequence = sequence;
-            gap.senders.add_sender(&envelope.sender_account_id);
+            gap.senders.add_sender(envelope.sender_account_id);
         } else if self.gap.is_none() && deliver(envelope) {
             self.delivered_sequence += 1;
         } else {

@@ -50,12 +50,13 @@ impl RecordOverlay {
         self.changes.insert(key, None);
     }
 
-    /// Returns the bytes put since the last call.
-    pub fn take_written_bytes(&mut self) -> usize {
-        std::mem::take(&mut self.written_bytes)
+    /// The bytes put since the last checkpoint began.
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes
     }
 
     pub fn begin_checkpoint(&mut self) -> Arc<RecordChanges> {
+        self.written_bytes = 0;
         self.checkpoint_changes = Arc::new(std::mem::take(&mut self.changes));
         Arc::clone(&self.checkpoint_changes)
     }

@@ -6,9 +6,10 @@ use ruvo_protocol::wire::{Error, ErrorCode, Recipient, RecipientResult, Send};
 use ruvo_protocol::{AccountId, DeviceAddress};
 use ruvo_storage::StorageError;
 
-use crate::account::{Account, Operation, copy_recipient_result};
+use crate::account::{Account, copy_recipient_result};
+use crate::envelope_log::EnvelopeView;
 use crate::format::{AcceptSend, ForwardItem, Origin, SendState, Trim};
-use crate::mailbox::DatedEnvelope;
+use crate::mailbox::LoggedOperation;
 use crate::outbox::find_recipients;
 use crate::shard::{Shard, ShardEvent};
 
@@ -94,13 +95,13 @@ impl Shard {
         }
         (sends.accepted_sequence, sends.accepted_send_id) = (send.send_sequence, send.send_id);
 
-        let operation = Operation {
+        let operation = EnvelopeView {
             sender_account_id: &origin.account_id,
             sender_device_index: origin.device_index,
             body: &send.body,
-            period: self.retention.assign_period(),
+            header: &[],
         };
-        let results = self.append_operation(&operation, &send.recipients[local_indexes.clone()])?;
+        let results = self.append_operation(operation, &send.recipients[local_indexes.clone()])?;
         let mut outbox_bytes = 0;
         if is_forwarded {
             send.recipients.drain(local_indexes);
@@ -134,17 +135,23 @@ impl Shard {
     /// Appends `operation` for `recipients`, all in this shard, and returns the results that the sender must learn.
     pub(crate) fn append_operation(
         &mut self,
-        operation: &Operation<'_>,
+        operation: EnvelopeView<'_>,
         recipients: &[Recipient],
     ) -> Result<Vec<RecipientResult>, StorageError> {
         let mut results = Vec::new();
+        if recipients.is_empty() {
+            return Ok(results);
+        }
+        let period = self.retention.assign_period();
+        let address = self.envelope_log.append_operation(operation, period);
+        let logged = LoggedOperation { address, period, credit_bytes: operation.credit_bytes() };
         for recipient in recipients {
             let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) else { continue };
             let account = self.accounts.modify(account_id)?;
             results.extend(check_recipient(recipient, account.as_deref()));
-            let envelope_count = account.map_or(0, |account| account.append_operation(operation, recipient));
-            if envelope_count > 0 {
-                self.unstored_bytes += envelope_count * size_of::<DatedEnvelope>();
+            let sender_index = (account_id.0 == operation.sender_account_id).then_some(operation.sender_device_index);
+            let log = &mut self.envelope_log;
+            if account.is_some_and(|account| account.append_operation(log, logged, recipient, sender_index)) {
                 self.events.push(ShardEvent::MailboxesExtended { account_id });
             }
         }
@@ -176,5 +183,5 @@ pub fn check_recipient(recipient: &Recipient, account: Option<&Account>) -> Opti
 /// Returns the send state of `device`, if it is active and `incarnation` is its current one.
 pub fn find_sends(account: &mut Account, device: DeviceAddress, incarnation: u64) -> Option<&mut SendState> {
     let sends = &mut account.find_device_mut(device.device_index)?.sends;
-    (sends.incarnation == incarnation).then_some(sends)
+    (sends.incarnation == incarnation).then_some(&mut **sends)
 }

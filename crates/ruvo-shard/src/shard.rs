@@ -13,6 +13,7 @@ use crate::FORMAT_VERSION;
 use crate::account::Account;
 use crate::account_cache::AccountCache;
 use crate::checkpoint::CheckpointProgress;
+use crate::envelope_log::EnvelopeLog;
 use crate::format::command::Kind;
 use crate::format::{ForwardAck, LogEntry, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
@@ -31,6 +32,7 @@ pub struct Shard {
     pub(crate) state: StateReader,
     pub(crate) epoch: u64,
     pub(crate) accounts: AccountCache,
+    pub(crate) envelope_log: EnvelopeLog,
     pub(crate) records: RecordOverlay,
     pub(crate) outbox: Outbox,
     pub(crate) watermarks: Watermarks,
@@ -38,8 +40,8 @@ pub struct Shard {
     pub(crate) events: Vec<ShardEvent>,
     /// The mailboxes of the devices that were revoked since the last checkpoint began.
     pub(crate) revoked_mailboxes: Vec<(DeviceAddress, Mailbox)>,
-    /// An estimate of the memory that entries have added since the last checkpoint began.
-    pub(crate) unstored_bytes: usize,
+    /// Whether anything was applied since the last checkpoint began.
+    pub(crate) is_modified: bool,
     pub(crate) checkpoint: CheckpointProgress,
 }
 
@@ -97,13 +99,14 @@ impl Shard {
             range,
             epoch: record.epoch,
             accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
+            envelope_log: EnvelopeLog::default(),
             records: RecordOverlay::new(state.clone()),
             outbox: Outbox::load(record.last_position, &record.progress, outbox_records),
             watermarks: Watermarks::from_records(record.watermarks),
             retention: record.retention.unwrap_or(RetentionRecord { period: 1, ..RetentionRecord::default() }),
             events: Vec::new(),
             revoked_mailboxes: Vec::new(),
-            unstored_bytes: 0,
+            is_modified: false,
             checkpoint: CheckpointProgress::default(),
             state,
         })
@@ -111,7 +114,7 @@ impl Shard {
 
     /// Applies a committed entry. Every replica ignores a malformed entry or command alike.
     pub fn apply_entry(&mut self, data: Bytes) -> Result<(), StorageError> {
-        self.unstored_bytes += data.len();
+        self.is_modified = true;
         let entry = LogEntry::decode(data).unwrap_or_else(|error| {
             tracing::error!(%error, "ignoring a malformed log entry");
             LogEntry::default()
@@ -131,14 +134,13 @@ impl Shard {
                 None => tracing::error!("ignoring a log command of an unknown kind"),
             }
         }
-        self.unstored_bytes += self.records.take_written_bytes();
         Ok(())
     }
 
     /// Starts a new epoch, because the shard may have lost committed entries.
     pub fn apply_epoch(&mut self, epoch: u64) {
         self.epoch = epoch;
-        self.unstored_bytes += size_of_val(&epoch);
+        self.is_modified = true;
     }
 
     /// Exchanges the events so far with the empty `events`.

@@ -154,7 +154,7 @@ impl TestShard {
         let (mut bodies, mut page) = (Vec::new(), None);
         loop {
             let status = self.shard.read_mailbox(&mut reader, page.take(), |envelope| {
-                bodies.push(envelope.body.clone());
+                bodies.push(Bytes::copy_from_slice(envelope.body));
                 true
             });
             match status.unwrap() {

@@ -1,0 +1,161 @@
+//! The envelopes of all of a shard's mailboxes since its last completed checkpoint.
+//!
+//! Appending an envelope writes to the end of one buffer, and a checkpoint frees whole blocks. A queue per mailbox would
+//! cost an allocation and several cache misses per envelope, on every replica.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len};
+use ruvo_protocol::limits::compute_credit_bytes;
+use ruvo_protocol::wire::Envelope;
+
+/// The capacity of a block, unless one record needs more.
+const BLOCK_BYTES: usize = 256 << 10;
+
+/// Blocks of two kinds of records: operations, and envelopes that each link to their operation and to their predecessor
+/// in the mailbox.
+#[derive(Default)]
+pub struct EnvelopeLog {
+    first_block_number: u32,
+    sealed_blocks: VecDeque<Arc<Vec<u8>>>,
+    open_block: Vec<u8>,
+}
+
+/// A record's block number in the high half, and its offset in the low half.
+#[derive(Clone, Copy, Default)]
+pub struct LogAddress(u64);
+
+/// A borrowed [`Envelope`].
+#[derive(Clone, Copy)]
+#[allow(missing_docs)]
+pub struct EnvelopeView<'a> {
+    pub sender_account_id: &'a [u8],
+    pub sender_device_index: u32,
+    pub body: &'a [u8],
+    pub header: &'a [u8],
+}
+
+impl EnvelopeLog {
+    /// Appends what the envelopes of one operation share. Its `header` is ignored.
+    pub fn append_operation(&mut self, operation: EnvelopeView<'_>, period: u64) -> LogAddress {
+        let address = self.reserve(8 + 3 * 4 + operation.sender_account_id.len() + operation.body.len());
+        self.open_block.put_u64_le(period);
+        self.open_block.put_u32_le(operation.sender_device_index);
+        self.put_slice(operation.sender_account_id);
+        self.put_slice(operation.body);
+        address
+    }
+
+    pub fn append_envelope(&mut self, previous: LogAddress, operation: LogAddress, header: &[u8]) -> LogAddress {
+        let address = self.reserve(2 * 8 + 4 + header.len());
+        self.open_block.put_u64_le(previous.0);
+        self.open_block.put_u64_le(operation.0);
+        self.put_slice(header);
+        address
+    }
+
+    /// Returns the envelope at `address` and its period.
+    pub fn read_envelope(&self, address: LogAddress) -> (EnvelopeView<'_>, u64) {
+        let mut envelope = &self.locate(address)[8..];
+        let mut operation = self.locate(LogAddress(envelope.get_u64_le()));
+        let (period, sender_device_index) = (operation.get_u64_le(), operation.get_u32_le());
+        let (sender_account_id, body) = (get_slice(&mut operation), get_slice(&mut operation));
+        (EnvelopeView { sender_account_id, sender_device_index, body, header: get_slice(&mut envelope) }, period)
+    }
+
+    /// Returns the addresses of the `count` envelopes of one mailbox that end at `last`, newest first.
+    pub fn walk_back(&self, last: LogAddress, count: u64) -> impl Iterator<Item = LogAddress> {
+        (0..count).scan(last, |address, _| {
+            let previous = LogAddress(self.locate(*address).get_u64_le());
+            Some(std::mem::replace(address, previous))
+        })
+    }
+
+    /// The memory of the blocks after the first `skipped_block_count`.
+    pub fn count_bytes(&self, skipped_block_count: usize) -> usize {
+        (self.sealed_blocks.len() - skipped_block_count) * BLOCK_BYTES + self.open_block.len()
+    }
+
+    /// Returns a log that shares all records so far, and the number of their blocks.
+    pub fn seal(&mut self) -> (Self, usize) {
+        self.open_block.shrink_to_fit();
+        self.seal_open_block();
+        let sealed_blocks = self.sealed_blocks.clone();
+        (
+            Self { first_block_number: self.first_block_number, sealed_blocks, open_block: Vec::new() },
+            self.sealed_blocks.len(),
+        )
+    }
+
+    /// Frees the first `block_count` blocks.
+    pub fn release_blocks(&mut self, block_count: usize) {
+        self.sealed_blocks.drain(..block_count);
+        self.first_block_number = self.first_block_number.wrapping_add(block_count as u32);
+    }
+
+    fn reserve(&mut self, record_bytes: usize) -> LogAddress {
+        if self.open_block.capacity() - self.open_block.len() < record_bytes {
+            self.seal_open_block();
+            self.open_block.reserve_exact(BLOCK_BYTES.max(record_bytes));
+        }
+        let block_number = self.first_block_number.wrapping_add(self.sealed_blocks.len() as u32);
+        LogAddress(u64::from(block_number) << 32 | self.open_block.len() as u64)
+    }
+
+    fn seal_open_block(&mut self) {
+        if !self.open_block.is_empty() {
+            self.sealed_blocks.push_back(Arc::new(std::mem::take(&mut self.open_block)));
+        }
+    }
+
+    fn put_slice(&mut self, bytes: &[u8]) {
+        self.open_block.put_u32_le(bytes.len() as u32);
+        self.open_block.extend_from_slice(bytes);
+    }
+
+    fn locate(&self, LogAddress(address): LogAddress) -> &[u8] {
+        let index = ((address >> 32) as u32).wrapping_sub(self.first_block_number) as usize;
+        assert!(index <= self.sealed_blocks.len(), "the block of address {address:#x} was released");
+        let block = self.sealed_blocks.get(index).map_or(&self.open_block, |block| block);
+        &block[address as u32 as usize..]
+    }
+}
+
+fn get_slice<'a>(record: &mut &'a [u8]) -> &'a [u8] {
+    let length = record.get_u32_le() as usize;
+    record.split_off(..length).expect("a record is complete")
+}
+
+impl EnvelopeView<'_> {
+    /// The credit that delivering this envelope consumes.
+    pub fn credit_bytes(&self) -> u64 {
+        compute_credit_bytes(self.body, self.header)
+    }
+
+    /// Appends the envelope as the field `tag` of a Protobuf message, without building an [`Envelope`].
+    pub fn encode_field(&self, tag: u32, buffer: &mut Vec<u8>) {
+        let slices = [(1, self.sender_account_id), (3, self.body), (4, self.header)];
+        let slices = slices.into_iter().filter(|(_, bytes)| !bytes.is_empty());
+        let count_field_bytes =
+            |(tag, bytes): (u32, &[u8])| key_len(tag) + encoded_len_varint(bytes.len() as u64) + bytes.len();
+        let size = prost::encoding::uint32::encoded_len(2, &self.sender_device_index)
+            + slices.clone().map(count_field_bytes).sum::<usize>();
+        buffer.reserve(size + 8);
+        encode_key(tag, WireType::LengthDelimited, buffer);
+        encode_varint(size as u64, buffer);
+        prost::encoding::uint32::encode(2, &self.sender_device_index, buffer);
+        for (tag, bytes) in slices {
+            encode_key(tag, WireType::LengthDelimited, buffer);
+            encode_varint(bytes.len() as u64, buffer);
+            buffer.extend_from_slice(bytes);
+        }
+    }
+}
+
+impl<'a> From<&'a Envelope> for EnvelopeView<'a> {
+    fn from(Envelope { sender_account_id, sender_device_index, body, header }: &'a Envelope) -> Self {
+        Self { sender_account_id, sender_device_index: *sender_device_index, body, header }
+    }
+}
