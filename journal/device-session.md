@@ -24,7 +24,7 @@ every device reconnect, and a connection costs the relay 200 to 230 µs (prototy
 A fixed long timeout misses the 2 s target for a pause.
 
 - A device pings only while it waits for an answer: after 300 ms of silence, with 600 ms for any frame to arrive. It thus
-  leaves a silent node after 900 ms, and an idle device costs one ping in 4 minutes.
+  leaves a silent node after 900 ms, and an idle device costs one ping in 55 s.
 - Each timeout is at least 4 times a latency estimate, which rises at once with a slow pong or handshake, and decays
   with fast ones. A node that slows down gradually keeps its devices: in the test, pongs slow from 0.4 s to 3 s without a
   reconnect. A node that goes from fast to over 900 ms at once loses its waiting devices once.
@@ -35,6 +35,10 @@ A fixed long timeout misses the 2 s target for a pause.
   unavailable shard would send 200,000 pings per second.
 
 The cost: a device that only receives notices a silent node at its next keepalive, send or check.
+
+The keepalive was first 240 s. On six machines with real power loss, which closes no connection, acknowledgements resumed
+within a second of each restart, but deliveries to idle devices took up to 239 s. At 55 s, 60 M connections send 1.1 M
+pings per second, which at about 25 µs each is an estimated 27 cores.
 
 Two wrong first drafts, both found on paper. Following each redirect's first address lets two nodes without a leader
 redirect to each other forever, so a round now tries each known replica once. Taking the latency of a `SendAck` as a

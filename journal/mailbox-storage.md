@@ -47,3 +47,22 @@ Reclamation replaces expired chunks with one chunk that lists their senders. Rea
 
 fjall has no range deletes, and finding a mailbox's keys costs a seek. A mailbox's record says whether it has a single
 chunk, whose key is then known. That is the common case for a device that acknowledged just too late.
+
+## One envelope log per shard instead of a queue per mailbox
+
+The baseline kept a `VecDeque` of 112-byte envelopes per mailbox, whose fields were slices of the log entry. A profile at
+saturation (3 nodes on 3 cores, half of `reference.toml`, 10,000 operations/s) put about 14% of the relay's CPU in apply,
+reference counts, allocation and drops, nearly all of it cache misses. Recent envelopes are now records in one append-only
+buffer per shard, linked backward per mailbox, and signing keys left the account record.
+
+| Two machines, alternating | Operations per CPU-second | Peak RSS |
+|---|---|---|
+| Before | 3,421; 3,441 | 432; 433 MiB |
+| After | 3,663; 3,456 | 356; 375 MiB |
+
+I expected 10% and got between 0 and 7%. At a fixed rate the event loop spends what it saves on smaller batches, and the
+store, at 37% of the CPU, hides the rest. The memory gain is real: envelopes no longer keep whole log entries alive.
+
+mimalloc's small allocations are 3% of the profile, again as cache misses on its free lists. glibc's allocator, whose
+thread cache is last-in first-out, was no faster (3,116 and 3,683 against 3,379 and 3,625 operations per CPU-second at
+8,000 operations/s), had a worse p99, and used 60 MiB less.

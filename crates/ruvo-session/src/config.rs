@@ -33,7 +33,8 @@ pub struct SessionOptions {
     pub ack_delay: Duration,
     /// The silence after which a session that waits for an answer sends a ping.
     pub ping_delay: Duration,
-    /// The silence after which an idle session sends a ping. The relay closes a connection after 10 minutes.
+    /// The silence after which an idle session sends a ping. It bounds how long a device that only receives stays on
+    /// a machine that lost power, and is below the 60 s after which common proxies close an idle connection.
     pub keepalive_interval: Duration,
     /// The failure timeout from a ping to any frame.
     pub pong_timeout: Duration,
@@ -53,7 +54,7 @@ impl Default for SessionOptions {
             credit_bytes: 1 << 20,
             ack_delay: Duration::from_secs(1),
             ping_delay: Duration::from_millis(300),
-            keepalive_interval: Duration::from_secs(240),
+            keepalive_interval: Duration::from_secs(55),
             pong_timeout: Duration::from_millis(600),
             connect_timeout: Duration::from_millis(500),
             login_timeout: Duration::from_millis(1_500),
