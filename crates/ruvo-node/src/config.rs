@@ -37,8 +37,8 @@ pub struct NodeOptions {
     pub max_checkpoint_interval: Duration,
     /// The bytes that one connection reads from its mailbox at a time.
     pub page_bytes: usize,
-    /// The connections of one shard whose sends wait to be accepted. Above it, sends of others are refused for now.
-    pub max_sending_connection_count: usize,
+    /// The operations that an idle shard admits at once. Under load, its limit follows its completion rate.
+    pub send_burst_count: usize,
     /// The free disk space below which the node's shards refuse sends, or a fifth of the disk if that is less. Below
     /// half of it, they also refuse forwards.
     pub min_free_disk_bytes: u64,
@@ -56,7 +56,7 @@ impl Default for NodeOptions {
             checkpoint_delay: Duration::from_millis(1_500),
             max_checkpoint_interval: Duration::from_secs(30),
             page_bytes: 128 << 10,
-            max_sending_connection_count: 512,
+            send_burst_count: 4_096,
             min_free_disk_bytes: 2 << 30,
             replication: ruvo_replication::Options::default(),
         }

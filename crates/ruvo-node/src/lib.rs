@@ -7,6 +7,7 @@
 //! 3. `forwarding` submits the outbox to each destination shard, which applies it and answers.
 //! 4. `delivery` writes new envelopes to connected recipients, and `sends` acknowledges once every destination has.
 
+mod admission;
 mod checkpoints;
 mod config;
 mod connection;

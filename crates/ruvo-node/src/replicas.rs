@@ -11,13 +11,13 @@ use ruvo_shard::{Shard, ShardEvent, ShardOptions, build_revoked_error, build_sup
 use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
+use crate::admission::SendLoad;
 use crate::checkpoints::CheckpointState;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
 use crate::forwarding::Streams;
 use crate::node::Node;
 use crate::peer_wire::peer_message;
 use crate::read_checks::ReadChecks;
-use crate::sends::SendLoad;
 
 /// One shard's replica on this node.
 pub struct Replica {
@@ -120,7 +120,7 @@ impl Node {
             is_leader: false,
             unavailable_since: Some(now),
             devices: HashMap::default(),
-            send_load: SendLoad::default(),
+            send_load: SendLoad::new(self.options.send_burst_count, now),
             streams: Streams::new(),
             read_checks,
             checkpoint: CheckpointState::Idle { began_at: now },

@@ -11,6 +11,7 @@ use ruvo_shard::format::command;
 use ruvo_shard::prepare_send;
 use ruvo_storage::StorageError;
 
+use crate::admission::{MIN_RETRY_DELAY, SendLoad};
 use crate::effect::ConnectionId;
 use crate::node::Node;
 use crate::peer_wire::DiskLevel;
@@ -24,15 +25,7 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
 /// A send is refused while this much waits in the outbox for one of its destinations.
 const MAX_DESTINATION_BYTES: u64 = 8 << 20;
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 const DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
-
-/// The sends of one shard that this node has submitted and that are not yet accepted.
-#[derive(Default)]
-pub struct SendLoad {
-    connection_count: usize,
-    bytes: usize,
-}
 
 /// One connection's sends.
 pub struct SendTracker {
@@ -62,8 +55,8 @@ impl SendTracker {
     /// Stops waiting for the submitted sends through `sequence`.
     pub fn release_through(&mut self, sequence: u64, load: &mut SendLoad) {
         let count = sequence.saturating_sub(self.accepted_sequence).min(self.unaccepted_sizes.len() as u64) as usize;
-        load.bytes -= self.unaccepted_sizes.drain(..count).map(|size| size as usize).sum::<usize>();
-        load.connection_count -= usize::from(count > 0 && self.unaccepted_sizes.is_empty());
+        load.unaccepted_bytes -= self.unaccepted_sizes.drain(..count).map(|size| size as usize).sum::<usize>();
+        load.unaccepted_count -= count;
     }
 
     fn next_sequence(&self) -> u64 {
@@ -98,9 +91,9 @@ impl Node {
             return Ok(());
         }
 
-        let is_sending = !tracker.unaccepted_sizes.is_empty();
+        let unaccepted_count = tracker.unaccepted_sizes.len();
         let command = prepare_send(origin, send);
-        let admission = self.admit_send(shard_id, command.send.as_ref(), is_sending);
+        let admission = self.admit_send(shard_id, command.send.as_ref(), unaccepted_count);
         let tracker = &mut self.connections.get_session(connection_id).expect("the session was found above").sends;
         if let Err(refusal) = admission {
             let message = tracker.request_retransmission(Some(refusal));
@@ -110,11 +103,11 @@ impl Node {
         }
         let size = command.encoded_len();
         let load = &mut self.replicas.get_mut(&shard_id).expect("a session's shard is local").send_load;
-        load.connection_count += usize::from(!is_sending);
-        load.bytes += size;
+        load.unaccepted_count += 1;
+        load.unaccepted_bytes += size;
         tracker.unaccepted_sizes.push_back(size as u32);
         tracker.awaits_retransmission = false;
-        if !is_sending && tracker.progressed_at.replace(self.now.instant).is_none() {
+        if unaccepted_count == 0 && tracker.progressed_at.replace(self.now.instant).is_none() {
             self.sending_connections.push(connection_id);
         }
         self.submissions.submit(shard_id, command::Kind::AcceptSend(command), self.now.instant);
@@ -123,6 +116,7 @@ impl Node {
 
     pub(crate) fn handle_send_accepted(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
         let replica = self.replicas.get_mut(&shard_id).expect("an applied shard is local");
+        replica.send_load.accepted_count += 1;
         let Some(session) = replica.find_connection(device).and_then(|id| self.connections.get_session(id)) else {
             return;
         };
@@ -201,17 +195,21 @@ impl Node {
         self.sending_connections = connection_ids;
     }
 
-    /// Refuses a send for now, before it costs a log entry. A device that is already sending has a slot.
-    fn admit_send(&self, shard_id: ShardId, send: Option<&Send>, is_sending: bool) -> Result<(), Error> {
-        let replica = &self.replicas[&shard_id];
-        let (load, outbox) = (&replica.send_load, replica.shard.outbox());
+    /// Refuses a send for now, before it costs a log entry. Its connection already has `unaccepted_count` sends.
+    fn admit_send(&mut self, shard_id: ShardId, send: Option<&Send>, unaccepted_count: usize) -> Result<(), Error> {
+        let disk_level = self.get_shard_disk_level(shard_id);
+        let replica = self.replicas.get_mut(&shard_id).expect("a session's shard is local");
+        let (load, outbox) = (&mut replica.send_load, replica.shard.outbox());
         let mut recipients = send.iter().flat_map(|send| &send.recipients);
-        if self.get_shard_disk_level(shard_id) != DiskLevel::Normal {
+        if disk_level != DiskLevel::Normal {
             let error = Error::new(ErrorCode::DiskFull, format!("a disk of shard {shard_id} is almost full"));
             Err(error.with_retry_delay(DISK_RETRY_DELAY))
-        } else if !is_sending && load.connection_count >= self.options.max_sending_connection_count {
-            Err(build_overload_error("too many devices of the shard are sending"))
-        } else if load.bytes >= if is_sending { MAX_UNACCEPTED_BYTES / 2 } else { MAX_UNACCEPTED_BYTES } {
+        } else if !load.has_room(unaccepted_count, outbox.operation_count()) {
+            let error = build_overload_error("too many sends of the shard are in flight");
+            Err(error.with_retry_delay(load.schedule_retry(self.now.instant)))
+        } else if load.unaccepted_bytes
+            >= if unaccepted_count > 0 { MAX_UNACCEPTED_BYTES / 2 } else { MAX_UNACCEPTED_BYTES }
+        {
             Err(build_overload_error("too many sends wait for the shard's log"))
         } else if outbox.total_bytes() >= MAX_DESTINATION_BYTES
             && recipients.any(|recipient| outbox.get_queued_bytes(&recipient.account_id) >= MAX_DESTINATION_BYTES)
@@ -224,5 +222,5 @@ impl Node {
 }
 
 fn build_overload_error(reason: &str) -> Error {
-    Error::new(ErrorCode::Overloaded, reason).with_retry_delay(OVERLOAD_RETRY_DELAY)
+    Error::new(ErrorCode::Overloaded, reason).with_retry_delay(MIN_RETRY_DELAY)
 }

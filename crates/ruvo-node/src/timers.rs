@@ -25,6 +25,9 @@ const CLOCK_MARGIN_MS: u64 = 500;
 
 impl Node {
     pub(crate) fn run_tick(&mut self) {
+        for replica in self.replicas.values_mut() {
+            replica.send_load.update_window(replica.shard.outbox(), self.now.instant);
+        }
         self.check_sending_connections();
         self.check_streams();
         self.check_requests();

@@ -16,6 +16,8 @@ use crate::timing::Backoff;
 pub const MAX_QUEUED_SEND_COUNT: usize = 1 << 20;
 /// Further sends wait while this many bytes are transmitted and not accepted.
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
+/// After a refusal, at least this many sends are transmitted at a time.
+const MIN_CONGESTION_WINDOW: u64 = 8;
 /// The most that `confirmed_sequence` adds to an encoded send.
 const CONFIRMED_SEQUENCE_BYTES: usize = 11;
 
@@ -43,6 +45,9 @@ pub(crate) struct Outbox {
     transmitted_sequence: u64,
     /// The size of the sends that are transmitted and not accepted.
     in_flight_bytes: usize,
+    /// How many sends may be transmitted and not accepted. The relay reads and discards those that follow a refused
+    /// one, so a refusal halves it. Each accepted send adds 1.
+    congestion_window: u64,
     retry_at: Option<Instant>,
     /// The retransmissions since the relay last accepted a send.
     retry_count: u32,
@@ -65,6 +70,7 @@ impl Outbox {
             accepted_sequence: confirmed_sequence,
             transmitted_sequence: confirmed_sequence,
             in_flight_bytes: 0,
+            congestion_window: SEND_WINDOW,
             retry_at: None,
             retry_count: 0,
         }
@@ -150,6 +156,7 @@ impl Outbox {
                     self.in_flight_bytes -= entry.byte_count;
                 }
                 self.accepted_sequence = send_sequence;
+                self.congestion_window = SEND_WINDOW.min(self.congestion_window + 1);
                 self.retry_count = 0;
             }
             if !entry.is_complete && ack.pending_sequences.binary_search(&send_sequence).is_err() {
@@ -172,6 +179,10 @@ impl Outbox {
         if !self.has_unaccepted_transmissions() {
             return;
         }
+        if retransmit.refusal.is_some() {
+            self.congestion_window =
+                MIN_CONGESTION_WINDOW.max((self.transmitted_sequence - self.accepted_sequence) / 2);
+        }
         self.rewind();
         if retransmit.refusal.is_some() || self.retry_count > 0 {
             let retry_after_ms = retransmit.refusal.as_ref().map_or(0, |refusal| refusal.retry_after_ms);
@@ -184,6 +195,7 @@ impl Outbox {
         self.retry_at = self.retry_at.filter(|&retry_at| retry_at > now);
         while self.retry_at.is_none()
             && self.transmitted_sequence < self.confirmed_sequence + SEND_WINDOW
+            && self.transmitted_sequence < self.accepted_sequence + self.congestion_window
             && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             && let Some(entry) = self.entries.get((self.transmitted_sequence - self.completed_sequence) as usize)
             && frame.try_reserve(entry.byte_count)

@@ -69,6 +69,11 @@ impl Outbox {
         self.operations.len()
     }
 
+    /// Returns the number of operations at or below `position`.
+    pub fn count_operations_through(&self, position: u64) -> usize {
+        self.operations.range(..=position).count()
+    }
+
     /// The size of all operations.
     pub fn total_bytes(&self) -> u64 {
         self.total_bytes
@@ -137,7 +142,8 @@ impl Outbox {
         (range, items)
     }
 
-    pub(crate) fn last_position(&self) -> u64 {
+    /// The position of the last accepted operation that had a recipient in another shard.
+    pub fn last_position(&self) -> u64 {
         self.last_position
     }
 

@@ -171,7 +171,7 @@ impl Scenario {
             checkpoint_delay: random.draw_millis(1..=1_500),
             max_checkpoint_interval: random.draw_millis(200..=10_000),
             page_bytes: random.draw_size(64..=64 << 10) as usize,
-            max_sending_connection_count: random.draw_size(1..=128) as usize,
+            send_burst_count: random.draw_size(1..=4_096) as usize,
             ..NodeOptions::default()
         };
         let replication = &mut options.replication;

@@ -1,0 +1,45 @@
+# Admission control
+
+## Problem
+
+The first run of `overload.toml` (80,000 operations/s for 15 s, on 6 nodes and 6 cores) never recovered. Three minutes
+later it had filled the disk with 46 GB: up to 3.7 GB of WAL and 6.3 GB of store per node, for about 1 GB of offline
+envelopes per node.
+
+Admission then had fixed limits: 512 sending connections and 16 MiB per shard for sends that were not yet accepted, and
+8 MiB of outbox per destination. Sampling the nodes' status every 2 s showed the sequence:
+
+| Seconds into the burst | Accepted per s | Operations in outboxes | Most unapplied entries | WAL, all nodes |
+|---|---|---|---|---|
+| 4 | 26,500 | 33,000 | 45 | 0.9 GB |
+| 14 | 11,300 | 62,000 | 86 | 1.8 GB |
+| 35 (offered: 8,000) | 6,800 | 143,000 | 462 | 5.0 GB |
+| 57 | 1,900 | 162,000 | 584 | 6.9 GB |
+
+The limits allowed seconds of queueing, and three mechanisms turn delay into work:
+
+- Devices' acknowledgements wait in the same log. Once they miss `checkpoint_delay`, envelopes for online devices and
+  the outbox are written to the store too. The store falls behind, and applying pauses.
+- A forward stream without progress for 1 s is sent again, and the duplicates go through the destination's log.
+- Sends without progress for 1.5 s are retransmitted, and devices ping and reconnect.
+
+## Options
+
+All figures are from a machine with a load average of 90 to 160 on 32 vCPUs, so only the shapes are meaningful.
+
+| Option | Result |
+|---|---|
+| Smaller fixed limits | Not built. The right count is the completion rate times a delay, and that rate varies a hundredfold with the hardware and the fan-out |
+| Refuse while the oldest operation is late | Not built. Between two refusal periods it admits everything that devices have queued, which is far more than one delay's worth |
+| A window from Little's law, with a decaying allowance | No collapse: outboxes stayed at 1,100 to 3,200 operations, and the WAL at about 1 GB |
+
+The allowance exists so that a stall of a few hundred milliseconds, or one device that pipelines 1,024 sends, causes no
+refusal. Operations older than 600 ms stop counting; otherwise one unavailable shard would fill every window.
+
+With the window alone, the relay refused 50,000 times per second, because 60,000 devices each retried after 100 ms
+several times before their backoff grew. The I/O threads used 2.7 of the 6 cores, against 1.1 before the burst. Two
+changes address that:
+
+- The relay spaces the retry delays that it hands out, so that refused devices return at half the completion rate.
+- A session halves its window of unaccepted sends at a refusal. Before, a busy device sent up to 1,024 sends again for
+  each refusal, and the relay read and discarded all but the first.
