@@ -13,7 +13,7 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + (1 << 20);
 /// The settings of one node. The defaults suit production; simulations shrink the limits to reach them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// The interval between heartbeats. Every timeout is a multiple of it; an election starts after 11 to 14 ticks.
+    /// The interval between heartbeats. Every timeout is a multiple of it; an election starts after 11 to 13 ticks.
     pub tick_interval: Duration,
     /// The memory for committed entries of all shards. Entries beyond it are read from the WAL.
     pub max_cached_bytes: u64,
