@@ -11,7 +11,7 @@ use ruvo_protocol::{ClusterId, NodeId, ShardId};
 use ruvo_relay::admin::AdminNode;
 use ruvo_relay::{RelayConfig, read_toml_file};
 use ruvo_replication::ShardBackup;
-use ruvo_storage::{Storage, StorageOptions};
+use ruvo_storage::Storage;
 use serde::{Deserialize, Serialize};
 
 use crate::administrator::Administrator;
@@ -126,7 +126,7 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
     for shard in cluster_map.list_node_shards(config.node_id) {
         inputs.push(Ok(open_file(&build_shard_path(directory, shard.shard_id))?));
     }
-    let storage = Storage::open(&config.data_directory, &config.runtime_directory, &StorageOptions::default())?;
+    let storage = Storage::open(&config.data_directory, &config.runtime_directory, &config.storage)?;
     ruvo_replication::restore_backup(&storage, inputs)
         .map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })
 }

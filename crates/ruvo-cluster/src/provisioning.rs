@@ -11,6 +11,7 @@ use ruvo_relay::admin::{AdminConfig, AdminNode};
 use ruvo_relay::{
     CertificateAuthority, Credential, ListenAddresses, NodeOptions, RelayConfig, TlsFiles, TransportOptions,
 };
+use ruvo_storage::StorageOptions;
 use serde::Deserialize;
 
 use crate::error::{ClusterError, IoContext, Result};
@@ -50,6 +51,8 @@ pub struct ClusterSpec {
     /// Copied to each node's configuration.
     pub transport: TransportOptions,
     /// Copied to each node's configuration.
+    pub storage: StorageOptions,
+    /// Copied to each node's configuration.
     pub node: NodeOptions,
     /// The node with index N gets the node ID N.
     pub nodes: Vec<NodeSpec>,
@@ -81,6 +84,7 @@ impl Default for ClusterSpec {
             runtime_directory: "/dev/shm/ruvo".into(),
             reusable_token_lifetime: None,
             transport: TransportOptions::default(),
+            storage: StorageOptions::default(),
             node: NodeOptions::default(),
             nodes: Vec::new(),
         }
@@ -223,6 +227,7 @@ fn write_node_directory(
         tls: write_credential(&directory, "node", &authority.issue_node_credential(node_id, &spec.server_name)?)?,
         peer_address_overrides: Default::default(),
         transport: spec.transport.clone(),
+        storage: spec.storage.clone(),
         node: spec.node.clone(),
     };
     create_toml_file(&directory.join(RELAY_CONFIG_NAME), &config)

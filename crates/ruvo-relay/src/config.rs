@@ -10,6 +10,7 @@ use std::time::Duration;
 use ruvo_controller::{ClusterMap, ClusterMapError};
 use ruvo_node::NodeOptions;
 use ruvo_protocol::NodeId;
+use ruvo_storage::StorageOptions;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,9 @@ pub struct RelayConfig {
     /// The tuning of the sockets and threads.
     #[serde(default, skip_serializing_if = "is_default")]
     pub transport: TransportOptions,
+    /// The tuning of the WAL and the store.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub storage: StorageOptions,
     /// The limits and intervals of the node's state machine.
     #[serde(default, skip_serializing_if = "is_default")]
     pub node: NodeOptions,

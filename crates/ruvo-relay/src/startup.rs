@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ruvo_node::{Node, NodeConfig, NodeError};
 use ruvo_protocol::Now;
-use ruvo_storage::{Storage, StorageError, StorageOptions, read_disk_space};
+use ruvo_storage::{Storage, StorageError, read_disk_space};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::admin::{AdminRequest, AdminResponse, AdminServer};
@@ -117,7 +117,7 @@ fn open_storage(config: &RelayConfig) -> Result<Storage, StorageError> {
     std::thread::scope(|scope| {
         let thread = scope.spawn(|| {
             lower_thread_priority();
-            Storage::open(&config.data_directory, &config.runtime_directory, &StorageOptions::default())
+            Storage::open(&config.data_directory, &config.runtime_directory, &config.storage)
         });
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })

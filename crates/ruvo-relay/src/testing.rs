@@ -90,6 +90,7 @@ impl TestCluster {
     pub fn build_settings(&self, node_index: u32) -> TransportSettings {
         let address = ([127, 0, 0, 1], 0).into();
         let config = RelayConfig {
+            storage: Default::default(),
             node_id: NodeId(node_index),
             cluster_map: Default::default(),
             server_name: SERVER_NAME.to_owned(),

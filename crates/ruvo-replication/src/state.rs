@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{ClusterId, ShardId};
-use ruvo_storage::{ScanVisitor, StorageError, Store, StoreView, WriteBatch};
+use ruvo_storage::{KeyVisitor, ScanVisitor, StorageError, Store, StoreView, WriteBatch};
 
 use crate::LogPosition;
 
@@ -118,7 +118,7 @@ impl StatePrefix {
         loop {
             let start = Self { shard, state_id: state_ids.last().map_or(0, |last| last + 1) }.build_key(&[]);
             let mut found_id = None;
-            view.scan(&start, &end, &mut |key, _| {
+            view.scan_keys(&start, &end, &mut |key| {
                 found_id = key[..PREFIX_LENGTH].last_chunk().copied().map(StateId::from_be_bytes);
                 ControlFlow::Break(())
             })?;
@@ -153,7 +153,13 @@ impl StatePrefix {
     }
 
     fn build_key(self, key: &[u8]) -> Vec<u8> {
-        [&[STATE_TAG][..], &self.shard.0.to_be_bytes(), &self.state_id.to_be_bytes(), key].concat()
+        [&self.to_bytes(), key].concat()
+    }
+
+    fn to_bytes(self) -> [u8; PREFIX_LENGTH] {
+        let mut bytes = [STATE_TAG; PREFIX_LENGTH];
+        bytes[1..].copy_from_slice(&(u64::from(self.shard.0) << 32 | u64::from(self.state_id)).to_be_bytes());
+        bytes
     }
 }
 
@@ -181,6 +187,12 @@ impl StateReader {
     pub fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<(), StorageError> {
         let (start, end) = (self.prefix.build_key(start), self.prefix.build_key(end));
         self.view.scan(&start, &end, &mut |key, value| visit(&key[PREFIX_LENGTH..], value))
+    }
+
+    /// Like [`Self::scan`], without reading the values.
+    pub fn scan_keys(&self, start: &[u8], end: &[u8], visit: &mut KeyVisitor<'_>) -> Result<(), StorageError> {
+        let (start, end) = (self.prefix.build_key(start), self.prefix.build_key(end));
+        self.view.scan_keys(&start, &end, &mut |key| visit(&key[PREFIX_LENGTH..]))
     }
 
     /// Returns a reader that later checkpoints do not change.
@@ -230,12 +242,12 @@ impl StateWriter {
 
     /// Sets `key` to `value`. A snapshot chunk holds whole values, so keep them below [`crate::MAX_ENTRY_BYTES`].
     pub fn put(&mut self, key: &[u8], value: impl Into<Bytes>) {
-        self.batch.put(self.prefix.build_key(key), value);
+        self.batch.write(&[&self.prefix.to_bytes(), key], Some(value.into()));
     }
 
     /// Removes `key` if it exists.
     pub fn delete(&mut self, key: &[u8]) {
-        self.batch.delete(self.prefix.build_key(key));
+        self.batch.write(&[&self.prefix.to_bytes(), key], None);
     }
 
     pub(crate) fn new(prefix: StatePrefix) -> Self {

@@ -95,7 +95,7 @@ pub fn delete_chunks(
         writer.delete(&first_key);
         return Ok(());
     }
-    state.scan(&first_key, &build_chunk_key(device, ends.end().saturating_add(1)), &mut |key, _| {
+    state.scan_keys(&first_key, &build_chunk_key(device, ends.end().saturating_add(1)), &mut |key| {
         writer.delete(key);
         ControlFlow::Continue(())
     })

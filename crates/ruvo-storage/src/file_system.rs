@@ -2,11 +2,44 @@
 
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::error::{Result, StorageError};
+
+/// A disk is nearly full below this share of available space.
+const MIN_AVAILABLE_PERCENT: u64 = 25;
+/// Files below this share of a disk are not what fills it.
+const MIN_USED_PERCENT: u64 = 1;
+pub(crate) const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The capacity of a file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    /// The bytes that an unprivileged process can still allocate.
+    pub available_bytes: u64,
+    /// The size of the file system.
+    pub total_bytes: u64,
+}
+
+impl DiskSpace {
+    /// Whether shrinking files of `used_bytes` is worth more CPU and disk bandwidth than usual.
+    pub(crate) fn is_nearly_filled_by(self, used_bytes: u64) -> bool {
+        used_bytes >= self.total_bytes / 100 * MIN_USED_PERCENT
+            && self.available_bytes < self.total_bytes / 100 * MIN_AVAILABLE_PERCENT
+    }
+}
+
+/// Returns the capacity of the file system that contains `path`.
+pub fn read_disk_space(path: &Path) -> Result<DiskSpace> {
+    let statistics = rustix::fs::statvfs(path).map_err(|error| StorageError::io("stat", path, error))?;
+    Ok(DiskSpace {
+        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+        total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
+    })
+}
 
 /// One flat directory. A creation, rename or removal is durable only after [`Directory::sync`].
 pub(crate) trait Directory: Send + Sync {
@@ -21,6 +54,9 @@ pub(crate) trait Directory: Send + Sync {
     /// Removes a file if it exists.
     fn remove_file(&self, name: &str) -> Result<()>;
     fn sync(&self) -> Result<()>;
+    fn read_space(&self) -> Result<DiskSpace>;
+    /// Waits, after a write has failed on a full disk, until `required_bytes` are available.
+    fn wait_for_space(&self, required_bytes: u64) -> Result<()>;
 }
 
 /// An open file. A write is durable only after [`File::sync`].
@@ -29,6 +65,10 @@ pub(crate) trait File: Send + Sync {
     /// Reads `length` bytes at `offset`, or returns `None` if the file ends before them.
     fn read_at(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>>;
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+    /// Writes without the page cache, if possible. The address, `offset` and the length must be aligned for direct I/O.
+    fn write_direct(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_at(offset, bytes)
+    }
     /// Extends the file to `length` bytes of zeros, reserving disk space without writing it.
     fn allocate(&self, length: u64) -> Result<()>;
     fn sync(&self) -> Result<()>;
@@ -37,22 +77,30 @@ pub(crate) trait File: Send + Sync {
 /// A directory of the operating system.
 pub(crate) struct OsDirectory {
     pub path: PathBuf,
+    pub uses_direct_io: bool,
     /// A locked file that stays open for as long as the directory is in use.
     pub _lock: Option<fs::File>,
 }
 
 struct OsFile {
     file: fs::File,
+    /// The same file with `O_DIRECT`, unless that is disabled or unsupported.
+    direct_file: Option<fs::File>,
     path: PathBuf,
 }
 
 impl OsDirectory {
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> Result<Arc<dyn File>> {
         let path = self.path.join(name);
-        match options.read(true).write(true).open(&path) {
-            Ok(file) => Ok(Arc::new(OsFile { file, path })),
-            Err(error) => Err(StorageError::io("open", path, error)),
-        }
+        let file =
+            options.read(true).write(true).open(&path).map_err(|error| StorageError::io("open", &path, error))?;
+        let direct_flag = rustix::fs::OFlags::DIRECT.bits().cast_signed();
+        let open_direct = || OpenOptions::new().write(true).custom_flags(direct_flag).open(&path);
+        let direct_file = match self.uses_direct_io.then(open_direct).transpose() {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => None,
+            result => result.map_err(|error| StorageError::io("open", &path, error))?,
+        };
+        Ok(Arc::new(OsFile { file, direct_file, path }))
     }
 }
 
@@ -94,6 +142,20 @@ impl Directory for OsDirectory {
             .and_then(|directory| directory.sync_all())
             .map_err(|error| StorageError::io("sync", &self.path, error))
     }
+
+    fn read_space(&self) -> Result<DiskSpace> {
+        read_disk_space(&self.path)
+    }
+
+    fn wait_for_space(&self, required_bytes: u64) -> Result<()> {
+        tracing::warn!(required_bytes, "the disk is full; a write waits for space");
+        loop {
+            std::thread::sleep(DISK_SPACE_POLL_INTERVAL);
+            if self.read_space()?.available_bytes >= required_bytes {
+                return Ok(());
+            }
+        }
+    }
 }
 
 impl File for OsFile {
@@ -112,6 +174,11 @@ impl File for OsFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.file.write_all_at(bytes, offset).map_err(|error| StorageError::io("write", &self.path, error))
+    }
+
+    fn write_direct(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let file = self.direct_file.as_ref().unwrap_or(&self.file);
+        file.write_all_at(bytes, offset).map_err(|error| StorageError::io("write", &self.path, error))
     }
 
     fn allocate(&self, length: u64) -> Result<()> {

@@ -22,21 +22,27 @@
 //! # Ok::<(), ruvo_storage::StorageError>(())
 //! ```
 
+mod aligned_buffer;
+mod background;
 mod disk_state;
 mod error;
 mod file_system;
 mod job;
 mod local_disk;
 mod metadata;
+mod options;
 mod simulation;
 mod storage;
 mod store;
 mod wal;
 
 pub use error::StorageError;
+pub use file_system::{DiskSpace, read_disk_space};
 pub use job::{Job, JobQueue};
-pub use local_disk::{DiskSpace, read_disk_space};
+pub use options::{StorageOptions, ValuePlacement};
 pub use simulation::{DiskImage, SimulatedDisk};
-pub use storage::{DiskCondition, Storage, StorageOptions};
-pub use store::{MAX_KEY_BYTES, MemoryStore, ScanVisitor, Store, StoreView, WriteBatch};
+pub use storage::{DiskCondition, Storage};
+pub use store::{
+    KeyVisitor, MAX_KEY_BYTES, MemoryStore, RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, WriteBatch,
+};
 pub use wal::{MAX_RECORD_BYTES, Wal, WalPosition};

@@ -8,29 +8,12 @@ use std::sync::Arc;
 
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OsDirectory};
-use crate::storage::{Disk, STORE_NAME, Storage, StorageOptions};
+use crate::options::StorageOptions;
+use crate::storage::{Disk, STORE_NAME, Storage};
 use crate::store::{FjallStore, Store};
 
 const LOCK_NAME: &str = "lock";
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
-
-/// The capacity of a file system.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DiskSpace {
-    /// The bytes that an unprivileged process can still allocate.
-    pub available_bytes: u64,
-    /// The size of the file system.
-    pub total_bytes: u64,
-}
-
-/// Returns the capacity of the file system that contains `path`.
-pub fn read_disk_space(path: &Path) -> Result<DiskSpace> {
-    let statistics = rustix::fs::statvfs(path).map_err(|error| StorageError::io("stat", path, error))?;
-    Ok(DiskSpace {
-        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
-        total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
-    })
-}
 
 struct LocalDisk<'a> {
     data_directory: Arc<OsDirectory>,
@@ -46,16 +29,18 @@ impl Storage {
     pub fn open(data_directory: &Path, runtime_directory: &Path, options: &StorageOptions) -> Result<Self> {
         let lock = lock_directory(data_directory)?;
         let disk = LocalDisk {
-            data_directory: Arc::new(OsDirectory { path: data_directory.to_owned(), _lock: Some(lock) }),
+            data_directory: Arc::new(OsDirectory {
+                path: data_directory.to_owned(),
+                uses_direct_io: options.direct_io,
+                _lock: Some(lock),
+            }),
             runtime_directory: Arc::new(create_directory(runtime_directory)?),
             options,
         };
         if rustix::fs::statfs(runtime_directory).is_ok_and(|statistics| statistics.f_type != TMPFS_MAGIC) {
             tracing::warn!(?runtime_directory, "runtime_directory is not on tmpfs, so an old disk may go undetected");
         }
-        let storage = Self::open_disk(&disk, options)?;
-        storage.wal.spawn_preparation_thread().map_err(|error| StorageError::io("open", data_directory, error))?;
-        Ok(storage)
+        Self::open_disk(&disk, options)
     }
 }
 
@@ -89,6 +74,10 @@ impl Disk for LocalDisk<'_> {
         self.data_directory.sync()
     }
 
+    fn uses_threads(&self) -> bool {
+        true
+    }
+
     fn generate_random_number(&self) -> u64 {
         rand::random()
     }
@@ -103,7 +92,7 @@ fn create_directory(path: &Path) -> Result<OsDirectory> {
         new_paths.iter().filter_map(|path| path.parent()).try_for_each(|parent| fs::File::open(parent)?.sync_all())
     };
     create().map_err(|error| StorageError::io("create", path, error))?;
-    Ok(OsDirectory { path: path.to_owned(), _lock: None })
+    Ok(OsDirectory { path: path.to_owned(), uses_direct_io: false, _lock: None })
 }
 
 fn lock_directory(data_directory: &Path) -> Result<fs::File> {

@@ -6,7 +6,8 @@ use crate::disk_state::{CORRUPTION_MARKER_NAME, DiskState};
 use crate::error::{Result, StorageError};
 use crate::file_system::Directory;
 use crate::metadata::{self, MANIFEST_NAME, Manifest, SyncCounter, WriteCounts};
-use crate::store::{CountedStore, Store};
+use crate::options::StorageOptions;
+use crate::store::{CountedStore, Store, ValueLogStore, parse_value_file_name};
 use crate::wal::{self, RecoveredLog, Wal};
 
 /// The name of the store in the data directory.
@@ -34,33 +35,6 @@ impl DiskCondition {
     }
 }
 
-/// Sizes of files and caches. The defaults keep the store within about 64 MiB of memory.
-#[derive(Clone, Debug)]
-pub struct StorageOptions {
-    /// The size of the first WAL segment. Each new segment doubles it.
-    pub min_segment_bytes: u64,
-    /// The size at which WAL segments stop growing.
-    pub max_segment_bytes: u64,
-    /// Disk space that is allocated ahead of time, for the WAL to use when the disk is full.
-    pub wal_reserve_bytes: u64,
-    /// The size of one memtable. Commits wait while two full ones are being flushed.
-    pub memtable_bytes: u64,
-    /// The size of the store's block cache.
-    pub block_cache_bytes: u64,
-}
-
-impl Default for StorageOptions {
-    fn default() -> Self {
-        Self {
-            min_segment_bytes: 256 << 10,
-            max_segment_bytes: 16 << 20,
-            wal_reserve_bytes: 16 << 20,
-            memtable_bytes: 16 << 20,
-            block_cache_bytes: 16 << 20,
-        }
-    }
-}
-
 /// An open disk. Clones share it, and it closes when the last clone and the last WAL or store handle are dropped.
 ///
 /// Each WAL append and store commit updates the sync counter before it returns. Corruption that a read of the WAL
@@ -85,6 +59,8 @@ pub(crate) trait Disk {
     fn open_store(&self) -> Result<Arc<dyn Store>>;
     /// Moves the entries `names` out of the data directory, durably and in order.
     fn quarantine_entries(&self, names: &[String]) -> Result<()>;
+    /// Whether background work has threads of its own. Otherwise it is part of appends and commits.
+    fn uses_threads(&self) -> bool;
     fn generate_random_number(&self) -> u64;
 }
 
@@ -146,11 +122,12 @@ impl Storage {
         let VerifiedContents { manifest, log, engine, counts } = contents.map_or_else(|| reset_disk(disk), Ok)?;
 
         let state = Arc::new(DiskState::new(disk.data_directory(), disk.runtime_directory(), manifest, counts));
-        let wal = Arc::new(Wal::open(Arc::clone(&state), log, options)?);
+        let wal = Arc::new(Wal::open(Arc::clone(&state), log, options, disk.uses_threads())?);
         if condition == DiskCondition::Current {
             state.create_sync_counter()?;
         }
-        let store = Arc::new(CountedStore::new(engine, Arc::clone(&state)));
+        let engine = Arc::new(CountedStore::new(engine, Arc::clone(&state)));
+        let store = Arc::new(ValueLogStore::open(engine, Arc::clone(&state), options, disk.uses_threads())?);
         Ok(Self { wal, store, state, initial_condition: condition, next_disk_id: disk.generate_random_number() | 1 })
     }
 }
@@ -214,6 +191,7 @@ fn list_data_names(directory: &dyn Directory) -> Result<Vec<String>> {
     names.retain(|name| {
         [MANIFEST_NAME, STORE_NAME, CORRUPTION_MARKER_NAME].contains(&name.as_str())
             || wal::parse_segment_name(name).is_some()
+            || parse_value_file_name(name).is_some()
     });
     names.sort_by_key(|name| name != MANIFEST_NAME);
     Ok(names)

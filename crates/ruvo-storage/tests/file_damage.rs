@@ -38,7 +38,9 @@ fn open_storage(root: &Path) -> Result<Storage, StorageError> {
         min_segment_bytes: 4 << 10,
         max_segment_bytes: 4 << 10,
         wal_reserve_bytes: 4 << 10,
-        memtable_bytes: 8 << 10,
+        memtable_bytes: 2 << 10,
+        large_value_bytes: 100,
+        value_file_bytes: 8 << 10,
         ..StorageOptions::default()
     };
     Storage::open(&root.join("data"), &root.join("run"), &options)
@@ -186,9 +188,9 @@ fn data_directory_is_locked_until_the_last_handle_is_dropped() {
 fn later_format_version_is_refused_without_a_reset() {
     let directory = create_temporary_directory();
     drop(open_storage(directory.path()).unwrap());
-    let mut manifest = b"RUVO\x02\0\0\0".to_vec();
+    let mut manifest = b"RUVO\x63\0\0\0".to_vec();
     manifest.extend(crc32fast::hash(&manifest).to_le_bytes());
     fs::write(directory.path().join("data/manifest"), manifest).unwrap();
-    assert!(matches!(open_storage(directory.path()), Err(StorageError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(open_storage(directory.path()), Err(StorageError::UnsupportedVersion { version: 99, .. })));
     assert!(!directory.path().join("data/quarantine-1").exists());
 }

@@ -7,7 +7,9 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ruvo_storage::{MAX_KEY_BYTES, MemoryStore, SimulatedDisk, Storage, StorageOptions, Store, StoreView, WriteBatch};
+use ruvo_storage::{
+    MAX_KEY_BYTES, MemoryStore, SimulatedDisk, Storage, StorageOptions, Store, StoreView, ValuePlacement, WriteBatch,
+};
 
 type Entries = Vec<(Vec<u8>, Bytes)>;
 
@@ -15,9 +17,17 @@ type Entries = Vec<(Vec<u8>, Bytes)>;
 fn check_each_store(check: impl Fn(&dyn Store)) {
     check(&MemoryStore::default());
     check(&*SimulatedDisk::new(1).open().unwrap().store);
-    let directory = tempfile::tempdir().unwrap();
-    let options = StorageOptions { memtable_bytes: 32 << 10, ..StorageOptions::default() };
-    check(&*Storage::open(&directory.path().join("data"), &directory.path().join("run"), &options).unwrap().store);
+    for value_placement in [ValuePlacement::ValueLog, ValuePlacement::Inline, ValuePlacement::EngineBlobs] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = StorageOptions {
+            memtable_bytes: 32 << 10,
+            large_value_bytes: 100,
+            value_file_bytes: 64 << 10,
+            value_placement,
+            ..StorageOptions::default()
+        };
+        check(&*Storage::open(&directory.path().join("data"), &directory.path().join("run"), &options).unwrap().store);
+    }
 }
 
 fn collect_range(view: &dyn StoreView, start: &[u8], end: &[u8]) -> Entries {
@@ -41,7 +51,7 @@ fn random_operations_match_a_model() {
     check_each_store(|store| {
         let mut random = ChaCha8Rng::seed_from_u64(7);
         let generate_key = |random: &mut ChaCha8Rng| -> Vec<u8> {
-            (0..random.random_range(0..4)).map(|_| [0, 1, 2, 0xfe, 0xff][random.random_range(0..5_usize)]).collect()
+            (0..random.random_range(1..4)).map(|_| [0, 1, 2, 0x80, 0xfe][random.random_range(0..5_usize)]).collect()
         };
         let mut model = BTreeMap::new();
         let mut snapshots = Vec::new();

@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::Machine;
 use super::files::{FileTable, Inode, InodeId};
 use crate::error::{Result, StorageError};
-use crate::file_system::{Directory, File};
+use crate::file_system::{Directory, DiskSpace, File};
 use crate::storage::{Disk, STORE_NAME};
 use crate::store::{MemoryStore, ScanVisitor, Store, StoreView, WriteBatch};
 
@@ -89,6 +89,10 @@ impl Disk for Process {
         directory.sync()
     }
 
+    fn uses_threads(&self) -> bool {
+        false
+    }
+
     fn generate_random_number(&self) -> u64 {
         self.machine.lock().random.random()
     }
@@ -148,6 +152,18 @@ impl Directory for SimulatedDirectory {
             table.sync_names();
             Ok(())
         })
+    }
+
+    fn read_space(&self) -> Result<DiskSpace> {
+        let machine = self.process.lock_machine()?;
+        let total_bytes = machine.capacity_bytes.unwrap_or(usize::MAX);
+        let available_bytes = total_bytes.saturating_sub(machine.image.files.count_used_bytes());
+        Ok(DiskSpace { available_bytes: available_bytes as u64, total_bytes: total_bytes as u64 })
+    }
+
+    /// Fails, since nothing else runs that could free space.
+    fn wait_for_space(&self, _required_bytes: u64) -> Result<()> {
+        Err(create_error(ErrorKind::StorageFull))
     }
 }
 

@@ -14,7 +14,8 @@ use rand_chacha::ChaCha8Rng;
 use self::files::FileTable;
 use self::handles::Process;
 use crate::error::Result;
-use crate::storage::{Storage, StorageOptions};
+use crate::options::StorageOptions;
+use crate::storage::Storage;
 use crate::store::{MemoryStore, StoreView};
 
 /// One machine's disk and tmpfs. Clones refer to the same machine, and equal seeds give equal faults.
@@ -54,18 +55,20 @@ struct Machine {
 }
 
 impl SimulatedDisk {
-    /// Creates an empty disk whose WAL segments have 4 to 16 KiB, so that short runs recycle them.
+    /// Creates an empty disk with files of 4 to 16 KiB, so that short runs recycle WAL segments and collect values.
     pub fn new(seed: u64) -> Self {
         let options = StorageOptions {
             min_segment_bytes: 4 << 10,
             max_segment_bytes: 16 << 10,
             wal_reserve_bytes: 0,
+            large_value_bytes: 48,
+            value_file_bytes: 16 << 10,
             ..StorageOptions::default()
         };
         Self::with_options(seed, options)
     }
 
-    /// Creates an empty disk with the WAL sizes of `options`.
+    /// Creates an empty disk with the sizes of `options`.
     pub fn with_options(seed: u64, options: StorageOptions) -> Self {
         let machine = Machine {
             image: DiskImage::default(),
@@ -133,7 +136,7 @@ impl SimulatedDisk {
         if inode.contents.is_empty() {
             // The empty file stands for the store.
             let mut keys = Vec::new();
-            let scan_result = image.store.entries.scan(&[], &[u8::MAX], &mut |key, _| {
+            let scan_result = image.store.entries.scan(&[], &[u8::MAX; 2], &mut |key, _| {
                 keys.push(key.to_vec());
                 ControlFlow::Continue(())
             });
@@ -158,12 +161,17 @@ impl SimulatedDisk {
     /// Lets `operation_count` more modifications succeed, and fails all later ones until the process is ended.
     ///
     /// The first one that fails may still take effect. A WAL append is three modifications (write, sync, counter)
-    /// and a store commit two, so this followed by [`SimulatedDisk::lose_power`] interrupts a job at any step.
+    /// and a store commit at least two, so this followed by [`SimulatedDisk::lose_power`] interrupts a job at any step.
     pub fn fail_after(&self, operation_count: u64) {
         self.machine.lock().remaining_operation_count = Some(operation_count);
     }
 
-    /// Limits the growth of the files to `available_bytes` from now on, or removes the limit. The store is exempt.
+    /// Returns the total length of the files, which do not include small values.
+    pub fn count_used_bytes(&self) -> usize {
+        self.machine.lock().image.files.count_used_bytes()
+    }
+
+    /// Limits the growth of the files to `available_bytes` from now on, or removes the limit. Small values are exempt.
     pub fn set_available_bytes(&self, available_bytes: Option<usize>) {
         let mut machine = self.machine.lock();
         machine.capacity_bytes = available_bytes.map(|bytes| machine.image.files.count_used_bytes() + bytes);

@@ -8,36 +8,30 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use fjall::compaction::Leveled;
 use fjall::{AbstractTree, Database, Keyspace};
-use parking_lot::Mutex;
 
 use super::fjall::convert_error;
+use crate::background::BackgroundThread;
 use crate::error::{Result, StorageError};
-use crate::local_disk::{DiskSpace, read_disk_space};
+use crate::file_system::{DiskSpace, read_disk_space};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Commits wait at this number of level 0 runs, since each run costs every read a block.
 const MAX_LEVEL_0_RUN_COUNT: usize = 24;
 /// An estimate of the most that one compaction reads beyond level 0.
 const MAX_STEP_BYTES: u64 = 1 << 30;
-/// The disk is nearly full below this share of available space.
-const MIN_AVAILABLE_PERCENT: u64 = 25;
-/// A smaller store is not what fills the disk.
-const MIN_STORE_PERCENT: u64 = 1;
 /// A reclamation reads the whole store, so it waits until this share of the entries was deleted since the last one.
 const MIN_DELETED_PERCENT: usize = 10;
 /// Not a key of [`super::CountedStore`]. Deleting it gives the memtable an entry, without which it does not rotate.
-const UNUSED_KEY: [u8; 1] = [u8::MAX];
+const UNUSED_KEY: [u8; 1] = [super::RESERVED_KEY_PREFIX];
 
 /// The compaction thread of a keyspace. Dropping it waits for a running compaction.
 pub(super) struct CompactionThread {
+    thread: BackgroundThread,
     compactor: Arc<Compactor>,
-    thread: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
 struct Compactor {
@@ -48,8 +42,6 @@ struct Compactor {
     deleted_count: AtomicUsize,
     lacks_space: AtomicBool,
     has_replaced_files: AtomicBool,
-    /// The error that ended the thread.
-    failure: Mutex<Option<StorageError>>,
 }
 
 /// Returns the strategy for fjall's workers: its thresholds are never reached.
@@ -58,26 +50,19 @@ pub(super) fn build_inactive_strategy() -> Leveled {
 }
 
 impl CompactionThread {
-    pub fn spawn(database: Database, keyspace: Keyspace, path: Arc<Path>) -> std::io::Result<Self> {
+    pub fn spawn(database: Database, keyspace: Keyspace, path: Arc<Path>) -> Result<Self> {
         let compactor = Arc::new(Compactor::new(database, keyspace, path));
         let shared_compactor = Arc::clone(&compactor);
-        let (sender, receiver) = mpsc::channel();
-        let thread = std::thread::Builder::new().name("store-compact".to_owned()).spawn(move || {
-            let mut delay = CHECK_INTERVAL;
-            while receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
-                delay = match read_disk_space(&compactor.path).and_then(|space| compactor.run_step(space)) {
-                    Ok(true) => Duration::ZERO,
-                    Ok(false) => CHECK_INTERVAL,
-                    // Another writer took the space. The delay is random, as that may be another node's compaction.
-                    Err(error) if error.is_disk_full() => {
-                        compactor.lacks_space.store(true, Ordering::Relaxed);
-                        CHECK_INTERVAL * rand::random_range(4..40)
-                    }
-                    Err(error) => return *compactor.failure.lock() = Some(error),
-                };
+        let run_step = move || match read_disk_space(&compactor.path).and_then(|space| compactor.run_step(space)) {
+            Ok(has_compacted) => Ok(if has_compacted { Duration::ZERO } else { CHECK_INTERVAL }),
+            // Another writer took the space. The delay is random, as that may be another node's compaction.
+            Err(error) if error.is_disk_full() => {
+                compactor.lacks_space.store(true, Ordering::Relaxed);
+                Ok(CHECK_INTERVAL * rand::random_range(4..40))
             }
-        })?;
-        Ok(Self { compactor: shared_compactor, thread: Some((sender, thread)) })
+            Err(error) => Err(error),
+        };
+        Ok(Self { thread: BackgroundThread::spawn("store-compact", run_step)?, compactor: shared_compactor })
     }
 
     pub fn count_deletions(&self, count: usize) {
@@ -86,22 +71,13 @@ impl CompactionThread {
 
     /// Returns, once, the error of a compaction that failed for another reason than disk space.
     pub fn take_failure(&self) -> Result<()> {
-        self.compactor.failure.lock().take().map_or(Ok(()), Err)
+        self.thread.take_failure()
     }
 
     /// Whether commits should wait. They never wait for a compaction that lacks space: their deletions may provide it.
     pub fn is_lagging(&self) -> bool {
         self.compactor.keyspace.tree.l0_run_count() >= MAX_LEVEL_0_RUN_COUNT
             && !self.compactor.lacks_space.load(Ordering::Relaxed)
-    }
-}
-
-impl Drop for CompactionThread {
-    fn drop(&mut self) {
-        if let Some((sender, thread)) = self.thread.take() {
-            drop(sender);
-            let _ = thread.join();
-        }
     }
 }
 
@@ -115,7 +91,6 @@ impl Compactor {
             path,
             lacks_space: AtomicBool::new(false),
             has_replaced_files: AtomicBool::new(false),
-            failure: Mutex::new(None),
         }
     }
 
@@ -137,12 +112,9 @@ impl Compactor {
         let lacks_space = stored_bytes.min(level_0_bytes + MAX_STEP_BYTES) > max_output_bytes;
         self.lacks_space.store(lacks_space, Ordering::Relaxed);
 
-        let is_nearly_full = space.available_bytes < space.total_bytes / 100 * MIN_AVAILABLE_PERCENT;
-        if (is_nearly_full || lacks_space) && max_output_bytes > 0 {
+        if (space.is_nearly_filled_by(stored_bytes) || lacks_space) && max_output_bytes > 0 {
             self.remove_replaced_files()?;
-            if stored_bytes >= space.total_bytes / 100 * MIN_STORE_PERCENT
-                && self.reclaim_space(max_output_bytes.min(stored_bytes / 2))?
-            {
+            if self.reclaim_space(max_output_bytes.min(stored_bytes / 2))? {
                 return Ok(true);
             }
         }

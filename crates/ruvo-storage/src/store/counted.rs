@@ -10,13 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{ScanVisitor, Store, StoreView, WriteBatch};
+use super::{RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, WriteBatch};
 use crate::disk_state::DiskState;
 use crate::error::{Result, StorageError};
 use crate::metadata::WriteCounts;
 
-const MARKER_PREFIX: u8 = 0;
-const DATA_PREFIX: u8 = 1;
+const MARKER_PREFIX: &[u8] = &[RESERVED_KEY_PREFIX, 0];
+const MARKER_END: &[u8] = &[RESERVED_KEY_PREFIX, 1];
 
 /// Adds commit markers to an engine, updates the sync counter, and records corruption that reads find.
 pub(crate) struct CountedStore<E: ?Sized = dyn Store> {
@@ -36,8 +36,8 @@ impl CountedStore {
     /// Returns the number of commits in `engine`, and the number of WAL records at the time of the last one.
     pub fn read_counts(engine: &dyn Store) -> Result<WriteCounts> {
         let mut markers = Vec::new();
-        engine.scan(&[MARKER_PREFIX], &[MARKER_PREFIX + 1], &mut |key, value| {
-            markers.push((decode_count(&key[1..]), decode_count(&value)));
+        engine.scan(MARKER_PREFIX, MARKER_END, &mut |key, value| {
+            markers.push((decode_count(&key[MARKER_PREFIX.len()..]), decode_count(&value)));
             if markers.len() > 1 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         match markers[..] {
@@ -52,12 +52,15 @@ impl CountedStore {
 
 impl<E: StoreView + ?Sized> StoreView for CountedStore<E> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.engine.get(&encode_data_key(key)).inspect_err(|error| self.state.record_failure(error))
+        if key.first().is_none_or(|&byte| byte == RESERVED_KEY_PREFIX) {
+            return Ok(None);
+        }
+        self.engine.get(key).inspect_err(|error| self.state.record_failure(error))
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
         self.engine
-            .scan(&encode_data_key(start), &encode_data_key(end), &mut |key, value| visit(&key[1..], value))
+            .scan(start, end.min(&[RESERVED_KEY_PREFIX]), visit)
             .inspect_err(|error| self.state.record_failure(error))
     }
 }
@@ -67,29 +70,20 @@ impl Store for CountedStore {
         Arc::new(CountedStore::new(self.engine.snapshot(), Arc::clone(&self.state)))
     }
 
-    fn commit(&self, batch: WriteBatch) -> Result<()> {
+    fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         let mut is_poisoned = self.is_poisoned.lock();
         if std::mem::replace(&mut *is_poisoned, true) {
             return Err(StorageError::Poisoned { component: "store" });
         }
         let counts = self.state.counts();
-        let writes = batch.writes.into_iter().map(|(key, value)| (encode_data_key(&key), value)).collect();
-        let mut batch = WriteBatch { writes, size_bytes: batch.size_bytes };
-        batch.delete(encode_marker_key(counts.store_commit_count));
-        batch.put(encode_marker_key(counts.store_commit_count + 1), counts.wal_record_count.to_be_bytes().to_vec());
+        let wal_record_count = Bytes::copy_from_slice(&counts.wal_record_count.to_be_bytes());
+        batch.write_unchecked(&[MARKER_PREFIX, &counts.store_commit_count.to_be_bytes()], None);
+        batch.write_unchecked(&[MARKER_PREFIX, &(counts.store_commit_count + 1).to_be_bytes()], Some(wal_record_count));
         self.engine.commit(batch).inspect_err(|error| self.state.record_failure(error))?;
         self.state.count_write(|counts| counts.store_commit_count += 1)?;
         *is_poisoned = false;
         Ok(())
     }
-}
-
-fn encode_data_key(key: &[u8]) -> Vec<u8> {
-    [&[DATA_PREFIX], key].concat()
-}
-
-fn encode_marker_key(commit_count: u64) -> Vec<u8> {
-    [&[MARKER_PREFIX][..], &commit_count.to_be_bytes()].concat()
 }
 
 fn decode_count(bytes: &[u8]) -> Option<u64> {

@@ -7,14 +7,16 @@ use std::{fs, io};
 
 use bytes::{Buf, Bytes};
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError, PersistMode, Readable, Snapshot};
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError, PersistMode, Readable, Snapshot,
+};
 use parking_lot::Mutex;
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
-use crate::local_disk::read_disk_space;
-use crate::storage::StorageOptions;
+use crate::file_system::{DISK_SPACE_POLL_INTERVAL, read_disk_space};
+use crate::options::{StorageOptions, ValuePlacement};
 
 const KEYSPACE_NAME: &str = "data";
 const BLOCK_BYTES: u32 = 16 << 10;
@@ -29,9 +31,8 @@ const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
 /// Disk space that a commit leaves for metadata files.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The caller serializes commits.
+/// The caller serializes commits, and writes each key at most once in a batch.
 pub(crate) struct FjallStore {
     compaction_thread: CompactionThread,
     /// What readers see during a commit. A flush or compaction that ends meanwhile publishes a later sequence number,
@@ -63,9 +64,12 @@ impl FjallStore {
         if database.seqno() > MAX_SEQUENCE_NUMBER {
             return Err(StorageError::corrupt(format!("the store's sequence number is {}", database.seqno())));
         }
+        let blob_options = (options.value_placement == ValuePlacement::EngineBlobs)
+            .then(|| KvSeparationOptions::default().separation_threshold(options.large_value_bytes as u32));
         let create_options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(options.memtable_bytes)
+                .with_kv_separation(blob_options)
                 .compaction_strategy(Arc::new(build_inactive_strategy()))
                 // A table's whole index would not fit into one shard of the block cache.
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
@@ -77,8 +81,7 @@ impl FjallStore {
         let keyspace =
             database.keyspace(KEYSPACE_NAME, create_options).map_err(|error| convert_error("open", &path, error))?;
         let path = Arc::<Path>::from(path);
-        let compaction_thread = CompactionThread::spawn(database.clone(), keyspace.clone(), path.clone())
-            .map_err(|error| StorageError::io("open", &*path, error))?;
+        let compaction_thread = CompactionThread::spawn(database.clone(), keyspace.clone(), path.clone())?;
         Ok(Self { compaction_thread, pre_commit_snapshot: Mutex::new(None), keyspace, database, path })
     }
 
@@ -131,9 +134,9 @@ impl Store for FjallStore {
 
     fn commit(&self, batch: WriteBatch) -> Result<()> {
         self.wait_until_writable(batch.size_bytes() as u64)?;
-        let deletion_count = batch.writes.values().filter(|value| value.is_none()).count();
+        let deletion_count = batch.iter().filter(|(_, value)| value.is_none()).count();
         let mut engine_batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        for (key, value) in batch.writes {
+        for (key, value) in batch.iter() {
             match value {
                 Some(value) => engine_batch.insert(&self.keyspace, key, &value[..]),
                 None => engine_batch.remove(&self.keyspace, key),

@@ -43,10 +43,10 @@ impl Store for MemoryStore {
     fn commit(&self, batch: WriteBatch) -> Result<()> {
         let mut entries = self.entries.lock();
         let entries = Arc::make_mut(&mut entries);
-        for (key, value) in batch.writes {
+        for (key, value) in batch.iter() {
             match value {
-                Some(value) => entries.insert(key.into(), value),
-                None => entries.remove(key.as_slice()),
+                Some(value) => entries.insert(Bytes::copy_from_slice(key), value.clone()),
+                None => entries.remove(key),
             };
         }
         Ok(())

@@ -5,9 +5,8 @@ mod recovery;
 mod segments;
 
 use std::collections::BTreeMap;
-use std::sync::mpsc::{self, SyncSender};
-use std::sync::{Arc, OnceLock};
-use std::thread::JoinHandle;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,16 +16,20 @@ pub(crate) use self::recovery::RecoveredLog;
 use self::recovery::UsedSegment;
 use self::segments::SegmentPool;
 pub(crate) use self::segments::parse_segment_name;
+use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
+use crate::background::BackgroundThread;
 use crate::disk_state::DiskState;
 use crate::error::{Result, StorageError};
 use crate::file_system::File;
 use crate::metadata::WriteCounts;
-use crate::storage::StorageOptions;
+use crate::options::StorageOptions;
 
 /// The maximum length of a record's payload.
 pub const MAX_RECORD_BYTES: usize = 1 << 30;
 /// The encoding buffer shrinks to this capacity after a larger record.
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+/// Without appends, the preparation thread retries at this interval what a full disk prevented.
+const PREPARATION_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The location of a record. Later records have greater positions, and the default precedes them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,15 +55,16 @@ impl WalPosition {
 
 /// A node's write-ahead log. Any thread may call any method; reads and releases do not delay appends.
 pub struct Wal {
+    /// Without it, an append creates the next segment.
+    preparation_thread: Option<BackgroundThread>,
     state: Arc<DiskState>,
     salt: u64,
     pool: Arc<SegmentPool>,
     /// The retained segments by sequence number; the last one receives appends. Never held during a file operation.
     segments: Mutex<BTreeMap<u64, UsedSegment>>,
-    /// The encoding buffer, which serializes appends. A failed append leaves `None`.
-    append_buffer: Mutex<Option<Vec<u8>>>,
+    /// The incomplete last block of the log, which the next append writes again. A failed append leaves `None`.
+    append_buffer: Mutex<Option<AlignedBuffer>>,
     release_lock: Mutex<()>,
-    preparation_thread: OnceLock<(SyncSender<()>, JoinHandle<()>)>,
 }
 
 impl Wal {
@@ -78,20 +82,25 @@ impl Wal {
         let mut tail = self.clone_last_segment();
         if tail.end_offset > 0 && tail.end_offset + record_length > tail.segment.length {
             tail = self.start_segment()?;
+            buffer.resize(0);
         }
         let position = WalPosition { segment: tail.segment.sequence, offset: tail.end_offset };
         let mut counts = self.state.counts();
         counts.wal_record_count += 1;
+        let block_offset = position.offset - buffer.len() as u64;
         record::encode_record(&mut buffer, self.salt, position, counts, parts);
-        tail.segment.file.write_at(position.offset, &buffer)?;
+        let length = buffer.len();
+        buffer.pad();
+        tail.segment.file.write_direct(block_offset, buffer.as_slice())?;
         tail.segment.file.sync()?;
         self.state.count_write(|counts| counts.wal_record_count += 1)?;
 
         // A new segment becomes visible only now, so that a crash cannot move `end_position` backwards.
         tail.end_offset += record_length;
         self.segments.lock().insert(position.segment, tail);
-        buffer.clear();
-        buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+        buffer.resize(length);
+        buffer.remove_prefix(length - length % DIRECT_ALIGNMENT_BYTES);
+        buffer.limit_capacity(MAX_RETAINED_BUFFER_BYTES);
         *buffer_slot = Some(buffer);
         Ok(position)
     }
@@ -183,43 +192,42 @@ impl Wal {
         lengths.sum()
     }
 
-    pub(crate) fn open(state: Arc<DiskState>, log: RecoveredLog, options: &StorageOptions) -> Result<Self> {
+    pub(crate) fn open(
+        state: Arc<DiskState>,
+        log: RecoveredLog,
+        options: &StorageOptions,
+        uses_threads: bool,
+    ) -> Result<Self> {
         log.persist_tail()?;
+        let append_buffer = log.read_last_block()?;
         let manifest = state.manifest();
         let last_segment = log.used_segments.last().map(|used| used.segment.clone());
         let directory = Arc::clone(&state.data_directory);
         let pool = SegmentPool::open(directory, options, manifest.first_segment, last_segment, log.spare_segments)?;
-        let wal = Self {
+        let mut wal = Self {
             state,
             salt: manifest.wal_salt,
             pool: Arc::new(pool),
             segments: Mutex::new(log.used_segments.into_iter().map(|used| (used.segment.sequence, used)).collect()),
-            append_buffer: Mutex::new(Some(Vec::new())),
+            append_buffer: Mutex::new(Some(append_buffer)),
             release_lock: Mutex::new(()),
-            preparation_thread: OnceLock::new(),
+            preparation_thread: None,
         };
         if wal.segments.lock().is_empty() {
             let used = wal.start_segment()?;
             wal.segments.lock().insert(used.segment.sequence, used);
         }
         wal.pool.prepare_reserve()?;
-        Ok(wal)
-    }
-
-    /// Prepares segments in the background from now on. Without this thread, an append creates them.
-    pub(crate) fn spawn_preparation_thread(&self) -> std::io::Result<()> {
-        let (sender, receiver) = mpsc::sync_channel(1);
-        let pool = Arc::clone(&self.pool);
-        let thread = std::thread::Builder::new().name("wal-prepare".to_owned()).spawn(move || {
-            for () in std::iter::once(()).chain(receiver) {
-                // An append that finds no segment repeats the attempt and reports its error.
-                if let Err(error) = pool.prepare_segment().and_then(|()| pool.prepare_reserve()) {
-                    tracing::warn!(%error, "cannot prepare a WAL segment");
-                }
+        let pool = Arc::clone(&wal.pool);
+        let prepare = move || {
+            // An append that finds no segment repeats the attempt and reports its error.
+            if let Err(error) = pool.prepare_segment().and_then(|()| pool.prepare_reserve()) {
+                tracing::warn!(%error, "cannot prepare a WAL segment");
             }
-        })?;
-        self.preparation_thread.get_or_init(|| (sender, thread));
-        Ok(())
+            Ok(PREPARATION_INTERVAL)
+        };
+        wal.preparation_thread = uses_threads.then(|| BackgroundThread::spawn("wal-prepare", prepare)).transpose()?;
+        Ok(wal)
     }
 
     fn clone_last_segment(&self) -> UsedSegment {
@@ -229,10 +237,7 @@ impl Wal {
     fn start_segment(&self) -> Result<UsedSegment> {
         let segment = self.pool.take_segment()?;
         let used = UsedSegment { segment, end_offset: 0, preceding_record_count: self.state.counts().wal_record_count };
-        if let Some((sender, _)) = self.preparation_thread.get() {
-            // A full channel already holds a request.
-            let _ = sender.try_send(());
-        }
+        self.preparation_thread.iter().for_each(BackgroundThread::wake);
         Ok(used)
     }
 
@@ -246,15 +251,5 @@ impl Wal {
         let header = Header::read(file, self.salt, position)?.ok_or_else(create_error)?;
         let payload = header.read_payload(file, position.offset, select_range(header.payload_length))?;
         Ok((header, payload.ok_or_else(create_error)?))
-    }
-}
-
-impl Drop for Wal {
-    /// Stops the preparation thread, so that no file changes after the data directory is unlocked.
-    fn drop(&mut self) {
-        if let Some((sender, thread)) = self.preparation_thread.take() {
-            drop(sender);
-            let _ = thread.join();
-        }
     }
 }

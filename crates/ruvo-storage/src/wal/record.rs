@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{MAX_RECORD_BYTES, WalPosition};
+use crate::aligned_buffer::AlignedBuffer;
 use crate::error::Result;
 use crate::file_system::File;
 use crate::metadata::{FORMAT_VERSION, WriteCounts};
@@ -27,9 +28,9 @@ pub(super) struct Header {
     table_checksum: u32,
 }
 
-/// Appends to the empty `buffer` a record whose payload is the concatenation of `parts`.
+/// Appends to `buffer` a record whose payload is the concatenation of `parts`.
 pub(super) fn encode_record(
-    buffer: &mut Vec<u8>,
+    buffer: &mut AlignedBuffer,
     salt: u64,
     position: WalPosition,
     counts: WriteCounts,
@@ -37,10 +38,12 @@ pub(super) fn encode_record(
 ) {
     let payload_length = sum_lengths(parts);
     let payload_offset = compute_payload_offset(payload_length);
-    buffer.resize(payload_offset, 0);
-    parts.iter().for_each(|part| buffer.extend_from_slice(part.as_ref()));
+    let (start, record_length) = (buffer.len(), compute_record_length(payload_length) as usize);
+    buffer.reserve(record_length);
+    buffer.resize(start + payload_offset);
+    parts.iter().for_each(|part| buffer.extend(part.as_ref()));
 
-    let (prefix, payload) = buffer.split_at_mut(payload_offset);
+    let (prefix, payload) = buffer.as_mut_slice()[start..].split_at_mut(payload_offset);
     let (header, table) = prefix.split_at_mut(HEADER_BYTES);
     for (checksum, block) in table.chunks_exact_mut(CHECKSUM_BYTES).zip(payload.chunks(BLOCK_BYTES)) {
         checksum.copy_from_slice(&compute_block_checksum(block));
@@ -53,7 +56,7 @@ pub(super) fn encode_record(
     writer.put_u64_le(counts.store_commit_count);
     writer.put_u32_le(crc32fast::hash(table));
     checksum.copy_from_slice(&compute_header_checksum(salt, position, fields));
-    buffer.resize(compute_record_length(payload_length) as usize, 0);
+    buffer.resize(start + record_length);
 }
 
 pub(super) fn sum_lengths(parts: &[impl AsRef<[u8]>]) -> usize {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::WalPosition;
 use super::record::{ALIGNMENT_BYTES, HEADER_BYTES, Header};
 use super::segments::{Segment, parse_segment_name};
+use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, File};
 use crate::metadata::{Manifest, WriteCounts};
@@ -71,6 +72,21 @@ impl RecoveredLog {
             segment.file.sync()?;
         }
         Ok(())
+    }
+
+    /// Returns the bytes between the last block boundary and the end of the log.
+    pub(super) fn read_last_block(&self) -> Result<AlignedBuffer> {
+        let mut buffer = AlignedBuffer::default();
+        if let Some(UsedSegment { segment, end_offset, .. }) = self.used_segments.last() {
+            let length = *end_offset as usize % DIRECT_ALIGNMENT_BYTES;
+            let block_offset = end_offset - length as u64;
+            // A truncation may have removed the last record's padding.
+            let present_length = length.min(segment.length.saturating_sub(block_offset) as usize);
+            let bytes = segment.file.read_at(block_offset, present_length)?;
+            buffer.extend(&bytes.ok_or_else(|| StorageError::corrupt("the last WAL segment shrank during the start"))?);
+            buffer.resize(length);
+        }
+        Ok(buffer)
     }
 
     fn scan_segment(&mut self, segment: Segment, salt: u64) -> Result<()> {

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::error::Result;
 use crate::file_system::{Directory, File};
-use crate::storage::StorageOptions;
+use crate::options::StorageOptions;
 
 const SEGMENT_PREFIX: &str = "wal-";
 const RESERVE_NAME: &str = "reserve";
@@ -98,11 +99,12 @@ impl SegmentPool {
         if !self.spare_segments.lock().is_empty() {
             return Ok(());
         }
-        let length = allocator.next_length;
+        let length = allocator.next_length.next_multiple_of(DIRECT_ALIGNMENT_BYTES as u64);
         let file = self.create_temporary_file(|file| {
-            let zeros = vec![0; length.min(ZERO_FILL_STEP_BYTES) as usize];
+            let mut zeros = AlignedBuffer::default();
+            zeros.resize(length.min(ZERO_FILL_STEP_BYTES) as usize);
             (0..length).step_by(zeros.len()).try_for_each(|offset| {
-                file.write_at(offset, &zeros[..zeros.len().min((length - offset) as usize)])?;
+                file.write_direct(offset, &zeros.as_slice()[..zeros.len().min((length - offset) as usize)])?;
                 file.sync()
             })
         })?;

@@ -1,0 +1,194 @@
+//! The files of the value log, and the tagged form in which the engine holds a value or a reference to it.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, File};
+
+const FILE_PREFIX: &str = "values-";
+const INLINE_TAG: u8 = 0;
+const REFERENCE_TAG: u8 = 1;
+/// The length of a tagged [`Reference`].
+pub(super) const REFERENCE_BYTES: usize = 21;
+/// Values are written in pieces of about this size.
+const WRITE_BYTES: usize = 1 << 20;
+
+pub(super) type FileId = u64;
+
+/// The location of a value. Its checksum is here and not in the file, so stale file contents never verify.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reference {
+    pub file_id: FileId,
+    pub offset: u32,
+    pub length: u32,
+    checksum: u32,
+}
+
+/// A value as the engine holds it.
+pub(super) enum StoredValue {
+    Inline(Bytes),
+    Referenced(Reference),
+}
+
+/// Appends values to the active file. Each start of the process begins a new one.
+pub(super) struct ValueWriter {
+    directory: Arc<dyn Directory>,
+    max_file_bytes: u64,
+    /// The ID of the active file. All files with lower IDs are sealed.
+    pub file_id: FileId,
+    /// `None` until the first value.
+    file: Option<Arc<dyn File>>,
+    /// The offset of `buffer` in the file.
+    offset: u64,
+    buffer: AlignedBuffer,
+}
+
+/// Reads values, and keeps the last file open for the next one.
+pub(super) struct ValueReader<'a> {
+    directory: &'a dyn Directory,
+    last_file: Option<(FileId, Arc<dyn File>)>,
+}
+
+/// Returns the ID of the value file `name`.
+pub(crate) fn parse_value_file_name(name: &str) -> Option<FileId> {
+    let file_id = FileId::from_str_radix(name.strip_prefix(FILE_PREFIX)?, 16).ok()?;
+    (format_file_name(file_id) == name).then_some(file_id)
+}
+
+pub(super) fn format_file_name(file_id: FileId) -> String {
+    format!("{FILE_PREFIX}{file_id:016x}")
+}
+
+pub(super) fn list_file_ids(directory: &dyn Directory) -> Result<Vec<FileId>> {
+    Ok(directory.list_names()?.iter().filter_map(|name| parse_value_file_name(name)).collect())
+}
+
+impl StoredValue {
+    pub fn decode(mut bytes: Bytes) -> Result<Self> {
+        match (bytes.len(), bytes.try_get_u8()) {
+            (_, Ok(INLINE_TAG)) => Ok(Self::Inline(bytes)),
+            (REFERENCE_BYTES, Ok(REFERENCE_TAG)) => Ok(Self::Referenced(Reference {
+                file_id: bytes.get_u64_le(),
+                offset: bytes.get_u32_le(),
+                length: bytes.get_u32_le(),
+                checksum: bytes.get_u32_le(),
+            })),
+            (length, tag) => Err(StorageError::corrupt(format!("a stored value has tag {tag:?} and length {length}"))),
+        }
+    }
+
+    /// Encodes the value in the free capacity of `arena`, so that a batch needs one allocation.
+    pub fn encode(&self, arena: &mut BytesMut) -> Bytes {
+        match self {
+            Self::Inline(value) => {
+                arena.put_u8(INLINE_TAG);
+                arena.put_slice(value);
+            }
+            Self::Referenced(reference) => {
+                arena.put_u8(REFERENCE_TAG);
+                arena.put_u64_le(reference.file_id);
+                [reference.offset, reference.length, reference.checksum]
+                    .into_iter()
+                    .for_each(|field| arena.put_u32_le(field));
+            }
+        }
+        arena.split().freeze()
+    }
+}
+
+impl ValueWriter {
+    pub fn open(directory: Arc<dyn Directory>, max_file_bytes: u64) -> Result<Self> {
+        let file_id = list_file_ids(&*directory)?.last().map_or(0, |file_id| file_id + 1);
+        Ok(Self { directory, max_file_bytes, file_id, file: None, offset: 0, buffer: AlignedBuffer::default() })
+    }
+
+    /// Adds `value`, which is durable after the next [`ValueWriter::sync`].
+    pub fn append(&mut self, value: &[u8]) -> Result<Reference> {
+        if self.offset + self.buffer.len() as u64 >= self.max_file_bytes {
+            self.sync()?;
+        }
+        let reference = Reference {
+            file_id: self.file_id,
+            offset: u32::try_from(self.offset + self.buffer.len() as u64).expect("a file is sealed before 4 GiB"),
+            length: u32::try_from(value.len()).expect("a value is shorter than 4 GiB"),
+            checksum: crc32fast::hash(value),
+        };
+        for piece in value.chunks(WRITE_BYTES) {
+            self.buffer.extend(piece);
+            if self.buffer.len() >= WRITE_BYTES {
+                self.write_blocks()?;
+            }
+        }
+        Ok(reference)
+    }
+
+    /// Makes the appended values durable. Later ones start in a new block, so no write can tear these.
+    pub fn sync(&mut self) -> Result<()> {
+        self.buffer.pad();
+        self.write_blocks()?.sync()?;
+        if self.offset >= self.max_file_bytes {
+            self.seal_file();
+        }
+        Ok(())
+    }
+
+    /// Ends the active file, which must be synced, so that it can be collected.
+    pub fn seal_file(&mut self) {
+        if self.file.take().is_some() {
+            (self.file_id, self.offset) = (self.file_id + 1, 0);
+        }
+    }
+
+    /// Writes the complete blocks of the buffer, and returns the active file.
+    fn write_blocks(&mut self) -> Result<Arc<dyn File>> {
+        loop {
+            match self.try_write_blocks() {
+                // Nothing refers to these blocks yet, so the write can be repeated.
+                Err(error) if error.is_disk_full() => self.directory.wait_for_space(self.buffer.len() as u64)?,
+                result => return result,
+            }
+        }
+    }
+
+    fn try_write_blocks(&mut self) -> Result<Arc<dyn File>> {
+        if self.file.is_none() {
+            let file = self.directory.create_file(&format_file_name(self.file_id))?;
+            self.directory.sync()?;
+            self.file = Some(file);
+        }
+        let file = self.file.clone().expect("the file was just created");
+        let length = self.buffer.len() - self.buffer.len() % DIRECT_ALIGNMENT_BYTES;
+        file.write_direct(self.offset, &self.buffer.as_slice()[..length])?;
+        self.buffer.remove_prefix(length);
+        self.offset += length as u64;
+        Ok(file)
+    }
+}
+
+impl<'a> ValueReader<'a> {
+    pub fn new(directory: &'a dyn Directory) -> Self {
+        Self { directory, last_file: None }
+    }
+
+    /// Returns the value that the engine holds as `stored_bytes`.
+    pub fn resolve_value(&mut self, stored_bytes: Bytes) -> Result<Bytes> {
+        match StoredValue::decode(stored_bytes)? {
+            StoredValue::Inline(value) => Ok(value),
+            StoredValue::Referenced(reference) => self.read_value(reference),
+        }
+    }
+
+    pub fn read_value(&mut self, reference: Reference) -> Result<Bytes> {
+        let create_error = || StorageError::corrupt(format!("the value at {reference:?} is damaged or missing"));
+        let file = match self.last_file.take() {
+            Some((file_id, file)) if file_id == reference.file_id => file,
+            _ => self.directory.open_file(&format_file_name(reference.file_id))?.ok_or_else(create_error)?,
+        };
+        let value = file.read_at(reference.offset.into(), reference.length as usize)?;
+        self.last_file = Some((reference.file_id, file));
+        value.filter(|value| crc32fast::hash(value) == reference.checksum).map(Bytes::from).ok_or_else(create_error)
+    }
+}

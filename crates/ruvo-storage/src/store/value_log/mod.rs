@@ -1,0 +1,198 @@
+//! Keeps large values in append-only files, and only references to them in the engine.
+//!
+//! An LSM tree writes each value 7 to 8 times, through the page cache. Here a value is written once, with direct I/O,
+//! and is synced before the commit of its reference. [`collection`] frees the files.
+
+mod collection;
+mod files;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::{FairMutex, Mutex};
+
+use self::collection::Collector;
+pub(crate) use self::files::parse_value_file_name;
+use self::files::{REFERENCE_BYTES, StoredValue, ValueReader, ValueWriter};
+use super::{KeyVisitor, ScanVisitor, Store, StoreView, WriteBatch};
+use crate::background::BackgroundThread;
+use crate::disk_state::DiskState;
+use crate::error::{Result, StorageError};
+use crate::options::{StorageOptions, ValuePlacement};
+
+/// A commit keeps its large values inline unless they total this many times the minimum, which saves a sync.
+const MIN_LARGE_VALUES_FACTOR: usize = 16;
+/// Without a thread, a collection follows each commit whose number is a multiple of this.
+const INLINE_COLLECTION_INTERVAL: u64 = 4;
+
+/// The top layer of a disk's store.
+pub(crate) struct ValueLogStore {
+    collection: Collection,
+    log: Arc<ValueLog>,
+}
+
+enum Collection {
+    Background(BackgroundThread),
+    /// During commits, which is deterministic.
+    Inline(Mutex<Collector>),
+}
+
+/// What commits, views and the collector share.
+struct ValueLog {
+    engine: Arc<dyn Store>,
+    state: Arc<DiskState>,
+    /// The length from which a value goes to a file.
+    min_value_bytes: usize,
+    /// Held from the first value of a commit until its references are committed. A failure leaves `None`.
+    writer: FairMutex<Option<ValueWriter>>,
+    /// Each view holds the token from its creation. The collector replaces it to learn when older views have ended.
+    view_token: Mutex<Arc<()>>,
+    commit_count: AtomicU64,
+}
+
+struct ValueLogView {
+    engine: Arc<dyn StoreView>,
+    state: Arc<DiskState>,
+    _token: Arc<()>,
+}
+
+impl ValueLogStore {
+    pub fn open(
+        engine: Arc<dyn Store>,
+        state: Arc<DiskState>,
+        options: &StorageOptions,
+        uses_threads: bool,
+    ) -> Result<Self> {
+        let is_enabled = options.value_placement == ValuePlacement::ValueLog;
+        let writer = ValueWriter::open(Arc::clone(&state.data_directory), options.value_file_bytes)?;
+        let log = Arc::new(ValueLog {
+            engine,
+            state,
+            min_value_bytes: if is_enabled { options.large_value_bytes.max(1) } else { usize::MAX },
+            writer: FairMutex::new(Some(writer)),
+            view_token: Mutex::default(),
+            commit_count: AtomicU64::new(0),
+        });
+        let mut collector = Collector::new(Arc::clone(&log));
+        let collection = if uses_threads {
+            Collection::Background(BackgroundThread::spawn("store-collect", move || collector.collect_if_due())?)
+        } else {
+            Collection::Inline(Mutex::new(collector))
+        };
+        Ok(Self { collection, log })
+    }
+}
+
+impl StoreView for ValueLogStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.log.create_view().get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        self.log.create_view().scan(start, end, visit)
+    }
+
+    fn scan_keys(&self, start: &[u8], end: &[u8], visit: &mut KeyVisitor<'_>) -> Result<()> {
+        self.log.engine.scan_keys(start, end, visit)
+    }
+}
+
+impl Store for ValueLogStore {
+    fn snapshot(&self) -> Arc<dyn StoreView> {
+        Arc::new(self.log.create_view())
+    }
+
+    fn commit(&self, mut batch: WriteBatch) -> Result<()> {
+        // In key order, the values that one scan reads are adjacent in the file.
+        batch.sort();
+        let lengths = batch.iter().filter_map(|(_, value)| value).map(Bytes::len);
+        let large_bytes: usize = lengths.filter(|&length| length >= self.log.min_value_bytes).sum();
+        let is_worth_a_sync = large_bytes / MIN_LARGE_VALUES_FACTOR >= self.log.min_value_bytes;
+        let min_value_bytes = if is_worth_a_sync { self.log.min_value_bytes } else { usize::MAX };
+        self.log.use_writer(|writer| self.log.write_batch(writer, batch, min_value_bytes))?;
+
+        let commit_count = self.log.commit_count.fetch_add(1, Ordering::Relaxed) + 1;
+        match &self.collection {
+            Collection::Background(thread) => thread.take_failure(),
+            Collection::Inline(collector) if commit_count.is_multiple_of(INLINE_COLLECTION_INTERVAL) => {
+                collector.lock().collect()
+            }
+            Collection::Inline(_) => Ok(()),
+        }
+    }
+}
+
+impl ValueLog {
+    fn create_view(&self) -> ValueLogView {
+        // The token comes first: a view with a newer token must not see a reference to a file retired before it.
+        let token = Arc::clone(&self.view_token.lock());
+        ValueLogView { engine: self.engine.snapshot(), state: Arc::clone(&self.state), _token: token }
+    }
+
+    /// Calls `write` while no other commit runs. After an error, every later call fails.
+    fn use_writer<T>(&self, write: impl FnOnce(&mut ValueWriter) -> Result<T>) -> Result<T> {
+        let mut slot = self.writer.lock();
+        let mut writer = slot.take().ok_or(StorageError::Poisoned { component: "store" })?;
+        let result = write(&mut writer).inspect_err(|error| self.state.record_failure(error))?;
+        *slot = Some(writer);
+        Ok(result)
+    }
+
+    /// Commits `batch`, with its values of at least `min_value_bytes` in the active file.
+    fn write_batch(&self, writer: &mut ValueWriter, mut batch: WriteBatch, min_value_bytes: usize) -> Result<()> {
+        let measure = |value: &mut Bytes| if value.len() < min_value_bytes { 1 + value.len() } else { REFERENCE_BYTES };
+        let mut arena = BytesMut::with_capacity(batch.values_mut().map(measure).sum());
+        let mut has_references = false;
+        for value in batch.values_mut() {
+            let stored_value = if value.len() < min_value_bytes {
+                StoredValue::Inline(std::mem::take(value))
+            } else {
+                has_references = true;
+                StoredValue::Referenced(writer.append(value)?)
+            };
+            *value = stored_value.encode(&mut arena);
+        }
+        if has_references {
+            writer.sync()?;
+        }
+        self.engine.commit(batch)
+    }
+}
+
+impl StoreView for ValueLogView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let resolve = |stored_bytes| ValueReader::new(&*self.state.data_directory).resolve_value(stored_bytes);
+        self.engine.get(key)?.map(resolve).transpose().inspect_err(|error| self.state.record_failure(error))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        let mut reader = ValueReader::new(&*self.state.data_directory);
+        try_scan(&*self.engine, start, end, |key, stored_bytes| {
+            let value = reader.resolve_value(stored_bytes).inspect_err(|error| self.state.record_failure(error))?;
+            Ok(visit(key, value))
+        })
+    }
+
+    fn scan_keys(&self, start: &[u8], end: &[u8], visit: &mut KeyVisitor<'_>) -> Result<()> {
+        self.engine.scan_keys(start, end, visit)
+    }
+}
+
+/// Scans with a visitor that can fail.
+fn try_scan(
+    view: &dyn StoreView,
+    start: &[u8],
+    end: &[u8],
+    mut visit: impl FnMut(&[u8], Bytes) -> Result<ControlFlow<()>>,
+) -> Result<()> {
+    let mut result = Ok(());
+    view.scan(start, end, &mut |key, value| {
+        visit(key, value).unwrap_or_else(|error| {
+            result = Err(error);
+            ControlFlow::Break(())
+        })
+    })?;
+    result
+}
