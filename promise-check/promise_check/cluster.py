@@ -26,7 +26,7 @@ class LocalCluster:
         self.nodes = list(range(node_count))
         self.client_config_path = directory / "client.toml"
         self.leader_counts: dict[int, int] = {}
-        self.network = Network()
+        self.network = Network(node_count)
         self._pids: dict[int, int] = {}
 
     async def create(self, retention_s: int, node_settings: str, *, has_proxies: bool) -> None:
@@ -37,7 +37,7 @@ class LocalCluster:
             with (self._get_node_directory(node) / "relay.toml").open("a") as file:
                 file.write(f"\n{node_settings}\n")
             if has_proxies:
-                await self._insert_proxies(node)
+                self._insert_proxies(node)
         await self._run_cluster_command("start")
         await self.wait_until_ready()
 
@@ -138,14 +138,14 @@ class LocalCluster:
             path.write_bytes(content)
         return f"{action} {path.relative_to(self._directory)} at offset {offset}"
 
-    async def _insert_proxies(self, node: int) -> None:
+    def _insert_proxies(self, node: int) -> None:
         """Replaces the other nodes' peer addresses in the cluster map of `node`."""
         path = self._get_node_directory(node) / "cluster.toml"
         text = path.read_text()
-        for peer in tomllib.loads(text)["nodes"]:
-            if peer["node_id"] != node:
-                address = await self.network.start_proxy(node, peer["node_id"], peer["peer_address"])
-                text = text.replace(f'"{peer["peer_address"]}"', f'"{address}"')
+        addresses = {peer["node_id"]: peer["peer_address"] for peer in tomllib.loads(text)["nodes"]}
+        del addresses[node]
+        for peer, proxy_address in self.network.start_proxies(node, addresses).items():
+            text = text.replace(f'"{addresses[peer]}"', f'"{proxy_address}"')
         path.write_text(text)
 
     def _get_node_directory(self, node: int) -> Path:

@@ -176,7 +176,7 @@ class FaultInjector:
         await self._crash([leader], is_reboot=True)
         if self._rng.random() < 0.5:
             self._cluster.wipe_disk(leader)
-        self._cluster.network.open_all_links()
+        self._cluster.network.block_links([])
         await self._restart([leader])
         await self.block_random_links()
 
@@ -185,7 +185,7 @@ class FaultInjector:
         self._recorder.record_note(f"blocking links {links}")
         self._cluster.network.block_links(links)
         await asyncio.sleep(self._rng.uniform(0.3, 4))
-        self._cluster.network.open_all_links()
+        self._cluster.network.block_links([])
 
     def _list_links(self, node: int) -> list[tuple[int, int]]:
         return [link for link in itertools.permutations(self._cluster.nodes, 2) if node in link]
