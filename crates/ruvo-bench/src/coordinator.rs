@@ -87,28 +87,34 @@ fn run_in_directory(
     is_interrupted: &AtomicBool,
 ) -> anyhow::Result<Report> {
     let available_cpus = CpuList::read_affinity();
-    let clock_origin = SystemTime::now();
-    let (relay, client_config, relay_cpus) = match &options.relay {
-        RelayTarget::Local { node_count, cpus, spec } => {
-            let cpus = cpus.as_ref().unwrap_or(&available_cpus);
-            let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus, spec)?;
-            let client_config = relay.cluster.client_config().clone();
-            (Some(relay), client_config, Some(cpus))
-        }
-        RelayTarget::Existing(_) if !workload.faults.is_empty() => {
-            bail!("[[fault]] cannot be used with an existing cluster")
-        }
-        RelayTarget::Existing(client_config) => (None, client_config.clone(), None),
+    let relay_cpus = match &options.relay {
+        RelayTarget::Local { cpus, .. } => Some(cpus.as_ref().unwrap_or(&available_cpus)),
+        RelayTarget::Existing(_) => None,
     };
     let unreserved_cpus = relay_cpus.and_then(|cpus| available_cpus.subtract(cpus));
     let generator_cpus = options.generator_cpus.as_ref().or(unreserved_cpus.as_ref()).unwrap_or(&available_cpus);
+    let worker_count = select_generator_count(options, population, generator_cpus, relay_cpus)?;
+    // This precedes the cluster, whose partition proxies are threads of this process.
     generator_cpus.apply_affinity()?;
 
+    let clock_origin = SystemTime::now();
+    let (relay, client_config) = match &options.relay {
+        RelayTarget::Local { node_count, spec, .. } => {
+            let cpus = relay_cpus.unwrap_or(&available_cpus);
+            let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus, spec)?;
+            let client_config = relay.cluster.client_config().clone();
+            (Some(relay), client_config)
+        }
+        RelayTarget::Existing(client_config) => {
+            ensure!(workload.faults.is_empty(), "[[fault]] cannot be used with an existing cluster");
+            (None, client_config.clone())
+        }
+    };
     let setup = WorkerSetup {
         workload_text: options.workload_text.clone(),
         client_config,
         worker_index: 0,
-        worker_count: select_generator_count(options, population, generator_cpus, relay_cpus)?,
+        worker_count,
         // An existing cluster may still have the accounts of an earlier run.
         key_seed: if relay.is_some() { workload.seed } else { rand::random() },
         clock_origin,

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FsWord, fadvise};
 use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster};
 use serde_json::json;
 use walkdir::WalkDir;
@@ -20,6 +20,8 @@ use crate::report::Counters;
 use crate::workload::{FaultAction, Workload};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The file system type of tmpfs, from statfs(2).
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that exits by itself is restarted, so that the run can still be checked, until there were this many exits.
 const MAX_UNEXPECTED_EXIT_COUNT: usize = 10;
@@ -54,6 +56,9 @@ impl LocalRelay {
         cpus: &CpuList,
         spec: &ClusterSpec,
     ) -> anyhow::Result<Self> {
+        if rustix::fs::statfs(directory)?.f_type == TMPFS_MAGIC {
+            print_message(&format!("warning: {} is on tmpfs, where fsync costs nothing", directory.display()));
+        }
         let mut cluster_options = ClusterOptions::new(&options.binary_path);
         cluster_options.node_count = node_count;
         cluster_options.node_cpus = vec![cpus.cpus().to_vec(); node_count];
