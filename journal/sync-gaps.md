@@ -49,6 +49,12 @@ conversation once per member. For the same reason, in groups above 32 accounts o
   undecryptable answer unrepaired until the daily retry. It now repeats the request at most once a minute or once per
   connection.
 
+## Randomized runs
+
+After these fixes, both scenarios of the `convergence` test ran with seeds 101 to 148, eight seeds at a time at a load
+average above 100. 90 of 96 runs passed. The other six, all in the same minute, never reached their checks, because
+envelopes kept expiring between the rounds. The likely cause is that a round took longer than the test's retention period.
+
 ## Known imprecision
 
 Two correspondents that were both restored keep a gap, because neither can know that nothing was sent between the backups
