@@ -39,6 +39,7 @@ struct Queue {
 impl Submissions {
     /// Queues a command that may wait until `deadline` for others to share its entry.
     pub fn submit(&mut self, shard_id: ShardId, kind: command::Kind, deadline: Instant) {
+        assert!(!matches!(kind, command::Kind::AdvanceTime(_)), "a time entry must not wait for a later leader");
         let command = Command { kind: Some(kind) };
         let command_size = command.encoded_len();
         let size = prost::encoding::key_len(COMMANDS_TAG) + prost::length_delimiter_len(command_size) + command_size;

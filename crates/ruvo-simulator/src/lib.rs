@@ -7,6 +7,8 @@ mod channel;
 mod cluster;
 mod devices;
 mod faults;
+#[cfg(test)]
+mod regression_tests;
 mod scenario;
 mod scheduler;
 mod simulation;
@@ -70,7 +72,7 @@ pub fn run_seeds(seeds: Range<u64>) -> Summary {
 /// Runs one seed.
 pub fn run_seed(seed: u64) -> Summary {
     // A panic message names its thread, and so the seed, even in a build that aborts.
-    let thread = std::thread::Builder::new().name(format!("seed {seed}")).spawn(move || Simulation::run(seed));
+    let thread = std::thread::Builder::new().name(format!("seed {seed}")).spawn(move || Simulation::run(seed, |_| {}));
     let (result, trace_hash, counters) = match thread.expect("a thread can be started").join() {
         Ok(outcome) => outcome,
         Err(payload) => {

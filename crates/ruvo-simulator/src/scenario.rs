@@ -176,7 +176,7 @@ impl Scenario {
         };
         let replication = &mut options.replication;
         replication.max_cached_bytes = random.draw_size(256..=1 << 20);
-        replication.max_uncommitted_bytes = random.draw_size(2 << 10..=1 << 20);
+        replication.max_uncommitted_bytes = random.draw_size(256..=1 << 20);
         replication.max_unwritten_bytes = random.draw_size(4 << 10..=1 << 20);
         replication.max_applied_bytes_per_flush = random.draw_size(64..=1 << 20);
         replication.max_append_bytes = random.draw_size(256..=256 << 10);

@@ -54,10 +54,12 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Returns the seed's result, trace hash and counters.
-    pub fn run(seed: u64) -> (CheckResult, u64, BTreeMap<String, u64>) {
+    /// Returns the seed's result, trace hash and counters. `adjust_scenario` may replace what the seed has drawn.
+    pub fn run(seed: u64, adjust_scenario: impl FnOnce(&mut Scenario)) -> (CheckResult, u64, BTreeMap<String, u64>) {
         let mut random = Random::new(seed);
-        let scenario = Rc::new(Scenario::generate(&mut random));
+        let mut scenario = Scenario::generate(&mut random);
+        adjust_scenario(&mut scenario);
+        let scenario = Rc::new(scenario);
         tracing::debug!("{scenario:#?}");
         let mut scheduler = Scheduler::new(random);
         let cluster = Cluster::bootstrap(Rc::clone(&scenario), &mut scheduler);

@@ -1,9 +1,6 @@
-//! A fixed subset of the seeds, and every seed that has failed.
+//! A fixed subset of the seeds.
 
 use ruvo_simulator::{run_seed, run_seeds};
-
-/// Seeds that found a bug. `journal/simulator-findings.md` describes each.
-const REGRESSION_SEEDS: [u64; 3] = [111, 14_555, 23_143];
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
@@ -28,12 +25,6 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
     ] {
         assert!(summary.counters.get(name).is_some_and(|&count| count > 0), "no seed reached {name}");
     }
-}
-
-#[test]
-fn regression_seeds_keep_every_promise() {
-    let failures: Vec<_> = REGRESSION_SEEDS.into_iter().flat_map(|seed| run_seed(seed).failures).collect();
-    assert_eq!(failures, []);
 }
 
 #[test]

@@ -1,0 +1,40 @@
+//! Tests for bugs that a seed has found; `journal/simulator.md` describes them.
+//!
+//! Any change to the protocol changes what a seed does, so the seed alone would soon test nothing. Each test instead
+//! restricts the scenario to the ingredients of its bug, with which many seeds reach it.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+
+use crate::devices::Activity;
+use crate::faults::Fault;
+use crate::scenario::Scenario;
+use crate::simulation::Simulation;
+
+fn assert_seeds_pass(seed_count: u64, faults: &[Fault], adjust_scenario: impl Fn(&mut Scenario) + Sync) {
+    let find_failure = |seed| {
+        let (result, ..) = Simulation::run(seed, |scenario| {
+            scenario.fault_weights = faults.iter().map(|&fault| (fault, 1)).collect();
+            scenario.fault_duration = Duration::from_secs(8);
+            scenario.fault_interval = Duration::from_millis(300);
+            scenario.body_bytes = 16..=1_024;
+            adjust_scenario(scenario);
+        });
+        result.err().map(|message| (seed, message))
+    };
+    let failures: Vec<_> = (0..seed_count).into_par_iter().filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "{} seeds failed, first {:?}", failures.len(), failures[0]);
+}
+
+#[test]
+fn link_record_survives_a_node_whose_clock_is_behind() {
+    assert_seeds_pass(30, &[Fault::ClockJump], |scenario| scenario.activity_weights = vec![(Activity::Request, 1)]);
+}
+
+#[test]
+fn shard_accepts_sends_again_although_a_disk_level_was_lost() {
+    assert_seeds_pass(150, &[Fault::FullDisk, Fault::UnreliableNetwork, Fault::UnreliableNetwork], |scenario| {
+        scenario.activity_interval = Duration::from_millis(200);
+    });
+}
