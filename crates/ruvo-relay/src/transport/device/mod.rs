@@ -5,7 +5,6 @@ mod io_thread;
 mod server;
 #[cfg(test)]
 mod tests;
-mod tokio_thread;
 mod upgrade;
 mod websocket;
 
@@ -21,7 +20,6 @@ use ruvo_protocol::limits::MAX_FRAME_BYTES;
 use self::io_thread::IoThread;
 use self::server::{DeviceServer, get_server_index};
 pub use self::server::{MAX_SERVER_COUNT, MAX_SOCKET_COUNT, ServerSettings};
-use self::tokio_thread::{Request, TokioThread};
 use super::DEVICE_LISTENER_TOKEN;
 use super::counters::SharedCounters;
 use super::listener::Listener;
@@ -84,7 +82,6 @@ pub struct Devices {
 enum Servers {
     Inline(Box<DeviceServer>),
     Threads { threads: Vec<IoThread>, next_index: usize },
-    Tokio(TokioThread),
 }
 
 impl Devices {
@@ -96,9 +93,7 @@ impl Devices {
     ) -> io::Result<Self> {
         let DeviceSettings { mut server, io_thread_count, max_socket_count } = settings;
         let counters = server.counters.clone();
-        let servers = if std::env::var_os("RUVO_TASK_PER_CONNECTION").is_some() {
-            Servers::Tokio(TokioThread::spawn(server, poller)?)
-        } else if io_thread_count == 0 {
+        let servers = if io_thread_count == 0 {
             Servers::Inline(Box::new(DeviceServer::new(server, 0, poller.registry())?))
         } else {
             server.max_buffered_bytes = MIN_BUFFERED_BYTES.max(server.max_buffered_bytes.div_ceil(io_thread_count));
@@ -114,7 +109,7 @@ impl Devices {
     pub fn deadline(&self) -> Option<Instant> {
         match &self.servers {
             Servers::Inline(server) => find_earliest([self.listener.deadline(), server.deadline()]),
-            Servers::Threads { .. } | Servers::Tokio(_) => self.listener.deadline(),
+            Servers::Threads { .. } => self.listener.deadline(),
         }
     }
 
@@ -134,7 +129,6 @@ impl Devices {
                 events.append(&mut server.events);
             }
             Servers::Threads { threads, .. } => threads.iter_mut().for_each(|thread| thread.receive_events(events)),
-            Servers::Tokio(thread) => thread.receive_events(events),
         }
         for _ in 0..MAX_ROUND_ACCEPT_COUNT {
             let has_room = Arc::strong_count(&self.permit.0) <= self.max_socket_count;
@@ -142,7 +136,6 @@ impl Devices {
             self.counters.device_accept_count.add(1);
             match &mut self.servers {
                 Servers::Inline(server) => server.add_socket(socket, self.permit.clone()),
-                Servers::Tokio(thread) => thread.queue_request(Request::AddSocket(socket.into(), self.permit.clone())),
                 Servers::Threads { threads, next_index } => {
                     threads[*next_index].add_socket(socket, self.permit.clone());
                     *next_index = (*next_index + 1) % threads.len();
@@ -155,7 +148,6 @@ impl Devices {
     pub fn apply_command(&mut self, connection_id: ConnectionId, command: DeviceCommand) {
         match &mut self.servers {
             Servers::Inline(server) => server.apply_command(connection_id, command),
-            Servers::Tokio(thread) => thread.queue_request(Request::Apply(connection_id, command)),
             Servers::Threads { threads, .. } => {
                 threads[get_server_index(connection_id)].queue_command(connection_id, command)
             }
@@ -165,7 +157,6 @@ impl Devices {
     pub fn flush(&mut self) {
         match &mut self.servers {
             Servers::Inline(server) => server.flush(),
-            Servers::Tokio(thread) => thread.flush(),
             Servers::Threads { threads, .. } => threads.iter_mut().for_each(IoThread::flush),
         }
     }
