@@ -3,6 +3,7 @@
 mod counters;
 mod device;
 mod listener;
+mod pacer;
 mod peer;
 mod poller;
 mod settings;
@@ -52,9 +53,9 @@ impl Transport {
         device_listener: TcpListener,
         peer_listener: TcpListener,
     ) -> io::Result<Self> {
-        let poller = Poller::new(settings.flush_interval)?;
+        let poller = Poller::new(settings.max_flush_interval)?;
         let counters = settings.peers.counters.clone();
-        let devices = Devices::new(device_listener, settings.devices, settings.flush_interval, &poller)?;
+        let devices = Devices::new(device_listener, settings.devices, settings.max_flush_interval, &poller)?;
         let peers = Peers::new(peer_listener, settings.peers, &poller)?;
         Ok(Self { poller, devices, peers, counters })
     }

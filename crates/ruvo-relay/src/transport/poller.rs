@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token, Waker};
 
+use super::pacer::RoundPacer;
+
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// The events that one round takes. Taking one only marks its socket, so a peer is not delayed by a crowd of devices.
 const MAX_EVENT_COUNT: usize = 4_096;
@@ -21,8 +23,7 @@ pub struct Poller {
     poll: Poll,
     events: Events,
     notifier: Arc<Notifier>,
-    flush_interval: Duration,
-    round_start: Instant,
+    pacer: RoundPacer,
 }
 
 /// Wakes a [`Poller`], with a system call only if it is waiting.
@@ -38,7 +39,7 @@ pub struct WakingSender<T> {
 }
 
 impl Poller {
-    pub fn new(flush_interval: Duration) -> io::Result<Self> {
+    pub fn new(max_flush_interval: Duration) -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
         let notifier = Arc::new(Notifier { waker, state: AtomicU8::new(RUNNING) });
@@ -46,8 +47,7 @@ impl Poller {
             poll,
             events: Events::with_capacity(MAX_EVENT_COUNT),
             notifier,
-            flush_interval,
-            round_start: Instant::now(),
+            pacer: RoundPacer::new(max_flush_interval, Instant::now()),
         })
     }
 
@@ -61,10 +61,11 @@ impl Poller {
         (WakingSender { sender, notifier: self.notifier.clone() }, receiver)
     }
 
-    /// Waits for an event, a message or `deadline`, and returns the start time of the new round.
+    /// Waits for an event, a message or `deadline`, and returns the start time of the new round. Under load, the
+    /// thread first sleeps where only `deadline` wakes it, so that input accumulates without a context switch for each.
     pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
         let mut now = Instant::now();
-        let pause_end = deadline.into_iter().fold(self.round_start + self.flush_interval, Instant::min);
+        let pause_end = deadline.into_iter().fold(self.pacer.end_round(now), Instant::min);
         if now < pause_end {
             std::thread::sleep(pause_end - now);
             now = Instant::now();
@@ -85,8 +86,9 @@ impl Poller {
             timeout = Some(Duration::ZERO);
         }
         state.swap(RUNNING, Ordering::AcqRel);
-        self.round_start = Instant::now();
-        Ok(self.round_start)
+        now = Instant::now();
+        self.pacer.start_round(now);
+        Ok(now)
     }
 
     /// The socket events of the last [`Self::wait`].

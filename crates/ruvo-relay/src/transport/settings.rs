@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use ruvo_controller::{ClusterMap, NodeInfo};
+use ruvo_protocol::NodeId;
 
 use super::counters::SharedCounters;
 use super::device::{DeviceSettings, MAX_SOCKET_COUNT, ServerSettings};
@@ -17,12 +18,14 @@ use crate::{RelayConfig, TlsConfigError};
 const RESERVED_FILE_COUNT: usize = 768;
 /// One in this many device sockets is kept for connections that the node does not admit, so that it can redirect them.
 const REDIRECT_SOCKET_DIVISOR: usize = 32;
+/// The node's thread cannot keep more I/O threads busy.
+const MAX_DEFAULT_IO_THREAD_COUNT: usize = 4;
 
 /// Everything that a [`super::Transport`] needs besides its listeners.
 pub struct TransportSettings {
     pub devices: DeviceSettings,
     pub peers: PeerSettings,
-    pub flush_interval: Duration,
+    pub max_flush_interval: Duration,
 }
 
 impl TransportSettings {
@@ -38,9 +41,12 @@ impl TransportSettings {
             max_buffered_bytes: options.max_buffered_bytes,
             counters: counters.clone(),
         };
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let devices = DeviceSettings {
             server,
-            io_thread_count: options.io_thread_count.unwrap_or_else(choose_io_thread_count),
+            io_thread_count: options
+                .io_thread_count
+                .unwrap_or_else(|| choose_io_thread_count(config.node_id, cluster_map, core_count)),
             max_socket_count: compute_max_socket_count(raise_file_limit(), cluster_map.nodes.len()),
         };
         let other_nodes = cluster_map.nodes.iter().filter(|node| node.node_id != config.node_id);
@@ -57,7 +63,7 @@ impl TransportSettings {
             peer_timeout: options.peer_timeout,
             counters,
         };
-        Ok(Self { devices, peers, flush_interval: options.flush_interval })
+        Ok(Self { devices, peers, max_flush_interval: options.max_flush_interval })
     }
 
     /// The devices that the node may admit.
@@ -66,10 +72,15 @@ impl TransportSettings {
     }
 }
 
-/// Returns one I/O thread for every four cores that the process may use, and at most four: the node's thread cannot
-/// feed more.
-fn choose_io_thread_count() -> usize {
-    (std::thread::available_parallelism().map_or(1, usize::from) / 4).min(4)
+/// Returns one I/O thread for every two cores of the node's share of the machine. Threads add capacity only if they
+/// have cores of their own, and they cost a fifth more CPU per operation.
+fn choose_io_thread_count(node_id: NodeId, cluster_map: &ClusterMap, core_count: usize) -> usize {
+    fn get_host(node: &NodeInfo) -> Option<&str> {
+        node.peer_address.rsplit_once(':').map(|(host, _)| host)
+    }
+    let own_host = cluster_map.find_node(node_id).and_then(get_host);
+    let local_node_count = cluster_map.nodes.iter().filter(|node| get_host(node) == own_host).count();
+    (core_count / local_node_count.max(1) / 2).min(MAX_DEFAULT_IO_THREAD_COUNT)
 }
 
 /// Returns the limit that is in effect afterwards.
@@ -85,4 +96,20 @@ fn raise_file_limit() -> usize {
 fn compute_max_socket_count(file_limit: usize, node_count: usize) -> usize {
     let reserved_count = RESERVED_FILE_COUNT + MAX_UNIDENTIFIED_LINK_COUNT + node_count;
     (file_limit - reserved_count.min(file_limit / 2)).min(MAX_SOCKET_COUNT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn nodes_on_one_host_divide_its_cores() {
+        let mut cluster_map = TestCluster::new(3).cluster_map;
+        let thread_counts =
+            [1, 5, 6, 16, 64].map(|core_count| choose_io_thread_count(NodeId(0), &cluster_map, core_count));
+        assert_eq!(thread_counts, [0, 0, 1, 2, 4]);
+        cluster_map.nodes[0].peer_address = "[::1]:7401".to_owned();
+        assert_eq!(choose_io_thread_count(NodeId(0), &cluster_map, 6), 3);
+    }
 }

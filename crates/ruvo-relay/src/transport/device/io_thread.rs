@@ -62,10 +62,10 @@ impl IoThread {
     pub fn spawn(
         settings: ServerSettings,
         server_index: usize,
-        flush_interval: Duration,
+        max_flush_interval: Duration,
         node_poller: &Poller,
     ) -> io::Result<Self> {
-        let poller = Poller::new(flush_interval)?;
+        let poller = Poller::new(max_flush_interval)?;
         let server = DeviceServer::new(settings, server_index, poller.registry())?;
         let (command_sender, command_receiver) = poller.create_channel();
         let (event_sender, event_receiver) = node_poller.create_channel();

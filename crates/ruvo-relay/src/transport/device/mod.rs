@@ -88,7 +88,7 @@ impl Devices {
     pub fn new(
         socket: std::net::TcpListener,
         settings: DeviceSettings,
-        flush_interval: Duration,
+        max_flush_interval: Duration,
         poller: &Poller,
     ) -> io::Result<Self> {
         let DeviceSettings { mut server, io_thread_count, max_socket_count } = settings;
@@ -98,7 +98,7 @@ impl Devices {
         } else {
             server.max_buffered_bytes = MIN_BUFFERED_BYTES.max(server.max_buffered_bytes.div_ceil(io_thread_count));
             let threads =
-                (0..io_thread_count).map(|index| IoThread::spawn(server.clone(), index, flush_interval, poller));
+                (0..io_thread_count).map(|index| IoThread::spawn(server.clone(), index, max_flush_interval, poller));
             Servers::Threads { threads: threads.collect::<io::Result<_>>()?, next_index: 0 }
         };
         let listener = Listener::new(socket, poller.registry(), DEVICE_LISTENER_TOKEN)?;
