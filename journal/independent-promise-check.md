@@ -38,3 +38,8 @@ Unit tests alter a correct record once for each kind of violation. Three real cl
 - The partition proxies first shared the clients' event loop. With 7 nodes on a loaded machine, they delayed heartbeats
   beyond the peer timeout, the nodes dialed again and again, and the loop stopped for 25 s. Two runs ended without leaders.
   With one proxy process per node, the same seeds pass.
+- Two copies of a device had the same sequence accepted, one before and one after a forced recovery. The recovery had
+  resumed from a paused leader, whose uncommitted entries thereby took effect. That is the data loss that the new epoch
+  announces. For an epoch that ended, the check now counts only what a `SendAck` of that epoch confirmed.
+- A one-time key was claimed twice. The client had repeated an unanswered `PublishPrekeys` in a new incarnation, where the
+  relay cannot recognize it. The client was fixed, and the check is unchanged.

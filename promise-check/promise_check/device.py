@@ -146,11 +146,20 @@ class Device:
             if self.session and self.is_online:
                 self.session.connection.send_message(relay.ClientMessage(request=request))
             response = await future
+            is_retryable = response.error.code in RETRYABLE_CODES
+            if is_retryable:
+                await asyncio.sleep(max(0.1, response.error.retry_after_ms / 1000))
             del self.requests[request.request_id]
-            if response.error.code not in RETRYABLE_CODES:
+            if not is_retryable:
                 return response
-            await asyncio.sleep(max(0.1, response.error.retry_after_ms / 1000))
         return relay.Response(error=relay.Error(message="the device stopped"))
+
+    def start_incarnation(self, replaced_incarnation: int) -> None:
+        """Abandons the outstanding publications too: the relay would offer their keys again, even if claimed."""
+        self.store.start_incarnation(replaced_incarnation)
+        for request, _ in self.requests.values():
+            if request.HasField("publish_prekeys"):
+                del request.publish_prekeys.one_time_keys[:]
 
     def build_login(self, challenge: relay.Challenge) -> relay.Login:
         return relay.Login(
@@ -297,7 +306,7 @@ class Session:
         store.epoch, store.replaced_incarnation, store.sign_up = welcome.epoch, 0, None
         self._device.attempt_count, self._device.next_addresses = 0, []
         if has_new_epoch:
-            store.start_incarnation(store.incarnation)
+            self._device.start_incarnation(store.incarnation)
             self.close()
             return
         self.is_logged_in = True
@@ -307,13 +316,14 @@ class Session:
         if not self._check_times_s:
             self.connection.send_message(relay.ClientMessage(subscribe=self._start_subscription()))
         self.transmit_sends()
-        for request, _ in self._device.requests.values():
-            self.connection.send_message(relay.ClientMessage(request=request))
+        for request, future in self._device.requests.values():
+            if not future.done():
+                self.connection.send_message(relay.ClientMessage(request=request))
 
     def _handle_send_ack(self, ack: relay.SendAck) -> None:
         store, sequence = self._store, ack.accepted_sequence
         if sequence >= len(store.send_ids) or store.send_ids[sequence] != ack.accepted_send_id:
-            store.start_incarnation(store.incarnation)
+            self._device.start_incarnation(store.incarnation)
             self.close()
             return
         self._accepted_sequence = sequence
@@ -334,7 +344,7 @@ class Session:
         device = self._device
         if error.code == relay.ERROR_CODE_DEVICE_SUPERSEDED and device.copies == [device]:
             # The user resumes the only copy that is left.
-            self._store.start_incarnation(error.current_incarnation)
+            device.start_incarnation(error.current_incarnation)
         elif error.code in (relay.ERROR_CODE_DEVICE_SUPERSEDED, relay.ERROR_CODE_DEVICE_REVOKED):
             device.stop()
         device.disconnect(error.retry_after_ms / 1000)

@@ -41,6 +41,7 @@ class Operation:
     sent_index: int
     sent_s: float
     accepted_index: int = NEVER
+    accepted_epoch: int | None = None
     completed_index: int = NEVER
     completed_s: float = float("inf")
     delivered_index: int = NEVER
@@ -345,7 +346,7 @@ class History:
         incomplete = self._incomplete[incarnation]
         operation = last
         while operation and operation.accepted_index == NEVER:
-            operation.accepted_index = event.index
+            operation.accepted_index, operation.accepted_epoch = event.index, login.welcome.epoch
             incomplete.append(operation)
             operation = operation.previous
         # Only the first report of a completion counts: its results cannot have been confirmed and discarded yet.

@@ -207,7 +207,9 @@ def test_welcome_has_an_old_device_list(script: Script) -> None:
     assert script.find_kinds() == {"stale_read"}
 
 
-def test_two_copies_use_one_sequence(script: Script) -> None:
+@pytest.mark.parametrize("later_epoch", [0, 5])
+def test_two_copies_use_one_sequence(script: Script, later_epoch: int) -> None:
+    script.get_received("replacement answer").welcome.epoch = later_epoch
     script.add_step("other", 7, build_send(4, b"other"))
     script.get_sent("other").send.send_id = 44
     script.add_step(

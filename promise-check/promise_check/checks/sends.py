@@ -13,7 +13,9 @@ def check_acceptance(history: History) -> Iterator[Violation]:
     replacement_indexes = find_replacement_indexes(history)
     accepted: dict[tuple[int, int, int], Operation] = {}
     for operation in history.operations.values():
-        if operation.committed_index == NEVER:
+        # A recovery can resume from a log whose last entries lost to others in the old epoch.
+        is_final = history.is_epoch_final(operation.sender.account_id, operation.epoch)
+        if operation.committed_index == NEVER or not (is_final or operation.accepted_epoch == operation.epoch):
             continue
         other = accepted.setdefault((operation.epoch, operation.incarnation, operation.sequence), operation)
         previous = accepted.get((operation.epoch, operation.incarnation, operation.sequence - 1))
