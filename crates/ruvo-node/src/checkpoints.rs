@@ -9,6 +9,8 @@ use crate::node::Node;
 
 /// The accounts that one shard examines for eviction in a round.
 const EVICTION_STEP_COUNT: usize = 512;
+/// One step prepares this fraction of the account cache for a checkpoint's write, which takes about 0.2 ms.
+const CHECKPOINT_STEP_COUNT: usize = 512;
 
 pub enum CheckpointState {
     Idle { began_at: Instant },
@@ -31,6 +33,8 @@ impl Node {
         let largest_shard = self.replicas.iter().filter(|_| modified_bytes >= limit);
         let largest_shard = largest_shard.max_by_key(|(_, replica)| replica.shard.modified_bytes()).map(|(&id, _)| id);
         let is_short_of_memory = total_bytes >= limit * 5 / 2;
+        let step_count = if self.is_apply_paused { 1 } else { CHECKPOINT_STEP_COUNT };
+        let step_account_count = self.options.account_cache_capacity / step_count + 1;
 
         for (&shard_id, replica) in &mut self.replicas {
             let shard = &mut replica.shard;
@@ -48,10 +52,10 @@ impl Node {
             }
             if let CheckpointState::Delayed { began_at, .. } = replica.checkpoint
                 && (is_short_of_memory || now >= began_at + self.options.checkpoint_delay)
+                && let Some(write) = shard.prepare_checkpoint_write(step_account_count)
                 && let CheckpointState::Delayed { position, .. } =
                     std::mem::replace(&mut replica.checkpoint, CheckpointState::Writing { began_at })
             {
-                let write = shard.prepare_checkpoint_write();
                 self.replication.write_checkpoint(
                     shard_id,
                     position,

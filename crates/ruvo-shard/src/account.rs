@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::envelope_log::EnvelopeLog;
 use crate::format::{AccountRecord, DeviceRecord, SendState};
-use crate::mailbox::{LoggedOperation, Mailbox};
+use crate::mailbox::{LoggedOperation, Mailbox, Tail};
 
 /// What sends and deliveries need to know of an account.
 #[derive(Default)]
@@ -27,6 +27,14 @@ pub struct Device {
     pub sends: Box<SendState>,
     /// Its envelopes.
     pub mailbox: Mailbox,
+}
+
+/// An account as it was when a checkpoint began.
+pub struct AccountCapture {
+    /// Without the mailboxes.
+    pub record: AccountRecord,
+    /// One per device.
+    pub tails: SmallVec<[Tail; 4]>,
 }
 
 impl Account {
@@ -81,15 +89,16 @@ impl Account {
         Ok(Self { device_list_version: record.device_list_version, outbox_bytes: record.outbox_bytes, devices })
     }
 
-    /// Returns the record, without the mailboxes.
-    pub(crate) fn to_record(&self) -> AccountRecord {
+    pub(crate) fn capture(&mut self) -> AccountCapture {
         let build_device_record = |device: &Device| DeviceRecord {
             device_index: device.index.0,
             sends: Some(SendState::clone(&device.sends)),
             mailbox: None,
         };
         let devices = self.devices.iter().map(build_device_record).collect();
-        AccountRecord { device_list_version: self.device_list_version, outbox_bytes: self.outbox_bytes, devices }
+        let record =
+            AccountRecord { device_list_version: self.device_list_version, outbox_bytes: self.outbox_bytes, devices };
+        AccountCapture { record, tails: self.devices.iter_mut().map(|device| device.mailbox.capture_tail()).collect() }
     }
 }
 

@@ -8,7 +8,7 @@ use ruvo_protocol::AccountId;
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
-use crate::account::Account;
+use crate::account::{Account, AccountCapture};
 use crate::keys::{Table, decode_value};
 
 pub struct AccountCache {
@@ -27,7 +27,17 @@ pub struct AccountCache {
 struct Slot {
     account: Account,
     modified_generation: u64,
+    /// Whether the changes of `modified_generation` are still to be captured.
+    needs_capture: bool,
+    /// The account's state for the checkpoint in progress, if it has been modified since that began.
+    capture: Option<Box<AccountCapture>>,
     is_referenced: bool,
+}
+
+impl Slot {
+    fn new(account: Account) -> Self {
+        Self { account, modified_generation: 0, needs_capture: false, capture: None, is_referenced: true }
+    }
 }
 
 impl AccountCache {
@@ -47,6 +57,9 @@ impl AccountCache {
         Ok(slot.map(|slot| {
             if std::mem::replace(&mut slot.modified_generation, self.generation) != self.generation {
                 self.modified_ids.push(account_id);
+                if std::mem::replace(&mut slot.needs_capture, true) {
+                    slot.capture = Some(Box::new(slot.account.capture()));
+                }
             }
             &mut slot.account
         }))
@@ -54,22 +67,31 @@ impl AccountCache {
 
     /// Adds an account that does not exist yet.
     pub fn create(&mut self, account_id: AccountId, account: Account) {
-        let slot = Slot { account, modified_generation: self.generation, is_referenced: true };
+        let slot = Slot { modified_generation: self.generation, needs_capture: true, ..Slot::new(account) };
         assert!(self.slots.insert(account_id, slot).is_none(), "account {account_id} already exists");
         self.eviction_queue.push_back(account_id);
         self.modified_ids.push(account_id);
     }
 
-    /// Returns an account of the checkpoint in progress, without marking it as modified.
-    pub fn get_for_checkpoint(&mut self, account_id: AccountId) -> &mut Account {
-        &mut self.slots.get_mut(&account_id).expect("an account stays cached until its checkpoint completes").account
+    /// Returns an account of the checkpoint in progress, as it was when that began and as it is now.
+    pub fn take_capture(&mut self, account_id: AccountId) -> (AccountCapture, &mut Account) {
+        let slot = self.slots.get_mut(&account_id).expect("an account stays cached until its checkpoint completes");
+        let capture = match slot.capture.take() {
+            Some(capture) => *capture,
+            None => {
+                slot.needs_capture = false;
+                slot.account.capture()
+            }
+        };
+        (capture, &mut slot.account)
     }
 
     pub fn modified_count(&self) -> usize {
         self.modified_ids.len()
     }
 
-    /// Ends the generation, and returns the accounts modified in it.
+    /// Ends the generation, and returns the accounts modified in it. Each is copied only when it is modified again or
+    /// the checkpoint takes it, so this does not pause the event loop.
     pub fn begin_checkpoint(&mut self) -> Vec<AccountId> {
         self.generation += 1;
         std::mem::take(&mut self.modified_ids)
@@ -108,7 +130,7 @@ fn load_slot<'a>(
             let Some(value) = state.get(&Table::Account.build_account_key(account_id))? else { return Ok(None) };
             let account = Account::from_record(account_id, decode_value(value)?)?;
             eviction_queue.push_back(account_id);
-            entry.insert(Slot { account, modified_generation: 0, is_referenced: false })
+            entry.insert(Slot::new(account))
         }
     };
     slot.is_referenced = true;

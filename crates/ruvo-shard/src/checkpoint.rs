@@ -12,11 +12,11 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
 use crate::FORMAT_VERSION;
+use crate::account::AccountCapture;
 use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
 use crate::envelope_log::EnvelopeLog;
 use crate::format::{AccountRecord, ShardRecord};
 use crate::keys::Table;
-use crate::mailbox::Tail;
 use crate::reclamation::reclaim_expired;
 use crate::record_overlay::RecordChanges;
 use crate::shard::Shard;
@@ -28,9 +28,8 @@ const ACCOUNT_BYTES: usize = 512;
 #[derive(Default)]
 pub struct CheckpointProgress {
     captured: Option<CheckpointWrite>,
+    /// The modified accounts that the write does not have yet.
     account_ids: Vec<AccountId>,
-    /// The captured mailboxes, in the order of the captured accounts and their devices.
-    tails: Vec<Tail>,
     /// The blocks of the envelope log that the checkpoint covers.
     block_count: usize,
     /// The memory that completing the checkpoint frees.
@@ -76,15 +75,7 @@ impl Shard {
         self.is_modified = false;
         let envelope_log;
         (envelope_log, self.checkpoint.block_count) = self.envelope_log.seal();
-        let mut account_ids = self.accounts.begin_checkpoint();
-        account_ids.sort_unstable();
-        let capture_account = |&account_id| {
-            let account = self.accounts.get_for_checkpoint(account_id);
-            self.checkpoint.tails.extend(account.devices.iter_mut().map(|device| device.mailbox.begin_checkpoint()));
-            (account_id, account.to_record())
-        };
-        let accounts = account_ids.iter().map(capture_account).collect();
-        self.checkpoint.account_ids = account_ids;
+        self.checkpoint.account_ids = self.accounts.begin_checkpoint();
         let (progress, outbox) = self.outbox.begin_checkpoint();
         let shard = ShardRecord {
             format_version: FORMAT_VERSION,
@@ -96,7 +87,7 @@ impl Shard {
         };
         self.checkpoint.captured = Some(CheckpointWrite {
             shard,
-            accounts,
+            accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
             chunks: Vec::new(),
             envelope_log,
             revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
@@ -106,14 +97,15 @@ impl Shard {
         });
     }
 
-    /// Adds the captured envelopes that are still not trimmed, and returns the write.
-    pub fn prepare_checkpoint_write(&mut self) -> CheckpointWrite {
-        let mut write = self.checkpoint.captured.take().expect("begin_checkpoint precedes prepare_checkpoint_write");
+    /// Adds up to `max_account_count` accounts to the write, with their captured envelopes that are still not trimmed.
+    /// Returns the write once it has them all.
+    pub fn prepare_checkpoint_write(&mut self, max_account_count: usize) -> Option<CheckpointWrite> {
+        let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes prepare_checkpoint_write");
         let expired_period = write.shard.retention.as_ref().map_or(0, |retention| retention.expired_period);
-        let mut tails = std::mem::take(&mut self.checkpoint.tails).into_iter();
-        for &mut (account_id, ref mut record) in &mut write.accounts {
-            let account = self.accounts.get_for_checkpoint(account_id);
-            for (device_record, tail) in record.devices.iter_mut().zip(&mut tails) {
+        let remaining_count = self.checkpoint.account_ids.len().saturating_sub(max_account_count);
+        for account_id in self.checkpoint.account_ids.drain(remaining_count..) {
+            let (AccountCapture { mut record, tails }, account) = self.accounts.take_capture(account_id);
+            for (device_record, tail) in record.devices.iter_mut().zip(tails) {
                 let address = DeviceAddress { account_id, device_index: DeviceIndex(device_record.device_index) };
                 let mailbox = match account.find_device_mut(address.device_index) {
                     Some(device) => &mut device.mailbox,
@@ -128,17 +120,13 @@ impl Shard {
                     write.chunks.push((address, changes));
                 }
             }
+            write.accounts.push((account_id, record));
         }
-        write
+        self.checkpoint.captured.take_if(|_| remaining_count == 0)
     }
 
     /// Frees what the store now holds. Call it once the write is durable.
     pub fn complete_checkpoint(&mut self) {
-        for account_id in std::mem::take(&mut self.checkpoint.account_ids) {
-            for device in &mut self.accounts.get_for_checkpoint(account_id).devices {
-                device.mailbox.complete_checkpoint();
-            }
-        }
         self.envelope_log.release_blocks(std::mem::take(&mut self.checkpoint.block_count));
         self.checkpoint.bytes = 0;
         self.accounts.complete_checkpoint();

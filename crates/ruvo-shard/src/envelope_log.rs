@@ -89,6 +89,11 @@ impl EnvelopeLog {
         )
     }
 
+    /// Whether the record at `address` is still in the log.
+    pub fn contains(&self, address: LogAddress) -> bool {
+        self.find_block_index(address) <= self.sealed_blocks.len()
+    }
+
     /// Frees the first `block_count` blocks.
     pub fn release_blocks(&mut self, block_count: usize) {
         self.sealed_blocks.drain(..block_count);
@@ -115,11 +120,14 @@ impl EnvelopeLog {
         self.open_block.extend_from_slice(bytes);
     }
 
-    fn locate(&self, LogAddress(address): LogAddress) -> &[u8] {
-        let index = ((address >> 32) as u32).wrapping_sub(self.first_block_number) as usize;
-        assert!(index <= self.sealed_blocks.len(), "the block of address {address:#x} was released");
-        let block = self.sealed_blocks.get(index).map_or(&self.open_block, |block| block);
-        &block[address as u32 as usize..]
+    fn find_block_index(&self, address: LogAddress) -> usize {
+        ((address.0 >> 32) as u32).wrapping_sub(self.first_block_number) as usize
+    }
+
+    fn locate(&self, address: LogAddress) -> &[u8] {
+        assert!(self.contains(address), "the block of address {:#x} was released", address.0);
+        let block = self.sealed_blocks.get(self.find_block_index(address)).map_or(&self.open_block, |block| block);
+        &block[address.0 as u32 as usize..]
     }
 }
 

@@ -9,10 +9,12 @@ use crate::format::MailboxRecord;
 pub struct Mailbox {
     tail: Tail,
     trimmed_sequence: u64,
-    /// The highest sequence that is not in the envelope log.
-    released_sequence: u64,
     /// What the store holds once the checkpoint being written, if any, completes.
     stored: MailboxRecord,
+    /// The address of the last envelope in `stored`. It leaves the log when that checkpoint completes.
+    stored_address: LogAddress,
+    /// The last sequence of the checkpoint before `stored`.
+    previous_stored_sequence: u64,
 }
 
 /// The end of a mailbox.
@@ -38,7 +40,7 @@ impl Mailbox {
     pub(crate) fn new(stored: MailboxRecord) -> Self {
         let MailboxRecord { trimmed_sequence, last_sequence, .. } = stored;
         let tail = Tail { sequence: last_sequence, ..Tail::default() };
-        Self { tail, trimmed_sequence, released_sequence: last_sequence, stored }
+        Self { tail, trimmed_sequence, stored, stored_address: tail.address, previous_stored_sequence: last_sequence }
     }
 
     /// The highest acknowledged sequence.
@@ -51,8 +53,9 @@ impl Mailbox {
         self.tail.sequence
     }
 
-    pub(crate) fn released_sequence(&self) -> u64 {
-        self.released_sequence
+    /// Returns the highest sequence that is not in `log`.
+    pub(crate) fn find_released_sequence(&self, log: &EnvelopeLog) -> u64 {
+        if log.contains(self.stored_address) { self.previous_stored_sequence } else { self.stored.last_sequence }
     }
 
     pub(crate) fn created_epoch(&self) -> u64 {
@@ -79,11 +82,11 @@ impl Mailbox {
 
     /// Returns the addresses of the envelopes after `sequence`, newest first. They must all be in `log`.
     pub(crate) fn walk_back(&self, log: &EnvelopeLog, sequence: u64) -> impl Iterator<Item = LogAddress> {
-        assert!(sequence >= self.released_sequence, "sequence {sequence} precedes the envelope log");
+        assert!(sequence >= self.find_released_sequence(log), "sequence {sequence} precedes the envelope log");
         log.walk_back(self.tail.address, self.tail.sequence - sequence)
     }
 
-    pub(crate) fn begin_checkpoint(&mut self) -> Tail {
+    pub(crate) fn capture_tail(&mut self) -> Tail {
         let tail = self.tail;
         self.tail.recent_bytes = 0;
         tail
@@ -106,6 +109,7 @@ impl Mailbox {
 
         let envelope_count = tail.sequence - trimmed_sequence.max(previous.last_sequence);
         self.stored = MailboxRecord { trimmed_sequence, last_sequence: tail.sequence, ..previous };
+        (self.stored_address, self.previous_stored_sequence) = (tail.address, previous.last_sequence);
         if envelope_count > 0 {
             self.stored.last_period = tail.period;
             self.stored.has_single_chunk = !keeps_chunks && tail.recent_bytes < CHUNK_BYTES;
@@ -118,10 +122,5 @@ impl Mailbox {
             needs_expiry_entry: !keeps_chunks || previous.last_period <= expired_period,
         };
         (self.stored, changes)
-    }
-
-    /// Makes readers use the chunks that the completed checkpoint wrote.
-    pub(crate) fn complete_checkpoint(&mut self) {
-        self.released_sequence = self.stored.last_sequence;
     }
 }

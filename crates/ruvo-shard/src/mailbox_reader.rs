@@ -121,7 +121,7 @@ impl Shard {
             flow = reader.visit_page(&page, expired_period, &mut deliver)?;
         }
         if flow.is_continue() {
-            if reader.next_sequence() <= mailbox.released_sequence() {
+            if reader.next_sequence() <= mailbox.find_released_sequence(&self.envelope_log) {
                 return Ok(ReadStatus::PageRequired);
             }
             flow = reader.visit_log(mailbox, &self.envelope_log, expired_period, &mut deliver);

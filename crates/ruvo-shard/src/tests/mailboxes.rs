@@ -45,7 +45,7 @@ fn an_envelope_that_is_trimmed_during_the_checkpoint_delay_is_never_stored() {
     shard.apply(sender.build_send(1, &[&recipient], "message"));
     shard.shard.begin_checkpoint();
     shard.apply(recipient.build_trim(1));
-    let write = shard.shard.prepare_checkpoint_write();
+    let write = shard.shard.prepare_checkpoint_write(usize::MAX).unwrap();
     shard.commit(write);
     assert_eq!(count_stored_bytes(&shard, Table::Chunk), 0);
 }
@@ -116,7 +116,7 @@ fn check_random_history(seed: u64) {
                         captured_length = log.len();
                     }
                     1 => {
-                        let write = shard.shard.prepare_checkpoint_write();
+                        let Some(write) = shard.shard.prepare_checkpoint_write(2) else { continue };
                         shard.commit(write);
                         stored_length = captured_length;
                     }

@@ -142,7 +142,7 @@ impl TestShard {
 
     fn write_checkpoint(&mut self) {
         self.shard.begin_checkpoint();
-        let write = self.shard.prepare_checkpoint_write();
+        let write = self.shard.prepare_checkpoint_write(usize::MAX).unwrap();
         self.commit(write);
         self.shard.complete_checkpoint();
     }

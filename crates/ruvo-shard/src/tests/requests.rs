@@ -68,7 +68,7 @@ fn revocation_during_a_checkpoint_deletes_the_mailbox_and_rejects_sends() {
     let append = Kind::AppendDeviceList(AppendDeviceList { entry, fallback_key: Some(build_prekey("fallback")) });
     assert_eq!(shard.request(account.build_origin(), append.clone()), None);
     assert_eq!(shard.request(account.build_origin(), append), None);
-    let write = shard.shard.prepare_checkpoint_write();
+    let write = shard.shard.prepare_checkpoint_write(usize::MAX).unwrap();
     shard.commit(write);
     shard.shard.complete_checkpoint();
 
