@@ -66,3 +66,24 @@ store, at 37% of the CPU, hides the rest. The memory gain is real: envelopes no 
 mimalloc's small allocations are 3% of the profile, again as cache misses on its free lists. glibc's allocator, whose
 thread cache is last-in first-out, was no faster (3,116 and 3,683 against 3,379 and 3,625 operations per CPU-second at
 8,000 operations/s), had a worse p99, and used 60 MiB less.
+
+## Checkpoints in steps, and other attempts at the tail
+
+Timing each phase of the event loop showed rounds with 8 to 10 ms of CPU in `flush`. I blamed the three passes over a
+shard's 3,300 modified accounts (capture, plan, release), and made the capture copy-on-write, the plan incremental and the
+release constant. Each variant below ran once on each of three machines, in rotating order: 3 nodes on 3 cores, half of
+`reference.toml` at 11,000 operations/s, with the value log and a flush interval of 2 ms.
+
+| Variant | Operations per CPU-second | p99, ms | CPU in `ruvo-shard` |
+|---|---|---|---|
+| Whole passes | 4,572; 4,507; 4,781 | 102; 115; 56 | 7.1; 7.1; 7.2% |
+| In steps | 4,484; 4,363; 4,389 | 99; 84; 79 | 7.4; 7.6; 8.2% |
+| In steps, and touching an entry's accounts before applying it | 4,539; 4,535; 4,733 | 161; 74; 83 | 7.4; 6.7; 6.3% |
+| That again, in a second series | 4,573; 4,710; 4,488 | 143; 64; 69 | |
+| That, with mimalloc never returning memory | 4,581; 4,790; 4,420 | 118; 80; 66 | |
+| That, without huge pages | 4,342; 4,342; 4,396 | 178; 78; 103 | |
+
+My guess was wrong: the long rounds remained, and no difference in p99 is above the noise of these virtual machines, whose
+threads also stall for up to 73 ms without using CPU. The 9 ms rounds may be first touches of a huge page; I did not
+confirm that. Steps stayed, at about 0.5% of the CPU, because the pause would otherwise grow with the size of a shard. The
+prefetching pass gained under 1% and was dropped.
