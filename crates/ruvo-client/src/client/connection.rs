@@ -14,7 +14,7 @@ use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::Shared;
-use crate::device::{DecryptedBatch, Device, Receipt, StepInput};
+use crate::device::{DecryptedBatch, Device, Receipt, StepInput, THREAD_POOL};
 use crate::{Error, Event, Result};
 
 /// The session events of one step. The rest stay in the socket, so that a fast relay cannot postpone the step.
@@ -71,7 +71,7 @@ impl Connection {
     /// Starts the thread. It only sends and makes requests until it is told to subscribe or to sync.
     pub fn start(shared: Arc<Shared>) -> Result<Self> {
         let (connector, session) = {
-            let mut device = shared.device.lock();
+            let mut device = shared.lock_device();
             (Connector::new(device.config())?, device.start_session(Instant::now())?)
         };
         let (commands, inputs) = unbounded_channel();
@@ -211,7 +211,8 @@ impl Worker {
     async fn run_steps(&mut self) -> Result<()> {
         let mut timeout_at = None;
         loop {
-            let (mut input, mut commands) = (StepInput::default(), Vec::new());
+            let waiting_caller_count = Arc::clone(&self.shared.waiting_caller_count);
+            let (mut input, mut commands) = (StepInput { waiting_caller_count, ..StepInput::default() }, Vec::new());
             // Lets the runtime poll the socket even if the next step is due at once.
             tokio::task::yield_now().await;
             let sleep = timeout_at.map_or(MAX_SLEEP, |at: Instant| at.saturating_duration_since(Instant::now()));
@@ -272,7 +273,7 @@ impl Worker {
         });
         for job in device.take_decryption_jobs() {
             let handle = self.handle.clone();
-            rayon::spawn(move || handle.send_command(Command::Decrypted(job.run())));
+            THREAD_POOL.spawn_fifo(move || handle.send_command(Command::Decrypted(job.run())));
         }
         let replies = if result.is_ok() { self.take_completed_calls(&device) } else { Vec::new() };
         let events = device.take_events();

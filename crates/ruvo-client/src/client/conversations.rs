@@ -49,17 +49,17 @@ impl Client {
 
     /// Returns all conversations, the one with the latest message first.
     pub fn list_conversations(&self) -> Result<Vec<Conversation>> {
-        self.shared.device.lock().list_conversations()
+        self.shared.lock_device().list_conversations()
     }
 
     /// Returns one conversation. An unknown one is an error, unless all of its operations may be in a gap.
     pub fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation> {
-        self.shared.device.lock().get_conversation(conversation_id)
+        self.shared.lock_device().get_conversation(conversation_id)
     }
 
     /// Returns the current members, by ascending account ID.
     pub fn list_members(&self, conversation_id: ConversationId) -> Result<Vec<Member>> {
-        self.shared.device.lock().list_members(conversation_id)
+        self.shared.lock_device().list_members(conversation_id)
     }
 
     /// Returns a page of at most `limit` messages in `direction`. It starts beyond `after`, which is usually the last
@@ -71,12 +71,12 @@ impl Client {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Message>> {
-        self.shared.device.lock().read_messages(conversation_id, direction, after, limit)
+        self.shared.lock_device().read_messages(conversation_id, direction, after, limit)
     }
 
     /// Returns the value that [`Change::SetState`] wrote last, if any.
     pub fn get_state(&self, conversation_id: ConversationId, scope: StateScope, key: &str) -> Result<Option<Bytes>> {
-        self.shared.device.lock().get_state(conversation_id, scope, key)
+        self.shared.lock_device().get_state(conversation_id, scope, key)
     }
 
     fn submit_draft(&self, draft: Draft) -> Result<Receipt> {

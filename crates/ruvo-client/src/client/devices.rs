@@ -21,7 +21,7 @@ const CONCURRENT_REQUEST_COUNT: usize = 32;
 impl Client {
     /// Returns every device that the account ever had, oldest first, as of the last connection.
     pub fn list_devices(&self) -> Result<Vec<DeviceInfo>> {
-        self.shared.device.lock().list_devices()
+        self.shared.lock_device().list_devices()
     }
 
     /// Adds the device that shows `code` to the account. It can then read everything that the account can. The call
@@ -53,7 +53,7 @@ impl Client {
         let deadline = Deadline::start(timeout);
         let verify_chunk = |account_ids: &[AccountId]| {
             for &account_id in account_ids {
-                let known_version = self.shared.device.lock().load_device_list(account_id)?.version();
+                let known_version = self.shared.lock_device().load_device_list(account_id)?.version();
                 if known_version == 0 {
                     self.fetch_device_list(account_id, deadline)?;
                 }
@@ -72,17 +72,17 @@ impl Client {
     fn edit_own_list<T>(&self, deadline: Deadline, edit: impl FnOnce(&ListEditor<'_>) -> Result<T>) -> Result<T> {
         edit(&ListEditor {
             signer_index: Some(self.membership.address.device_index),
-            sign_text: &|text| self.shared.device.lock().identity().sign_text(text),
+            sign_text: &|text| self.shared.lock_device().identity().sign_text(text),
             fetch_list: &|| self.fetch_device_list(self.account_id(), deadline),
             send_request: &|kind| self.send_request(kind, deadline),
         })
     }
 
     fn fetch_device_list(&self, account_id: AccountId, deadline: Deadline) -> Result<Arc<DeviceList>> {
-        let known_version = self.shared.device.lock().load_device_list(account_id)?.version();
+        let known_version = self.shared.lock_device().load_device_list(account_id)?.version();
         let request = request::Kind::GetDeviceList(GetDeviceList { account_id: account_id.to_bytes(), known_version });
         let entries = decode_list_entries(account_id, self.send_request(request, deadline))?;
-        let mut device = self.shared.device.lock();
+        let mut device = self.shared.lock_device();
         device.extend_device_list(account_id, known_version, &entries)?;
         device.load_device_list(account_id)
     }

@@ -74,7 +74,7 @@ impl Client {
 
         let membership = Membership { address, recovery_record_key: recovery_secret.derive_record_key() };
         let client = device.complete(membership, |_, _| Ok(()))?;
-        client.shared.device.lock().extend_device_list(address.account_id, 0, &[first_entry])?;
+        client.shared.lock_device().extend_device_list(address.account_id, 0, &[first_entry])?;
         Ok((client, RecoveryKey { account_id: address.account_id, secret: recovery_secret }))
     }
 

@@ -6,10 +6,11 @@ mod devices;
 mod enrollment;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use connection::{Call, Connection, ConnectionHandle, Deadline};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use ruvo_protocol::{AccountId, DeviceId};
 
 use crate::device::{Counters, Device};
@@ -34,6 +35,8 @@ type Listener = Arc<dyn Fn(Event) + Send + Sync>;
 /// What the app's threads share with the connection thread.
 struct Shared {
     device: Mutex<Device>,
+    /// The threads in [`Self::lock_device`].
+    waiting_caller_count: Arc<AtomicUsize>,
     listener: Mutex<Option<Listener>>,
 }
 
@@ -57,7 +60,11 @@ impl Client {
             connection: Mutex::new(None),
             membership: device.membership(),
             device_id: device.identity().public_keys().device_id(),
-            shared: Arc::new(Shared { device: Mutex::new(device), listener: Mutex::new(None) }),
+            shared: Arc::new(Shared {
+                device: Mutex::new(device),
+                waiting_caller_count: Arc::default(),
+                listener: Mutex::new(None),
+            }),
         }
     }
 
@@ -92,7 +99,7 @@ impl Client {
     /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
     /// devices. Whatever is done when it times out stays done.
     pub fn sync(&self, timeout: Duration) -> Result<SyncReport> {
-        let old_counters = self.shared.device.lock().counters();
+        let old_counters = self.shared.lock_device().counters();
         self.wait_for_call(Call::Sync, timeout)?;
         self.build_sync_report(old_counters)
     }
@@ -128,7 +135,7 @@ impl Client {
     }
 
     fn build_sync_report(&self, old_counters: Counters) -> Result<SyncReport> {
-        let mut device = self.shared.device.lock();
+        let mut device = self.shared.lock_device();
         Ok(SyncReport {
             applied_count: device.counters().applied_count - old_counters.applied_count,
             pending_count: device.count_pending_operations()?,
@@ -159,7 +166,7 @@ impl Client {
     /// Runs a local change, and tells the connection and the listener about it.
     fn change_device<T>(&self, change: impl FnOnce(&mut Device) -> Result<T>) -> Result<T> {
         let (result, events) = {
-            let mut device = self.shared.device.lock();
+            let mut device = self.shared.lock_device();
             (change(&mut device), device.take_events())
         };
         if let Some(connection) = &*self.connection.lock() {
@@ -171,6 +178,14 @@ impl Client {
 }
 
 impl Shared {
+    /// Locks the device for an app's thread. The connection thread ends its current step early.
+    fn lock_device(&self) -> MutexGuard<'_, Device> {
+        self.waiting_caller_count.fetch_add(1, Ordering::Relaxed);
+        let device = self.device.lock();
+        self.waiting_caller_count.fetch_sub(1, Ordering::Relaxed);
+        device
+    }
+
     fn notify_listener(&self, events: Vec<Event>) {
         let listener = self.listener.lock().clone();
         for event in events {

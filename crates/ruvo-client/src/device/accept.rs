@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use ruvo_history::{AuthenticOperation, Lane, Operation, OperationError};
 use ruvo_protocol::DeviceAddress;
 
-use super::Device;
+use super::{Device, THREAD_POOL};
 use crate::Result;
 use crate::store::{bind_address, read_address};
 
@@ -42,9 +42,10 @@ impl Device {
             }
         }
         if !signed_operations.is_empty() {
-            results.par_extend(signed_operations.into_par_iter().map(|(supplier, operation, signing_key)| {
+            let verifications = signed_operations.into_par_iter().map(|(supplier, operation, signing_key)| {
                 (supplier, operation.authenticate(account_id, supplier.account_id, |_| signing_key))
-            }));
+            });
+            THREAD_POOL.install(|| results.par_extend(verifications));
         }
         let report_failure = |(supplier, result): (_, Result<_, OperationError>)| {
             result.map_err(|error| self.report_invalid_envelope(supplier, error)).ok()

@@ -1,6 +1,6 @@
-//! The part of receiving that needs no stored state, and so runs on all cores: Megolm decryption and parsing.
+//! The part of receiving that needs no stored state, and so runs on several cores: Megolm decryption and parsing.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use prost::Message;
@@ -13,6 +13,16 @@ use crate::wire::OperationBatch;
 
 /// The messages that one thread decrypts in a row: about 3 ms, against at most 0.1 ms to advance the ratchet to them.
 const CHUNK_LENGTH: usize = 64;
+
+/// More would only cost memory, because storing their results on one thread is slower.
+const MAX_THREAD_COUNT: usize = 7;
+
+/// The threads that decrypt and verify for all of the process's devices. They leave a core to the connection thread.
+pub static THREAD_POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let builder = rayon::ThreadPoolBuilder::new().num_threads((core_count - 1).clamp(1, MAX_THREAD_COUNT));
+    builder.thread_name(|index| format!("ruvo-decrypt-{index}")).build().expect("the process can start threads")
+});
 
 /// A message, and a key at or before its index.
 pub(super) struct DecryptionTask {
@@ -57,7 +67,7 @@ impl DecryptionJob {
         let mut messages: Vec<_> = if tasks.len() <= CHUNK_LENGTH / 8 {
             decrypt_chunk(&tasks)
         } else {
-            tasks.par_chunks(CHUNK_LENGTH).flat_map_iter(decrypt_chunk).collect()
+            THREAD_POOL.install(|| tasks.par_chunks(CHUNK_LENGTH).flat_map_iter(decrypt_chunk).collect())
         };
         messages.sort_unstable_by_key(|(index, _)| *index);
         DecryptedBatch { batch_id: self.batch_id, messages: messages.into_iter().map(|(_, message)| message).collect() }

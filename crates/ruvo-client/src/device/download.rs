@@ -28,11 +28,15 @@ use crate::profile::StoredCursor;
 use crate::wire::{Body, CipherSuite, OlmCiphertext, body, device_message};
 use crate::{Event, Result};
 
-/// With [`MAX_BATCH_BYTES`], bounds how long a step holds the device, and so delays a send.
-const MAX_BATCH_ENVELOPE_COUNT: usize = 4_096;
-const MAX_BATCH_BYTES: usize = 2 << 20;
-/// The batches between stages 1 and 3.
-const MAX_PIPELINE_DEPTH: usize = 3;
+/// With [`MAX_BATCH_BYTES`], bounds how long a step continues once a caller waits for the device.
+const MAX_BATCH_ENVELOPE_COUNT: usize = 2_048;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The batches that one step starts, and that it stores, if nothing waits for it. They share its commit.
+const MAX_STEP_BATCH_COUNT: usize = 3;
+/// The batches between stages 1 and 3: one step's are decrypted while the previous step's are stored.
+const MAX_PIPELINE_DEPTH: usize = 2 * MAX_STEP_BATCH_COUNT;
+/// The queued envelopes from which own operations take precedence over storing them.
+const MIN_BACKLOG_LENGTH: usize = 16;
 /// How long the mailbox waits for a sender's device list. Its envelopes then count as undecryptable.
 const DEVICE_LIST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -47,6 +51,9 @@ pub struct Inbox {
     checks: BTreeMap<u64, u64>,
     passed_check_id: Option<u64>,
     resync: Option<ResyncRequired>,
+    /// The outbox's first and last position at the last step with a backlog, and whether that step took no batch.
+    outbox_bounds: Option<(i64, i64)>,
+    was_postponed: bool,
     /// When the first envelope stops waiting for its sender's device list.
     stall_deadline: Option<Instant>,
     /// The accounts whose device list has timed out once, and for which the mailbox does not wait again.
@@ -134,15 +141,25 @@ impl Device {
         Ok(())
     }
 
-    /// Starts one batch and stores one, if it can.
-    pub(super) fn download(&mut self, session: &mut Session, now: Instant) -> Result<Option<SessionEnd>> {
-        if self.session_state.inbox.can_start_batch() {
-            self.start_batch(now)?;
-        }
-        if let Some(batch) = self.session_state.inbox.batches.pop_front_if(|batch| batch.messages.is_some()) {
-            self.apply_decrypted_messages(batch.messages.unwrap_or_default())?;
-            self.progress.cursor = Some(batch.cursor);
-            session.mark_stored(batch.cursor.sequence, now);
+    /// Stores and starts batches, until a caller waits for the device.
+    pub(super) fn download(
+        &mut self,
+        session: &mut Session,
+        now: Instant,
+        has_waiting_caller: &dyn Fn() -> bool,
+    ) -> Result<Option<SessionEnd>> {
+        for _ in 0..self.select_batch_count()? {
+            // A batch that needs no job is stored in the step that starts it.
+            let has_stored = self.store_batch(session, now)?;
+            if self.session_state.inbox.can_start_batch() {
+                self.start_batch(now)?;
+            }
+            if !has_stored {
+                self.store_batch(session, now)?;
+            }
+            if has_waiting_caller() {
+                break;
+            }
         }
 
         let inbox = &mut self.session_state.inbox;
@@ -162,6 +179,35 @@ impl Device {
         }
         self.advance_ratchets()?;
         self.session_state.inbox.resync.take().map_or(Ok(None), |resync| self.handle_resync(session, &resync))
+    }
+
+    /// Returns how many batches this step may take. With a backlog, a step that uploads or completes an own operation
+    /// takes none, unless the last step did the same, and one between the two takes a single batch.
+    fn select_batch_count(&mut self) -> Result<usize> {
+        if self.session_state.inbox.batches.is_empty() && self.session_state.inbox.envelopes.len() < MIN_BACKLOG_LENGTH
+        {
+            return Ok(MAX_STEP_BATCH_COUNT);
+        }
+        let outbox_bounds = self.find_outbox_bounds()?;
+        let inbox = &mut self.session_state.inbox;
+        let has_outbox_changed = std::mem::replace(&mut inbox.outbox_bounds, outbox_bounds) != outbox_bounds;
+        inbox.was_postponed = has_outbox_changed && !inbox.was_postponed;
+        Ok(match (inbox.was_postponed, outbox_bounds) {
+            (true, _) => 0,
+            (false, Some(_)) => 1,
+            (false, None) => MAX_STEP_BATCH_COUNT,
+        })
+    }
+
+    /// Returns whether the first batch was decrypted, and is now stored.
+    fn store_batch(&mut self, session: &mut Session, now: Instant) -> Result<bool> {
+        let Some(batch) = self.session_state.inbox.batches.pop_front_if(|batch| batch.messages.is_some()) else {
+            return Ok(false);
+        };
+        self.apply_decrypted_messages(batch.messages.unwrap_or_default())?;
+        self.progress.cursor = Some(batch.cursor);
+        session.mark_stored(batch.cursor.sequence, now);
+        Ok(true)
     }
 
     fn start_batch(&mut self, now: Instant) -> Result<()> {

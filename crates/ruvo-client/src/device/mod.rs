@@ -23,7 +23,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub use decryption::DecryptedBatch;
+pub use decryption::{DecryptedBatch, THREAD_POOL};
 use download::Inbox;
 use history_access::HistoryAccess;
 pub use login::build_session_config;

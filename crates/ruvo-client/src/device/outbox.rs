@@ -88,6 +88,12 @@ impl Device {
         self.store.query_value("SELECT count(*) FROM outbox", ())
     }
 
+    /// Returns the first and the last position of the outbox, unless it is empty.
+    pub(super) fn find_outbox_bounds(&self) -> Result<Option<(i64, i64)>> {
+        let sql = "SELECT position, (SELECT max(position) FROM outbox) FROM outbox ORDER BY position LIMIT 1";
+        self.store.query_optional(sql, (), |row| row.try_into())
+    }
+
     fn add_draft(&mut self, draft: Draft, wall_time_ms: u64) -> Result<Receipt> {
         let opens_direct_conversation = matches!(draft, Draft::OpenDirect { .. });
         let created = self.history.run(&self.store, |history| history.create(draft, wall_time_ms, &mut rand::rng()))?;

@@ -1,5 +1,7 @@
 //! One round of the state machine: inputs, then the work that they make possible, in one transaction.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
@@ -13,6 +15,8 @@ pub struct StepInput {
     /// All events that the session has produced.
     pub session_events: Vec<SessionEvent>,
     pub decrypted_batches: Vec<DecryptedBatch>,
+    /// The threads that wait for the device. A long step ends early once there is one.
+    pub waiting_caller_count: Arc<AtomicUsize>,
 }
 
 /// Totals since the device was opened.
@@ -77,7 +81,8 @@ impl Device {
         }
         self.confirm_sends(session)?;
         self.session_state.inbox.add_decrypted_batches(input.decrypted_batches);
-        if let Some(end) = self.download(session, now)? {
+        let has_waiting_caller = || input.waiting_caller_count.load(Ordering::Relaxed) > 0;
+        if let Some(end) = self.download(session, now, &has_waiting_caller)? {
             return Ok(Some(end));
         }
         if session.is_established() {

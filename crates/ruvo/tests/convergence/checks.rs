@@ -1,13 +1,10 @@
 //! What must hold once the faults have ended and all devices have synced.
 
-use std::time::Instant;
-
 use serde_json::Value;
 
-use crate::fixture::TIMEOUT;
 use crate::world::{Kind, Promise, World};
 
-/// The rounds that complete any link or recovery, if no envelope expires meanwhile.
+/// The rounds that complete any link or recovery, after one in which superseded copies resume.
 const SYNC_ROUND_COUNT: usize = 5;
 
 /// One device's `history` of one conversation.
@@ -38,12 +35,9 @@ impl View {
 
 /// Syncs all devices, and checks every conversation.
 pub fn assert_convergence(world: &mut World) {
-    let (deadline, mut quiet_round_count) = (Instant::now() + TIMEOUT, 0);
-    while quiet_round_count < SYNC_ROUND_COUNT {
-        assert!(Instant::now() < deadline, "envelopes keep expiring between the rounds");
-        let old_recovery_count = world.recovery_count;
+    world.stop_expiry();
+    for _ in 0..1 + SYNC_ROUND_COUNT {
         (0..world.devices.len()).for_each(|index| world.sync(index, false));
-        quiet_round_count = if world.recovery_count == old_recovery_count { quiet_round_count + 1 } else { 0 };
     }
     let violations: Vec<_> = (0..world.conversations.len()).flat_map(|index| find_violations(world, index)).collect();
     assert!(violations.is_empty(), "{}", violations.join("\n"));

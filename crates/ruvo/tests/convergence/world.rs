@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use ruvo_cluster::LocalNode;
 
 use crate::fixture::TestCluster;
 use crate::process::{Installation, KILLED, Outcome, build_clock_library, copy_directory, get_text};
@@ -38,8 +39,7 @@ pub struct World {
     pub texts: Vec<String>,
     /// The syncs that got `ResyncRequired`.
     pub resync_count: usize,
-    /// The same, plus those that failed. Each may start a recovery.
-    pub recovery_count: usize,
+
     /// Whether devices are revoked and restored.
     pub loses_stores: bool,
     cluster: TestCluster,
@@ -94,7 +94,7 @@ impl World {
             promises: Vec::new(),
             texts: Vec::new(),
             resync_count: 0,
-            recovery_count: 0,
+
             loses_stores,
             clock_library: build_clock_library(cluster.directory()),
             cluster,
@@ -144,9 +144,7 @@ impl World {
     }
 
     pub fn sync(&mut self, index: usize, may_be_killed: bool) {
-        let outcome = self.run_command(index, &["sync"], may_be_killed);
-        self.recovery_count += usize::from(!outcome.as_ref().is_ok_and(|report| report["resync_required"] == false));
-        let Ok(report) = outcome else { return };
+        let Ok(report) = self.run_command(index, &["sync"], may_be_killed) else { return };
         assert_eq!(report["pending_count"], 0);
         self.resync_count += usize::from(report["resync_required"] == true);
         let device = &mut self.devices[index];
@@ -154,6 +152,17 @@ impl World {
         for promise in &mut self.promises {
             promise.pending_device.take_if(|number| *number == device.number);
         }
+    }
+
+    /// Restarts the cluster with a long retention, so that nothing expires between the syncs of a slow machine.
+    pub fn stop_expiry(&self) {
+        self.cluster.apply_to_nodes(LocalNode::stop).unwrap();
+        let path = self.cluster.directory().join("cluster.toml");
+        let (cluster_map, setting) =
+            (std::fs::read_to_string(&path).unwrap(), format!("retention = \"{}s\"", RETENTION.as_secs()));
+        assert!(cluster_map.contains(&setting), "{} lacks {setting}", path.display());
+        std::fs::write(&path, cluster_map.replace(&setting, "retention = \"30d\"")).unwrap();
+        self.cluster.start_stopped_nodes();
     }
 
     pub fn describe_device(&self, index: usize) -> String {
