@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{ClusterId, ShardId};
-use ruvo_storage::{KeyVisitor, ScanVisitor, StorageError, Store, StoreView, WriteBatch};
+use ruvo_storage::{KeyVisitor, ScanVisitor, StorageError, Store, StoreView, Value, WriteBatch};
 
 use crate::LogPosition;
 
@@ -242,7 +242,18 @@ impl StateWriter {
 
     /// Sets `key` to `value`. A snapshot chunk holds whole values, so keep them below [`crate::MAX_ENTRY_BYTES`].
     pub fn put(&mut self, key: &[u8], value: impl Into<Bytes>) {
-        self.batch.write(&[&self.prefix.to_bytes(), key], Some(value.into()));
+        self.batch.write(&[&self.prefix.to_bytes(), key], Some(Value::Encoded(value.into())));
+    }
+
+    /// Like [`Self::put`], but `encode` appends the value only when it is written, so it is never in memory for long.
+    pub fn put_deferred(
+        &mut self,
+        key: &[u8],
+        estimated_length: usize,
+        encode: impl FnOnce(&mut Vec<u8>) + Send + 'static,
+    ) {
+        let value = Value::Deferred { estimated_length, encode: Box::new(encode) };
+        self.batch.write(&[&self.prefix.to_bytes(), key], Some(value));
     }
 
     /// Removes `key` if it exists.

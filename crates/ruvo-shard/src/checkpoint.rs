@@ -145,7 +145,7 @@ impl CheckpointWrite {
         for (account_id, record) in self.accounts {
             writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
         }
-        write_chunk_changes(state, writer, &self.envelope_log, self.chunks)?;
+        write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks)?;
         for device in self.revoked_devices {
             delete_chunks(state, writer, device, 0..=u64::MAX)?;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ruvo_protocol::DeviceAddress;
@@ -105,34 +106,44 @@ pub fn delete_chunks(
 pub fn write_chunk_changes(
     state: &StateReader,
     writer: &mut StateWriter,
-    log: &EnvelopeLog,
+    log: &Arc<EnvelopeLog>,
     changes: Vec<(DeviceAddress, ChunkChanges)>,
 ) -> Result<(), StorageError> {
-    let (mut addresses, mut periods, mut chunk) = (Vec::new(), Vec::new(), Vec::new());
+    let mut addresses = Vec::new();
     for (device, mut changes) in changes {
         if let Some(ends) = changes.trimmed_ends {
             delete_chunks(state, writer, device, ends)?;
         }
         addresses.extend(log.walk_back(changes.last_address, changes.envelope_count));
-        let mut chunk_credit_bytes = 0;
+        let (mut chunk_addresses, mut chunk_credit_bytes) = (Vec::with_capacity(addresses.len()), 0);
         while let Some(address) = addresses.pop() {
             let (envelope, period) = log.read_envelope(address);
-            envelope.encode_field(CHUNK_ENVELOPES_TAG, &mut chunk);
-            periods.push(period);
+            chunk_addresses.push(address);
             chunk_credit_bytes += envelope.credit_bytes();
             if chunk_credit_bytes < CHUNK_BYTES && !addresses.is_empty() {
                 continue;
             }
-            prost::encoding::uint64::encode_packed(CHUNK_PERIODS_TAG, &periods, &mut chunk);
             let key = build_chunk_key(device, changes.last_sequence - addresses.len() as u64);
-            writer.put(&key, Bytes::copy_from_slice(&chunk));
+            // Each chunk repeats the bodies that the log shares, so all chunks together can be many times its size.
+            let (log, chunk_addresses) = (Arc::clone(log), std::mem::take(&mut chunk_addresses));
+            writer.put_deferred(&key, chunk_credit_bytes as usize, move |chunk| {
+                encode_chunk(&log, &chunk_addresses, chunk)
+            });
             if std::mem::take(&mut changes.needs_expiry_entry) {
                 writer.put(&build_mailbox_expiry_key(period, device), Bytes::new());
             }
-            chunk.clear();
-            periods.clear();
             chunk_credit_bytes = 0;
         }
     }
     Ok(())
+}
+
+fn encode_chunk(log: &EnvelopeLog, addresses: &[LogAddress], chunk: &mut Vec<u8>) {
+    let mut periods = Vec::with_capacity(addresses.len());
+    for &address in addresses {
+        let (envelope, period) = log.read_envelope(address);
+        envelope.encode_field(CHUNK_ENVELOPES_TAG, chunk);
+        periods.push(period);
+    }
+    prost::encoding::uint64::encode_packed(CHUNK_PERIODS_TAG, &periods, chunk);
 }

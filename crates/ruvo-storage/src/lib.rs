@@ -43,6 +43,6 @@ pub use options::{StorageOptions, ValuePlacement};
 pub use simulation::{DiskImage, SimulatedDisk};
 pub use storage::{DiskCondition, Storage};
 pub use store::{
-    KeyVisitor, MAX_KEY_BYTES, MemoryStore, RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, WriteBatch,
+    KeyVisitor, MAX_KEY_BYTES, MemoryStore, RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, Value, WriteBatch,
 };
 pub use wal::{MAX_RECORD_BYTES, Wal, WalPosition};

@@ -1,8 +1,11 @@
 //! The writes of one commit.
 
+use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
+
+use crate::error::Result;
 
 /// The maximum length of a key.
 pub const MAX_KEY_BYTES: usize = 4096;
@@ -12,12 +15,54 @@ pub const RESERVED_KEY_PREFIX: u8 = 0xff;
 /// Writes for one [`super::Store::commit`]. The last write to a key wins.
 ///
 /// A key has 1 to [`MAX_KEY_BYTES`] bytes and does not start with [`RESERVED_KEY_PREFIX`]. Any other causes a panic.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct WriteBatch {
     /// All keys, concatenated.
     keys: Vec<u8>,
     /// The range of each key in `keys`, and its value, or `None` to delete it.
-    writes: Vec<(Range<usize>, Option<Bytes>)>,
+    writes: Vec<(Range<usize>, Option<Value>)>,
+}
+
+/// A value in a [`WriteBatch`].
+pub enum Value {
+    /// The value's bytes.
+    Encoded(Bytes),
+    /// A value that the commit encodes when it writes it, so that a large batch is never in memory as bytes.
+    Deferred {
+        /// About the number of bytes that `encode` appends.
+        estimated_length: usize,
+        /// Appends the value to its argument.
+        encode: Encoder,
+    },
+}
+
+type Encoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
+
+impl Value {
+    fn estimate_length(&self) -> usize {
+        match self {
+            Self::Encoded(bytes) => bytes.len(),
+            Self::Deferred { estimated_length, .. } => *estimated_length,
+        }
+    }
+
+    /// Calls `read` with the value's bytes, after encoding them in `scratch` if necessary.
+    pub(super) fn read_bytes<T>(self, scratch: &mut Vec<u8>, read: impl FnOnce(&[u8]) -> T) -> T {
+        match self {
+            Self::Encoded(bytes) => read(&bytes),
+            Self::Deferred { encode, .. } => {
+                scratch.clear();
+                encode(scratch);
+                read(scratch)
+            }
+        }
+    }
+}
+
+impl fmt::Debug for Value {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes", self.estimate_length())
+    }
 }
 
 impl WriteBatch {
@@ -28,7 +73,7 @@ impl WriteBatch {
 
     /// Sets `key` to `value`.
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl Into<Bytes>) {
-        self.write(&[key.as_ref()], Some(value.into()));
+        self.write(&[key.as_ref()], Some(Value::Encoded(value.into())));
     }
 
     /// Removes `key` if it exists.
@@ -37,7 +82,7 @@ impl WriteBatch {
     }
 
     /// Sets the key that is the concatenation of `key_parts` to `value`, or removes it if that is `None`.
-    pub fn write(&mut self, key_parts: &[&[u8]], value: Option<Bytes>) {
+    pub fn write(&mut self, key_parts: &[&[u8]], value: Option<Value>) {
         let start = self.keys.len();
         self.write_unchecked(key_parts, value);
         let key = &self.keys[start..];
@@ -50,12 +95,12 @@ impl WriteBatch {
         self.writes.is_empty()
     }
 
-    /// The total length of the keys and values.
+    /// The total length of the keys and values, with an estimate for deferred ones.
     pub fn size_bytes(&self) -> usize {
-        self.keys.len() + self.iter().filter_map(|(_, value)| value).map(Bytes::len).sum::<usize>()
+        self.keys.len() + self.list_value_lengths().sum::<usize>()
     }
 
-    pub(super) fn write_unchecked(&mut self, key_parts: &[&[u8]], value: Option<Bytes>) {
+    pub(super) fn write_unchecked(&mut self, key_parts: &[&[u8]], value: Option<Value>) {
         let start = self.keys.len();
         key_parts.iter().for_each(|part| self.keys.extend_from_slice(part));
         self.writes.push((start..self.keys.len(), value));
@@ -75,11 +120,32 @@ impl WriteBatch {
         });
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> {
-        self.writes.iter().map(|(range, value)| (&self.keys[range.clone()], value.as_ref()))
+    pub(super) fn list_value_lengths(&self) -> impl Iterator<Item = usize> {
+        self.writes.iter().filter_map(|(_, value)| value.as_ref().map(Value::estimate_length))
     }
 
-    pub(super) fn values_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
-        self.writes.iter_mut().filter_map(|(_, value)| value.as_mut())
+    pub(super) fn count_deletions(&self) -> usize {
+        self.writes.iter().filter(|(_, value)| value.is_none()).count()
+    }
+
+    /// Replaces each value with the result of `convert`, in order.
+    pub(super) fn convert_values(&mut self, mut convert: impl FnMut(&[u8]) -> Result<Bytes>) -> Result<()> {
+        let mut scratch = Vec::new();
+        for (_, slot) in &mut self.writes {
+            *slot =
+                slot.take().map(|value| value.read_bytes(&mut scratch, &mut convert)).transpose()?.map(Value::Encoded);
+        }
+        Ok(())
+    }
+
+    /// Calls `apply` with each key and its value, or `None` for a deletion, in order.
+    pub(super) fn apply_writes(self, mut apply: impl FnMut(&[u8], Option<&[u8]>)) {
+        let mut scratch = Vec::new();
+        for (range, value) in self.writes {
+            match value {
+                Some(value) => value.read_bytes(&mut scratch, |bytes| apply(&self.keys[range], Some(bytes))),
+                None => apply(&self.keys[range], None),
+            }
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, WriteBatch};
+use super::{RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, Value, WriteBatch};
 use crate::disk_state::DiskState;
 use crate::error::{Result, StorageError};
 use crate::metadata::WriteCounts;
@@ -76,7 +76,7 @@ impl Store for CountedStore {
             return Err(StorageError::Poisoned { component: "store" });
         }
         let counts = self.state.counts();
-        let wal_record_count = Bytes::copy_from_slice(&counts.wal_record_count.to_be_bytes());
+        let wal_record_count = Value::Encoded(Bytes::copy_from_slice(&counts.wal_record_count.to_be_bytes()));
         batch.write_unchecked(&[MARKER_PREFIX, &counts.store_commit_count.to_be_bytes()], None);
         batch.write_unchecked(&[MARKER_PREFIX, &(counts.store_commit_count + 1).to_be_bytes()], Some(wal_record_count));
         self.engine.commit(batch).inspect_err(|error| self.state.record_failure(error))?;

@@ -134,14 +134,12 @@ impl Store for FjallStore {
 
     fn commit(&self, batch: WriteBatch) -> Result<()> {
         self.wait_until_writable(batch.size_bytes() as u64)?;
-        let deletion_count = batch.iter().filter(|(_, value)| value.is_none()).count();
+        let deletion_count = batch.count_deletions();
         let mut engine_batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        for (key, value) in batch.iter() {
-            match value {
-                Some(value) => engine_batch.insert(&self.keyspace, key, &value[..]),
-                None => engine_batch.remove(&self.keyspace, key),
-            }
-        }
+        batch.apply_writes(|key, value| match value {
+            Some(value) => engine_batch.insert(&self.keyspace, key, value),
+            None => engine_batch.remove(&self.keyspace, key),
+        });
         *self.pre_commit_snapshot.lock() = Some(self.database.snapshot());
         engine_batch.commit().map_err(|error| convert_error("write", &self.path, error))?;
         *self.pre_commit_snapshot.lock() = None;

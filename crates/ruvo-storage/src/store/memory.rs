@@ -43,12 +43,12 @@ impl Store for MemoryStore {
     fn commit(&self, batch: WriteBatch) -> Result<()> {
         let mut entries = self.entries.lock();
         let entries = Arc::make_mut(&mut entries);
-        for (key, value) in batch.iter() {
+        batch.apply_writes(|key, value| {
             match value {
-                Some(value) => entries.insert(Bytes::copy_from_slice(key), value.clone()),
+                Some(value) => entries.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
                 None => entries.remove(key),
             };
-        }
+        });
         Ok(())
     }
 }

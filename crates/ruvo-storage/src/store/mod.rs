@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use self::batch::{MAX_KEY_BYTES, RESERVED_KEY_PREFIX, WriteBatch};
+pub use self::batch::{MAX_KEY_BYTES, RESERVED_KEY_PREFIX, Value, WriteBatch};
 pub(crate) use self::counted::CountedStore;
 pub(crate) use self::fjall::FjallStore;
 pub use self::memory::MemoryStore;

@@ -79,23 +79,18 @@ impl StoredValue {
             (length, tag) => Err(StorageError::corrupt(format!("a stored value has tag {tag:?} and length {length}"))),
         }
     }
+}
 
-    /// Encodes the value in the free capacity of `arena`, so that a batch needs one allocation.
-    pub fn encode(&self, arena: &mut BytesMut) -> Bytes {
-        match self {
-            Self::Inline(value) => {
-                arena.put_u8(INLINE_TAG);
-                arena.put_slice(value);
-            }
-            Self::Referenced(reference) => {
-                arena.put_u8(REFERENCE_TAG);
-                arena.put_u64_le(reference.file_id);
-                [reference.offset, reference.length, reference.checksum]
-                    .into_iter()
-                    .for_each(|field| arena.put_u32_le(field));
-            }
-        }
-        arena.split().freeze()
+pub(super) fn encode_inline_value(value: &[u8], output: &mut BytesMut) {
+    output.put_u8(INLINE_TAG);
+    output.put_slice(value);
+}
+
+impl Reference {
+    pub fn encode(self, output: &mut BytesMut) {
+        output.put_u8(REFERENCE_TAG);
+        output.put_u64_le(self.file_id);
+        [self.offset, self.length, self.checksum].into_iter().for_each(|field| output.put_u32_le(field));
     }
 }
 

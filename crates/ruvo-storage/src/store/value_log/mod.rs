@@ -15,7 +15,7 @@ use parking_lot::{FairMutex, Mutex};
 
 use self::collection::Collector;
 pub(crate) use self::files::parse_value_file_name;
-use self::files::{REFERENCE_BYTES, StoredValue, ValueReader, ValueWriter};
+use self::files::{REFERENCE_BYTES, ValueReader, ValueWriter, encode_inline_value};
 use super::{KeyVisitor, ScanVisitor, Store, StoreView, WriteBatch};
 use crate::background::BackgroundThread;
 use crate::disk_state::DiskState;
@@ -107,8 +107,7 @@ impl Store for ValueLogStore {
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         // In key order, the values that one scan reads are adjacent in the file.
         batch.sort();
-        let lengths = batch.iter().filter_map(|(_, value)| value).map(Bytes::len);
-        let large_bytes: usize = lengths.filter(|&length| length >= self.log.min_value_bytes).sum();
+        let large_bytes: usize = batch.list_value_lengths().filter(|&length| length >= self.log.min_value_bytes).sum();
         let is_worth_a_sync = large_bytes / MIN_LARGE_VALUES_FACTOR >= self.log.min_value_bytes;
         let min_value_bytes = if is_worth_a_sync { self.log.min_value_bytes } else { usize::MAX };
         self.log.use_writer(|writer| self.log.write_batch(writer, batch, min_value_bytes))?;
@@ -142,18 +141,18 @@ impl ValueLog {
 
     /// Commits `batch`, with its values of at least `min_value_bytes` in the active file.
     fn write_batch(&self, writer: &mut ValueWriter, mut batch: WriteBatch, min_value_bytes: usize) -> Result<()> {
-        let measure = |value: &mut Bytes| if value.len() < min_value_bytes { 1 + value.len() } else { REFERENCE_BYTES };
-        let mut arena = BytesMut::with_capacity(batch.values_mut().map(measure).sum());
+        let measure = |length| if length < min_value_bytes { 1 + length } else { REFERENCE_BYTES };
+        let mut arena = BytesMut::with_capacity(batch.list_value_lengths().map(measure).sum());
         let mut has_references = false;
-        for value in batch.values_mut() {
-            let stored_value = if value.len() < min_value_bytes {
-                StoredValue::Inline(std::mem::take(value))
+        batch.convert_values(|value| {
+            if value.len() < min_value_bytes {
+                encode_inline_value(value, &mut arena);
             } else {
                 has_references = true;
-                StoredValue::Referenced(writer.append(value)?)
-            };
-            *value = stored_value.encode(&mut arena);
-        }
+                writer.append(value)?.encode(&mut arena);
+            }
+            Ok(arena.split().freeze())
+        })?;
         if has_references {
             writer.sync()?;
         }
