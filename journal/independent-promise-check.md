@@ -43,3 +43,5 @@ Unit tests alter a correct record once for each kind of violation. Three real cl
   announces. For an epoch that ended, the check now counts only what a `SendAck` of that epoch confirmed.
 - A one-time key was claimed twice. The client had repeated an unanswered `PublishPrekeys` in a new incarnation, where the
   relay cannot recognize it. The client was fixed, and the check is unchanged.
+- A device that should have left after its first login missed that moment, and logged in again after a forced recovery had
+  lost its new account. It now leaves after its first `Welcome`, even if the connection is already closed.

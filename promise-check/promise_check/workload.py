@@ -250,7 +250,7 @@ class Workload:
         """Creates an account that nobody addresses, and abandons it in the middle of its sends."""
         (device,) = Account(self._connector, self._tasks, self._rng).list_devices()
         try:
-            await wait_until(lambda: device.is_online)
+            await wait_until(lambda: device.store.sign_up is None)
             for _ in range(self._rng.randint(1, 8)):
                 self._send_operation(device)
             await asyncio.sleep(self._rng.uniform(0, 0.02))
