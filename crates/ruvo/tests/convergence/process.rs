@@ -54,7 +54,14 @@ impl Installation {
 pub fn build_clock_library(directory: &Path) -> PathBuf {
     let path = directory.join("wrong_clock.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/convergence/wrong_clock.c");
-    assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&path).status().unwrap().success());
+    assert!(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-Wall", "-Wextra", "-Werror", source, "-o"])
+            .arg(&path)
+            .status()
+            .unwrap()
+            .success()
+    );
     path
 }
 
