@@ -1,6 +1,6 @@
 //! Results, failures and exit codes, in the same form for every command.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
 use serde::Serialize;
@@ -33,7 +33,11 @@ impl Output {
     /// Prints `value` with `--json`, and otherwise the text that `format_text` returns.
     pub fn print_result(self, value: &impl Serialize, format_text: impl FnOnce() -> String) -> Result<(), Failure> {
         let text = if self.json { serde_json::to_string(value)? } else { format_text() };
-        Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+        match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+            // The reader, such as `head`, needs no more output.
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     /// Prints the failure's cause and returns its exit code.
@@ -63,6 +67,7 @@ pub fn report_usage_error(error: &clap::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let output = Output { json: std::env::args_os().any(|argument| argument == "--json") };
-    output.print_error_value("usage", error.render().to_string().trim_end());
+    let message = error.render().to_string();
+    output.print_error_value("usage", message.trim_start_matches("error: ").trim_end());
     USAGE_EXIT_CODE.into()
 }

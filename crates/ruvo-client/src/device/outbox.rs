@@ -32,10 +32,16 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// Whether the call changed nothing, such as a read marker without an unread message. An earlier operation with the
+    /// same effect may still be pending.
+    pub fn is_empty(&self) -> bool {
+        self.positions.is_empty()
+    }
+
     /// Returns a receipt that also covers the operations of `other`, and those submitted between the two.
     #[must_use]
     pub fn merge(self, other: &Self) -> Self {
-        let positions = match (self.positions.is_empty(), other.positions.is_empty()) {
+        let positions = match (self.is_empty(), other.is_empty()) {
             (true, _) => other.positions.clone(),
             (_, true) => self.positions,
             _ => self.positions.start.min(other.positions.start)..self.positions.end.max(other.positions.end),
@@ -94,7 +100,7 @@ impl Device {
         self.store.query_optional(sql, (), |row| row.try_into())
     }
 
-    fn add_draft(&mut self, draft: Draft, wall_time_ms: u64) -> Result<Receipt> {
+    pub(super) fn add_draft(&mut self, draft: Draft, wall_time_ms: u64) -> Result<Receipt> {
         let opens_direct_conversation = matches!(draft, Draft::OpenDirect { .. });
         let created = self.history.run(&self.store, |history| history.create(draft, wall_time_ms, &mut rand::rng()))?;
         for handle in &created.handles {

@@ -44,6 +44,11 @@ pub enum Draft {
         /// The other members.
         members: Vec<AccountId>,
     },
+    /// Names a group's concurrent membership operations in a no-op for all members, who then sync those that they lack.
+    MergeMembership {
+        /// The group, for which [`History::must_merge_membership`] is true.
+        conversation_id: ConversationId,
+    },
     /// Acts in a conversation that this device knows.
     Change {
         /// The conversation.
@@ -140,7 +145,7 @@ impl History<'_> {
                     BTreeSet::from_iter(members.drain(..).filter(|&id| id != identity.author)).into_iter().collect();
                 (ConversationId::derive_group(identity, members), None)
             }
-            Draft::Change { conversation_id, .. } => {
+            Draft::MergeMembership { conversation_id } | Draft::Change { conversation_id, .. } => {
                 (conversation_id, self.require_conversation(conversation_id)?.decode_direct_peer()?)
             }
         };
@@ -149,6 +154,7 @@ impl History<'_> {
         match draft {
             Draft::OpenDirect { .. } => builder.open_direct()?,
             Draft::CreateGroup { members } => builder.create_group(members)?,
+            Draft::MergeMembership { .. } => builder.merge_membership()?,
             Draft::Change { change, .. } => builder.add_change(change)?,
         }
         let created = builder.created;
@@ -169,6 +175,11 @@ impl<R: Rng> Builder<'_, '_, R> {
         check_limit("member_count", members.len() + 1, MAX_MEMBER_COUNT)?;
         let action = Action::CreateGroup { members };
         self.add_operation(self.build_payload(Lane::Control, action), None, Vec::new())
+    }
+
+    fn merge_membership(&mut self) -> Result<(), HistoryError> {
+        let payload = self.authorize(self.build_payload(Lane::Control, Action::NoOp))?;
+        self.add_operation(payload, None, Vec::new())
     }
 
     fn add_change(&mut self, change: Change) -> Result<(), HistoryError> {

@@ -8,7 +8,7 @@ use ruvo_protocol::AccountId;
 use super::History;
 use crate::membership::Membership;
 use crate::{
-    ConversationId, Dot, HistoryError, Lane, Operation, OperationError, OperationHandle, Payload, Status, Stream,
+    ConversationId, Dot, HistoryError, Lane, Operation, OperationError, OperationHandle, Payload, Role, Status, Stream,
     VersionVector,
 };
 
@@ -84,6 +84,23 @@ impl History<'_> {
             Ok(())
         })?;
         Ok(account_ids.into_iter().collect())
+    }
+
+    /// Whether the local account is an admin of a group with a member that was added concurrently with another
+    /// membership operation. That operation was not sent to the member, and no later one reveals it.
+    pub fn must_merge_membership(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
+        if !conversation_id.is_group() {
+            return Ok(false);
+        }
+        let membership = self.load_membership(conversation_id)?;
+        let is_admin =
+            || [Role::Member, Role::Admin].iter().all(|&role| membership.has_role(self.local_account_id(), role));
+        let omits_member = |&head| {
+            membership.list_audience(&[vec![head]]).is_some_and(|audience| {
+                membership.members().iter().any(|account_id| audience.binary_search(account_id).is_err())
+            })
+        };
+        Ok(membership.heads().len() > 1 && is_admin() && membership.heads().iter().any(omits_member))
     }
 
     /// Returns the conversations that may be synced with `account_id`, ascending.

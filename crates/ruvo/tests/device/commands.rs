@@ -33,9 +33,14 @@ impl CommandDevice {
         (device, account)
     }
 
-    fn run_with_input(&self, arguments: &[&str], input: &[u8]) -> Output {
+    fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_ruvo"));
         command.args(["device", "--dir"]).arg(&self.directory).args(arguments);
+        command
+    }
+
+    fn run_with_input(&self, arguments: &[&str], input: &[u8]) -> Output {
+        let mut command = self.build_command(arguments);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         // The command may fail before it has read everything.
         let _ = child.stdin.take().unwrap().write_all(input);
@@ -124,7 +129,9 @@ fn conversation_commands_have_their_documented_results() {
     laptop.expect_failure(&["create-conversation", UNKNOWN_ID], "unknown_account");
     laptop.expect_failure(&["send", id, &"x".repeat((96 << 10) + 1)], "limit_exceeded");
     laptop.expect_failure(&["remove-member", id, &friend_id], "not_group");
-    assert_eq!(laptop.expect_exit_code(&["history", "not-an-id"], b"", 2)["error"]["code"], "usage");
+    let usage_error = &laptop.expect_exit_code(&["history", "not-an-id"], b"", 2)["error"];
+    assert_eq!(usage_error["code"], "usage");
+    assert!(get_text(usage_error, "message").starts_with("invalid value"), "{usage_error}");
 
     let group_id = &get_text(&laptop.run(&["create-conversation", "--group"]), "conversation_id");
     laptop.run(&["set-state", group_id, "title", "Friday"]);
@@ -221,4 +228,32 @@ fn devices_are_linked_recovered_and_revoked() {
         devices["devices"].as_array().unwrap().iter().map(|device| device["revoked"] == true).collect::<Vec<_>>(),
         [true, false, true]
     );
+}
+
+#[test]
+fn command_without_a_new_operation_still_needs_the_relay() {
+    let cluster = TestCluster::start();
+    let (laptop, account) = CommandDevice::create_account(&cluster);
+    let create_arguments = ["create-conversation", &get_text(&account, "account_id")];
+    let id = &get_text(&laptop.run(&[&["--offline"], &create_arguments[..]].concat()), "conversation_id");
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    let result = laptop.expect_exit_code(&[&["--timeout", "300ms"], &create_arguments[..]].concat(), b"", 3);
+    assert_eq!(result, json!({"conversation_id": id, "state": "pending"}));
+
+    cluster.start_stopped_nodes();
+    let phone = CommandDevice::new(&cluster);
+    phone.run(&["recover-account", "--relay", &phone.config_path, &get_text(&account, "recovery_key")]);
+    phone.run(&["revoke-device", &get_text(&account, "device_id")]);
+    laptop.expect_failure(&["mark-read", id], "device_revoked");
+    laptop.expect_failure(&create_arguments, "device_revoked");
+}
+
+#[test]
+fn closed_standard_output_is_not_an_error() {
+    let cluster = TestCluster::start();
+    let (laptop, _) = CommandDevice::create_account(&cluster);
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let output = laptop.build_command(&["list-devices"]).stdout(writer).output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
 }

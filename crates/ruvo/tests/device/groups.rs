@@ -5,7 +5,9 @@ use std::time::Instant;
 use ruvo_client::{AccountId, Change, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{
+    DELETED, SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
+};
 
 #[test]
 fn member_reads_only_the_time_of_its_membership_even_by_sync() {
@@ -57,6 +59,48 @@ fn members_that_two_admins_add_concurrently_learn_of_each_other() {
     run_sync_rounds(&devices);
     assert_converged(&devices, conversation_id, &["to all four"]);
     assert!(devices.iter().all(|device| device.list_members(conversation_id).unwrap().len() == 4));
+}
+
+#[test]
+fn new_member_learns_of_concurrent_changes_without_a_message_from_an_admin() {
+    let cluster = TestCluster::start();
+    let [laptop, removed, first_guest, second_guest] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let conversation_id = laptop.upload(laptop.create_group(&[removed.account_id()])).conversation_id;
+    run_sync_rounds(&[&laptop, &phone]);
+    laptop.publish(conversation_id, Change::AddMembers(vec![first_guest.account_id()]));
+    phone.publish(conversation_id, Change::AddMembers(vec![second_guest.account_id()]));
+    phone.publish(conversation_id, Change::RemoveMembers(vec![removed.account_id()]));
+
+    let devices = [&first_guest, &second_guest, &laptop, &phone];
+    run_sync_rounds(&devices);
+    first_guest.send(conversation_id, "first");
+    second_guest.send(conversation_id, "second");
+    for device in devices.iter().chain([&&removed]) {
+        device.sync_once();
+    }
+    assert_converged(&devices, conversation_id, &["first", "second"]);
+    assert!(removed.read_texts(conversation_id).is_empty());
+    assert!(devices.iter().all(|device| device.sync_once().applied_count == 0));
+}
+
+#[test]
+fn another_member_supplies_the_expired_message_of_an_absent_author() {
+    let cluster = start_cluster_with_short_retention();
+    let [author, member, straggler] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id =
+        author.upload(author.create_group(&[member.account_id(), straggler.account_id()])).conversation_id;
+    straggler.sync_once();
+    author.send(conversation_id, "expired");
+    member.sync_once();
+    wait_for_expiry();
+
+    run_sync_rounds(&[&member, &straggler]);
+    assert_eq!(straggler.read_texts(conversation_id), ["expired"]);
+    // Only the author's account knows what else it wrote.
+    assert!(straggler.has_gap(conversation_id));
+    run_sync_rounds(&[&author, &straggler]);
+    assert_converged(&[&straggler], conversation_id, &["expired"]);
 }
 
 #[test]

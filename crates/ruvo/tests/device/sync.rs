@@ -107,7 +107,33 @@ fn device_that_lost_its_keys_shows_a_gap_and_repairs_it() {
     assert_converged(&[&laptop, &friend], conversation_id, &texts);
 }
 
-/// As in Signal-Desktop #4328 and chatmail/core #6806.
+/// As in chatmail/core #6806. The new device gets the edits from its mailbox, and the originals only by sync.
+#[test]
+fn ten_thousand_edits_wait_for_their_originals_across_a_restart() {
+    const MESSAGE_COUNT: usize = 10_000;
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    let message_ids = friend.send_all(conversation_id, &generate_texts("original", MESSAGE_COUNT));
+    let phone = laptop.link_device(&cluster);
+    let texts = generate_texts("edited", MESSAGE_COUNT);
+    let build_edit = |(&message_id, text)| Change::Edit { message_id, content: ruvo_client::Content::from_text(text) };
+    friend.publish_all(conversation_id, message_ids.iter().zip(&texts).map(build_edit));
+
+    assert_eq!(phone.sync_once().buffered_count, MESSAGE_COUNT as u64);
+    let phone = phone.restart();
+    assert_eq!(phone.sync_once().buffered_count, MESSAGE_COUNT as u64);
+    assert!(phone.read_texts(conversation_id).is_empty());
+
+    // A copy that replaces the device asks both accounts, so it gets each original twice.
+    let restored = phone.copy(&cluster);
+    phone.send(conversation_id, "last");
+    let devices = [&restored, &laptop, &friend];
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &[texts, vec!["last".to_owned()]].concat());
+}
+
+/// As in Signal-Desktop #4328.
 #[test]
 fn edits_wait_for_their_expired_originals_and_unsent_operations_survive() {
     let cluster = start_cluster_with_short_retention();

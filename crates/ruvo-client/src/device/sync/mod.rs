@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 pub use gaps::open_enrollment_gap;
-use ruvo_history::{ConversationId, History, HistoryError, SyncFilter};
+use ruvo_history::{ConversationId, History, HistoryError, Member, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
 use ruvo_session::Session;
 
@@ -144,10 +144,12 @@ fn select_filter(
         return Ok(SyncFilter::All);
     }
     let members = history.list_members(conversation_id)?;
-    let is_admin = members.iter().any(|member| member.account_id == responder && member.is_admin);
-    Ok(if is_admin || members.len() <= MAX_SMALL_GROUP_MEMBER_COUNT {
-        SyncFilter::All
-    } else {
-        SyncFilter::Author(responder)
-    })
+    let is_supplier = list_suppliers(&members).any(|account_id| account_id == responder);
+    Ok(if is_supplier { SyncFilter::All } else { SyncFilter::Author(responder) })
+}
+
+/// Returns those of a group's `members` that supply other members' operations.
+fn list_suppliers(members: &[Member]) -> impl Iterator<Item = AccountId> {
+    let is_small = members.len() <= MAX_SMALL_GROUP_MEMBER_COUNT;
+    members.iter().filter(move |member| is_small || member.is_admin).map(|member| member.account_id)
 }

@@ -1,11 +1,12 @@
 //! Closes the gaps that answers have supplied, and decides which devices to ask about the rest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::ConversationId;
+use ruvo_history::{ConversationId, Draft, History, HistoryError};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gaps::Gap;
+use super::list_suppliers;
 use super::peers::{Peers, RequestState, list_voided_peers, load_peers, schedule_request};
 use crate::Result;
 use crate::crypto::inbound_megolm;
@@ -66,6 +67,9 @@ impl Device {
                 gap.opened_at,
             )?;
         }
+        if asks_other_accounts {
+            self.ask_group_members(&mut peers)?;
+        }
         self.review_undecryptable_messages(&mut peers, &own_devices)?;
 
         let audited_at = *self.progress.audited_at.get_or_insert(self.relay_time_ms);
@@ -84,6 +88,7 @@ impl Device {
             return Ok(());
         }
         for conversation_id in std::mem::take(&mut self.session_state.sync.changed_conversations) {
+            self.review_membership(conversation_id)?;
             if !self.review_conversation(conversation_id)? {
                 self.session_state.sync.changed_conversations.insert(conversation_id);
             }
@@ -97,6 +102,30 @@ impl Device {
         self.open_channel(device).retire_sessions()?;
         self.session_state.sync.has_due_requests = true;
         schedule_request(&self.store, device, requested_at, RequestState::Due).map(|()| requested_at)
+    }
+
+    /// Asks the members of each group that a gap affects, because the author's devices may never answer.
+    fn ask_group_members(&mut self, peers: &mut Peers) -> Result<()> {
+        let mut gaps = self.load_gaps()?;
+        gaps.retain(|gap| gap.account_id != self.account_id());
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        for (account_id, opened_at) in self.history.run(&self.store, |history| find_group_suppliers(history, &gaps))? {
+            let devices = self.resolve_peers(account_id)?.unwrap_or_default();
+            self.start_outdated_exchanges(peers, &devices, opened_at)?;
+        }
+        Ok(())
+    }
+
+    /// Reveals concurrent membership operations to the members that they omitted. Those would otherwise keep sending
+    /// to the wrong accounts, without a gap on either side.
+    fn review_membership(&mut self, conversation_id: ConversationId) -> Result<()> {
+        if self.history.run(&self.store, |history| history.must_merge_membership(conversation_id))? {
+            self.add_draft(Draft::MergeMembership { conversation_id }, self.relay_time_ms)?;
+            self.session_state.has_more_work = true;
+        }
+        Ok(())
     }
 
     /// Closes the own account's gap, or widens the search for it to the correspondents.
@@ -253,4 +282,23 @@ impl Device {
     fn compute_retry_time(&self) -> u64 {
         self.relay_time_ms.saturating_sub(RETRY_INTERVAL_MS)
     }
+}
+
+/// Returns the suppliers of the groups that `gaps` affect, each with the latest `opened_at` of those gaps.
+fn find_group_suppliers(history: &mut History<'_>, gaps: &[Gap]) -> Result<BTreeMap<AccountId, u64>, HistoryError> {
+    let mut gaps = gaps.to_vec();
+    gaps.sort_by_key(|gap| std::cmp::Reverse(gap.opened_at));
+    let mut suppliers = BTreeMap::<AccountId, u64>::new();
+    for summary in history.list_conversations()?.iter().filter(|summary| summary.id.is_group()) {
+        for gap in &gaps {
+            if history.is_shared(summary.id, gap.account_id)? {
+                for account_id in list_suppliers(&history.list_members(summary.id)?) {
+                    let opened_at = suppliers.entry(account_id).or_default();
+                    *opened_at = gap.opened_at.max(*opened_at);
+                }
+                break;
+            }
+        }
+    }
+    Ok(suppliers)
 }
