@@ -120,6 +120,30 @@ impl Membership {
         grants.map(|grant| self.get_id(grant)).collect()
     }
 
+    /// The accounts that would be members if their add were not voided. Each comes with the latest timestamp of that
+    /// add and of the removals of its author.
+    pub fn list_voided_members(&self) -> Vec<(AccountId, u64)> {
+        if self.current.is_effective.iter().all(|&is_effective| is_effective) {
+            return Vec::new();
+        }
+        let find_voiding_timestamp = |account_id| {
+            let adds = self.list_grants(account_id, Role::Member).filter(|grant| grant.removal_indexes.is_empty());
+            let node_indexes = adds.flat_map(|add| {
+                let author_grants = self.grants.get(&self.nodes[add.node_index].payload().identity.author);
+                author_grants.into_iter().flatten().flat_map(|grant| &grant.removal_indexes).chain([&add.node_index])
+            });
+            let copies = node_indexes.flat_map(|&index| self.nodes[index].list_sealed_copies());
+            Some((account_id, copies.map(|copy| copy.placement.timestamp).max()?))
+        };
+        let account_ids = self.grants.keys().filter(|account_id| self.members.binary_search(account_id).is_err());
+        account_ids.copied().filter_map(find_voiding_timestamp).collect()
+    }
+
+    /// Whether `account_id` may currently manage the members.
+    pub fn is_admin(&self, account_id: AccountId) -> bool {
+        self.has_role(account_id, Role::Member) && self.has_role(account_id, Role::Admin)
+    }
+
     /// Decides on an operation that is not a membership operation.
     pub fn check_authority(&self, header: &Header) -> Authority {
         let payload = &header.payload;

@@ -8,8 +8,8 @@ use ruvo_protocol::AccountId;
 use super::History;
 use crate::membership::Membership;
 use crate::{
-    ConversationId, Dot, HistoryError, Lane, Operation, OperationError, OperationHandle, Payload, Role, Status, Stream,
-    VersionVector,
+    ConversationId, Dot, HistoryError, Lane, Operation, OperationError, OperationHandle, Payload, Position, Status,
+    Stream, VersionVector,
 };
 
 /// The records that one page examines, which bounds its duration when most are not for the requester.
@@ -93,14 +93,28 @@ impl History<'_> {
             return Ok(false);
         }
         let membership = self.load_membership(conversation_id)?;
-        let is_admin =
-            || [Role::Member, Role::Admin].iter().all(|&role| membership.has_role(self.local_account_id(), role));
         let omits_member = |&head| {
             membership.list_audience(&[vec![head]]).is_some_and(|audience| {
                 membership.members().iter().any(|account_id| audience.binary_search(account_id).is_err())
             })
         };
-        Ok(membership.heads().len() > 1 && is_admin() && membership.heads().iter().any(omits_member))
+        Ok(membership.heads().len() > 1
+            && membership.is_admin(self.local_account_id())
+            && membership.heads().iter().any(omits_member))
+    }
+
+    /// If the local account is an admin, returns the accounts whose add to a group is voided, each with the relay's time
+    /// in milliseconds since which it is. The removal that voids it was not sent to them, but sync serves it.
+    pub fn list_voided_members(
+        &mut self,
+        conversation_id: ConversationId,
+    ) -> Result<Vec<(AccountId, u64)>, HistoryError> {
+        let membership = self.load_membership(conversation_id)?;
+        if !membership.is_admin(self.local_account_id()) {
+            return Ok(Vec::new());
+        }
+        let members = membership.list_voided_members().into_iter();
+        Ok(members.map(|(account_id, timestamp)| (account_id, timestamp >> Position::LOGICAL_BITS)).collect())
     }
 
     /// Returns the conversations that may be synced with `account_id`, ascending.

@@ -85,6 +85,22 @@ fn new_member_learns_of_concurrent_changes_without_a_message_from_an_admin() {
 }
 
 #[test]
+fn account_that_a_removed_admin_adds_learns_that_it_is_no_member() {
+    let cluster = TestCluster::start();
+    let [admin, removed_admin, guest] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = admin.upload(admin.create_group(&[removed_admin.account_id()])).conversation_id;
+    admin.publish(conversation_id, Change::AddAdmins(vec![removed_admin.account_id()]));
+    removed_admin.sync_once();
+    admin.publish(conversation_id, Change::RemoveMembers(vec![removed_admin.account_id()]));
+    removed_admin.publish(conversation_id, Change::AddMembers(vec![guest.account_id()]));
+    admin.send(conversation_id, "after the removal");
+
+    run_sync_rounds(&[&guest, &removed_admin, &admin]);
+    assert_eq!(guest.send_text(conversation_id, "nobody would see it").unwrap_err().code(), "not_member");
+    assert_converged(&[&guest, &removed_admin], conversation_id, &[""; 0]);
+}
+
+#[test]
 fn another_member_supplies_the_expired_message_of_an_absent_author() {
     let cluster = start_cluster_with_short_retention();
     let [author, member, straggler] = [(); 3].map(|()| SdkDevice::create_account(&cluster));

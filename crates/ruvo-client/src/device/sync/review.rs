@@ -88,8 +88,7 @@ impl Device {
             return Ok(());
         }
         for conversation_id in std::mem::take(&mut self.session_state.sync.changed_conversations) {
-            self.review_membership(conversation_id)?;
-            if !self.review_conversation(conversation_id)? {
+            if !(self.review_membership(conversation_id)? && self.review_conversation(conversation_id)?) {
                 self.session_state.sync.changed_conversations.insert(conversation_id);
             }
         }
@@ -119,13 +118,24 @@ impl Device {
     }
 
     /// Reveals concurrent membership operations to the members that they omitted. Those would otherwise keep sending
-    /// to the wrong accounts, without a gap on either side.
-    fn review_membership(&mut self, conversation_id: ConversationId) -> Result<()> {
+    /// to the wrong accounts, without a gap on either side. Returns false if it must be called again when a device list
+    /// has arrived.
+    fn review_membership(&mut self, conversation_id: ConversationId) -> Result<bool> {
         if self.history.run(&self.store, |history| history.must_merge_membership(conversation_id))? {
             self.add_draft(Draft::MergeMembership { conversation_id }, self.relay_time_ms)?;
             self.session_state.has_more_work = true;
         }
-        Ok(())
+        let mut voided_members =
+            self.history.run(&self.store, |history| history.list_voided_members(conversation_id))?;
+        // A forged time in the future would start an exchange after every change of the conversation.
+        voided_members.retain(|&(_, voided_at)| voided_at <= self.relay_time_ms);
+        for (account_id, voided_at) in voided_members {
+            let Some(mut devices) = self.resolve_peers(account_id)? else { return Ok(false) };
+            let mut peers = load_peers(&self.store)?;
+            devices.retain(|device| peers.get(device).is_none_or(|peer| peer.requested_at <= voided_at));
+            devices.into_iter().try_for_each(|device| self.start_exchange(&mut peers, device))?;
+        }
+        Ok(true)
     }
 
     /// Closes the own account's gap, or widens the search for it to the correspondents.
