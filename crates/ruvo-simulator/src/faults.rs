@@ -129,7 +129,7 @@ impl FaultInjector {
                 scheduler.schedule_after(delay, FaultTask::Inject);
                 let Some(fault) = scheduler.random.choose_weighted(&self.scenario.fault_weights) else { return };
                 if scheduler.random.draw_bool(0.5) {
-                    self.aim_fault(fault, scheduler.random.choose(&FaultPoint::ALL), cluster);
+                    self.aim_fault(fault, scheduler.random.choose(self.scenario.fault_points), cluster);
                 } else {
                     let node_id = NodeId(scheduler.random.draw_index(cluster.hosts.len()) as u32);
                     self.inject_fault(fault, node_id, cluster, scheduler);

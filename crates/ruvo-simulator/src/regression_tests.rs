@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 
+use crate::cluster::FaultPoint;
 use crate::devices::Activity;
 use crate::faults::Fault;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Severity};
 use crate::simulation::Simulation;
 
 fn assert_seeds_pass(seed_count: u64, faults: &[Fault], adjust_scenario: impl Fn(&mut Scenario) + Sync) {
@@ -36,5 +37,16 @@ fn link_record_survives_a_node_whose_clock_is_behind() {
 fn shard_accepts_sends_again_although_a_disk_level_was_lost() {
     assert_seeds_pass(150, &[Fault::FullDisk, Fault::UnreliableNetwork, Fault::UnreliableNetwork], |scenario| {
         scenario.activity_interval = Duration::from_millis(200);
+    });
+}
+
+#[test]
+fn node_is_ready_only_once_its_recovery_is_durable() {
+    assert_seeds_pass(200, &[Fault::WipeDisk, Fault::CorrelatedPowerLoss], |scenario| {
+        scenario.severity = Severity::Minority;
+        scenario.activity_interval = Duration::from_millis(500);
+        scenario.fault_duration = Duration::from_secs(20);
+        scenario.fault_interval = Duration::from_millis(1_500);
+        scenario.fault_points = &[FaultPoint::AfterRecovery];
     });
 }

@@ -12,6 +12,7 @@ use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
 use ruvo_protocol::{ClusterId, NodeId};
 use ruvo_session::{SessionConfig, SessionOptions};
 
+use crate::cluster::FaultPoint;
 use crate::devices::Activity;
 use crate::faults::Fault;
 use crate::scheduler::{Random, Time};
@@ -79,6 +80,7 @@ pub struct Scenario {
     pub fault_duration: Duration,
     pub fault_interval: Duration,
     pub fault_weights: Vec<(Fault, u32)>,
+    pub fault_points: &'static [FaultPoint],
     pub wrong_clock_node_id: NodeId,
     pub severity: Severity,
     /// When the workload and the faults start.
@@ -149,6 +151,7 @@ impl Scenario {
             fault_duration,
             fault_interval: random.draw_millis(400..=3_200),
             fault_weights,
+            fault_points: &FaultPoint::ALL,
             wrong_clock_node_id: NodeId(random.draw_index(node_count as usize) as u32),
             severity,
             start_time,

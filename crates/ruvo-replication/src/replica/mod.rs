@@ -34,7 +34,7 @@ use crate::message::{Body, ShardMessage};
 use crate::position::extract_generation;
 use crate::startup::StoredReplica;
 use crate::state::Checkpoint;
-use crate::{Event, ReplicaStatus};
+use crate::{Event, ReplicaCondition, ReplicaStatus};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -79,7 +79,7 @@ impl Replica {
         let (term, vote, commit) = (hard_state.term, hard_state.vote, hard_state.commit_index);
         let mut replica = Self {
             shard,
-            persistence: Persistence::new(term, vote, log.last_index(), record),
+            persistence: Persistence::new(&hard_state, log.last_index(), record),
             raft: create_raft(&members, log, HardState { term, vote, commit, ..HardState::default() }, context),
             members,
             is_touched: false,
@@ -250,8 +250,9 @@ impl Replica {
         self.applied.generation == extract_generation(self.raft.term)
     }
 
+    /// A recovery counts only once it is durable: an operator takes this as permission to reboot the next node.
     fn is_current(&self) -> bool {
-        self.recovery.is_intact()
+        self.persistence.durable_condition == ReplicaCondition::Intact
             && self.reads.is_state_verified
             && self.has_current_epoch()
             && !self.snapshot_receiver.is_receiving()

@@ -7,10 +7,10 @@ use ruvo_protocol::NodeId;
 use ruvo_storage::WalPosition;
 
 use super::Replica;
-use crate::Event;
 use crate::context::Context;
 use crate::message::{AppendResponse, Body, ShardMessage};
 use crate::wal_record::{EntryCursor, EntryHeader, ReplicaUpdate};
+use crate::{Event, ReplicaCondition};
 
 /// The messages of one replica that wait for a stalled disk. Raft tolerates the loss of further ones.
 const MAX_HELD_MESSAGES: usize = 256;
@@ -29,6 +29,8 @@ pub(super) struct Persistence {
     /// The append that makes every change so far durable.
     required_sequence: u64,
     held_messages: VecDeque<HeldMessage>,
+    /// The condition that the replica would have after a crash.
+    pub durable_condition: ReplicaCondition,
     /// The latest record with the hard state.
     hard_state_record: WalPosition,
     oldest_record: WalPosition,
@@ -41,13 +43,14 @@ struct HeldMessage {
 }
 
 impl Persistence {
-    pub fn new(term: u64, vote: u64, last_index: u64, hard_state_record: WalPosition) -> Self {
+    pub fn new(hard_state: &ReplicaUpdate, last_index: u64, hard_state_record: WalPosition) -> Self {
         Self {
-            recorded_vote: (term, vote),
+            recorded_vote: (hard_state.term, hard_state.vote),
             written_index: last_index,
             is_dirty: false,
             required_sequence: 0,
             held_messages: VecDeque::new(),
+            durable_condition: hard_state.condition(),
             hard_state_record,
             oldest_record: WalPosition::default(),
         }
@@ -82,6 +85,7 @@ impl Replica {
     /// Handles the completed append of `update`, whose entries are the next ones of `cursor`.
     pub fn handle_durable_update(&mut self, update: &ReplicaUpdate, cursor: &mut EntryCursor, context: &mut Context) {
         self.persistence.hard_state_record = cursor.record;
+        self.persistence.durable_condition = update.condition();
         // A conflict or a snapshot may have replaced entries since the append started.
         let is_same_log = update.state_id == self.checkpoint.state_id;
         let mut durable_index = None;
