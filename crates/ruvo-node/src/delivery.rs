@@ -17,6 +17,10 @@ use crate::read_checks::ReadWaiter;
 const TRIM_DELAY: Duration = Duration::from_millis(50);
 /// The pages that are being read or wait to be written. This bounds the memory and the work per round of catch-up.
 const MAX_PAGE_COUNT: usize = 16;
+/// A connection that is at most this many envelopes from `CaughtUp` needs a page or two, and goes ahead of backlogs.
+const MAX_SHORT_CATCH_UP_COUNT: u64 = 256;
+/// While both kinds wait, this many short catch-ups get a page for each page of a backlog.
+const SHORT_TURNS_PER_LONG_TURN: usize = 8;
 
 /// The delivery state of one connection.
 #[derive(Default)]
@@ -45,9 +49,15 @@ enum Subscription {
 }
 
 /// The connections whose next envelopes are in the store. They take turns, one page each.
+///
+/// A returning device receives no live envelope before it has caught up, so in a single queue its live latency would be
+/// a whole round of everyone else's pages.
 #[derive(Default)]
 pub struct CatchUpQueue {
-    waiting_ids: VecDeque<ConnectionId>,
+    short_ids: VecDeque<ConnectionId>,
+    long_ids: VecDeque<ConnectionId>,
+    /// The turns of `short_ids` since the last turn of `long_ids`.
+    short_turn_count: usize,
     page_count: usize,
     /// Read, and not yet written to their connections.
     pages: Vec<(ConnectionId, Page)>,
@@ -56,6 +66,17 @@ pub struct CatchUpQueue {
 impl CatchUpQueue {
     pub fn add_page(&mut self, connection_id: ConnectionId, page: Page) {
         self.pages.push((connection_id, page));
+    }
+
+    fn pop_connection(&mut self) -> Option<ConnectionId> {
+        if (self.short_ids.is_empty() || self.short_turn_count >= SHORT_TURNS_PER_LONG_TURN)
+            && !self.long_ids.is_empty()
+        {
+            self.short_turn_count = 0;
+            return self.long_ids.pop_front();
+        }
+        self.short_turn_count += 1;
+        self.short_ids.pop_front()
     }
 }
 
@@ -179,7 +200,7 @@ impl Node {
             }
         }
         while self.catch_up.page_count < MAX_PAGE_COUNT
-            && let Some(connection_id) = self.catch_up.waiting_ids.pop_front()
+            && let Some(connection_id) = self.catch_up.pop_connection()
         {
             let Some(Session { shard_id, delivery, .. }) = self.connections.get_session(connection_id) else {
                 continue;
@@ -236,7 +257,11 @@ impl Node {
             ReadStatus::Declined => drop(self.connections.schedule_write(connection_id)),
             ReadStatus::PageRequired if !delivery.awaits_page => {
                 delivery.awaits_page = true;
-                self.catch_up.waiting_ids.push_back(connection_id);
+                let is_short = delivery.caught_up.is_some_and(|caught_up| {
+                    caught_up.sequence - delivery.delivered_sequence <= MAX_SHORT_CATCH_UP_COUNT
+                });
+                let queue = if is_short { &mut self.catch_up.short_ids } else { &mut self.catch_up.long_ids };
+                queue.push_back(connection_id);
             }
             _ => {}
         }
