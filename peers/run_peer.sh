@@ -17,7 +17,8 @@ stop_signal=KILL
 
 install_programs() {
     mkdir -p "$program_directory"
-    if [[ ! -d $program_directory/valkey ]]; then
+    if [[ ! -x $program_directory/valkey/bin/valkey-server ]]; then
+        rm -rf "$program_directory/valkey"
         micromamba create -q -y -p "$program_directory/valkey" -c conda-forge valkey-server
     fi
     if [[ ! -d $program_directory/nats ]]; then
