@@ -97,6 +97,13 @@ impl Measurements {
         }
     }
 
+    /// Records that the worker did at `now_us` what was due at `due_us`.
+    pub fn record_lag(&mut self, due_us: u64, now_us: u64) {
+        if self.interval_us.contains(&due_us) {
+            self.generator_lag.record_latency(now_us.saturating_sub(due_us), 1);
+        }
+    }
+
     /// Records a retryable or permanent refusal of a send, unless it is in the warm-up.
     pub fn record_refusal(&mut self, now_us: u64) {
         self.refused_count += u64::from(now_us >= self.interval_us.start);

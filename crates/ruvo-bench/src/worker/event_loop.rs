@@ -1,7 +1,7 @@
 //! The worker's state, and the loop that moves frames between its sessions and their sockets.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -26,6 +26,8 @@ const TRAFFIC_TICK: Duration = Duration::from_micros(250);
 const IDLE_TICK: Duration = Duration::from_millis(1);
 /// A device yields to the others after reading this much.
 const MAX_READ_BYTES_PER_TURN: usize = 128 << 10;
+/// The time per tick for TLS handshakes, and again for backlogs, after which the other devices have their turn.
+const BULK_TIME_PER_TICK: Duration = Duration::from_micros(500);
 /// Each has its own ephemeral ports, of which closed connections hold many for a minute.
 const SOURCE_ADDRESS_COUNT: usize = 16;
 /// A wait ends if no send, envelope or task has completed for this long.
@@ -58,6 +60,12 @@ pub struct Worker<'a> {
     pub scratch_buffer: Vec<u8>,
     pub ready_queue: ReadyQueue,
     ready_indexes: Vec<usize>,
+    /// The connecting devices whose sockets are ready.
+    handshake_indexes: VecDeque<usize>,
+    /// The devices without a connection whose sessions want one, and since when.
+    due_connects: VecDeque<(Instant, usize)>,
+    /// The devices that are draining a backlog and whose sockets are ready.
+    backlog_indexes: VecDeque<usize>,
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     connectors: Vec<Connector>,
     connect_count: usize,
@@ -87,6 +95,9 @@ impl<'a> Worker<'a> {
             scratch_buffer: Vec::new(),
             ready_queue: ReadyQueue::default(),
             ready_indexes: Vec::new(),
+            handshake_indexes: VecDeque::new(),
+            due_connects: VecDeque::new(),
+            backlog_indexes: VecDeque::new(),
             timers: BinaryHeap::new(),
             connectors: create_connectors(&setup.client_config)?,
             connect_count: 0,
@@ -138,16 +149,55 @@ impl<'a> Worker<'a> {
         let mut ready_indexes = std::mem::take(&mut self.ready_indexes);
         self.ready_queue.take_indexes(&mut ready_indexes);
         for index in ready_indexes.drain(..) {
-            self.read_frames(index)?;
-            self.dispatch_due_events()?;
+            if matches!(self.devices[index].link, Link::Connecting(_)) {
+                self.handshake_indexes.push_back(index);
+            } else if self.devices[index].is_draining_backlog {
+                self.backlog_indexes.push_back(index);
+            } else {
+                self.read_frames(index)?;
+                self.dispatch_due_events()?;
+            }
         }
         // A session must not time out on an answer that arrived while the worker was busy.
         self.fire_timers(polled_at)?;
+        self.advance_connects()?;
+        self.read_backlogs()?;
         self.ready_queue.take_indexes(&mut ready_indexes);
-        if ready_indexes.is_empty() {
+        if ready_indexes.len() + self.handshake_indexes.len() + self.due_connects.len() + self.backlog_indexes.len()
+            == 0
+        {
             std::thread::sleep(tick_end.saturating_duration_since(Instant::now()));
         }
         self.ready_indexes = ready_indexes;
+        Ok(())
+    }
+
+    /// Continues handshakes, and then starts new ones, for a limited time. Real devices do not share a CPU, so a mass
+    /// reconnect must neither delay the connected ones nor make handshakes time out in the worker's own queue.
+    fn advance_connects(&mut self) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        while started_at.elapsed() < BULK_TIME_PER_TICK {
+            if let Some(index) = self.handshake_indexes.pop_front() {
+                self.read_frames(index)?;
+            } else if let Some((due_at, index)) = self.due_connects.pop_front() {
+                let now = Instant::now();
+                self.phase.measurements.record_lag(self.clock.convert_instant(due_at), self.clock.convert_instant(now));
+                while self.execute_next_action(index, now) {}
+                self.read_frames(index)?;
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_backlogs(&mut self) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        while started_at.elapsed() < BULK_TIME_PER_TICK
+            && let Some(index) = self.backlog_indexes.pop_front()
+        {
+            self.read_frames(index)?;
+        }
         Ok(())
     }
 
@@ -156,6 +206,10 @@ impl<'a> Worker<'a> {
             self.timers.pop();
             let device = &mut self.devices[index];
             if device.timer_deadline.take_if(|&mut current| current == deadline).is_none() {
+                continue;
+            }
+            if matches!(device.link, Link::Closed) {
+                self.due_connects.push_back((deadline, index));
                 continue;
             }
             match device.slow_reader {
@@ -225,25 +279,30 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
+    /// Executes the actions on the current connection. A new one waits for its timer and [`Self::advance_connects`].
     fn execute_actions(&mut self, index: usize, now: Instant) {
+        while !matches!(self.devices[index].link, Link::Closed) && self.execute_next_action(index, now) {}
         let device = &mut self.devices[index];
-        while let Some(action) = device.session.poll_action(now) {
-            match action {
-                Action::Connect(address) => {
-                    self.connect_count += 1;
-                    device.link =
-                        Link::open(self.connectors[self.connect_count % self.connectors.len()].clone(), address);
-                    device.waker.wake_by_ref();
-                }
-                Action::Transmit(frame) => device.link.queue_frame(frame),
-                Action::Close => device.link = Link::Closed,
-            }
-        }
         if let Err(cause) = device.link.write_frames(&device.waker) {
             device.link = Link::Closed;
             device.session.handle_connection_lost(cause, now);
             device.waker.wake_by_ref();
         }
+    }
+
+    /// Returns false if the session has no action.
+    fn execute_next_action(&mut self, index: usize, now: Instant) -> bool {
+        let device = &mut self.devices[index];
+        match device.session.poll_action(now) {
+            Some(Action::Connect(address)) => {
+                self.connect_count += 1;
+                device.link = Link::open(self.connectors[self.connect_count % self.connectors.len()].clone(), address);
+            }
+            Some(Action::Transmit(frame)) => device.link.queue_frame(frame),
+            Some(Action::Close) => device.link = Link::Closed,
+            None => return false,
+        }
+        true
     }
 }
 

@@ -140,10 +140,7 @@ impl Worker<'_> {
         let due_us = self.clock.read_us();
         while let Some(event) = self.phase.events.pop_front_if(|event| start_us + event.time_us <= due_us) {
             let (scheduled_us, now) = (start_us + event.time_us, Instant::now());
-            let measurements = &mut self.phase.measurements;
-            if measurements.interval_us.contains(&scheduled_us) {
-                measurements.generator_lag.record_latency(self.clock.convert_instant(now) - scheduled_us, 1);
-            }
+            self.phase.measurements.record_lag(scheduled_us, self.clock.convert_instant(now));
             self.dispatch_event(event, scheduled_us, now)?;
         }
         Ok(())
