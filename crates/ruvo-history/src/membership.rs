@@ -139,6 +139,15 @@ impl Membership {
         account_ids.copied().filter_map(find_voiding_timestamp).collect()
     }
 
+    /// Whether `account_id` is in every audience that includes `other_id`: it was a member at each add of that account,
+    /// and was never removed.
+    pub fn is_in_all_audiences_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
+        let is_member_at = |add| self.is_in_audience(&[vec![self.get_id(add)]], account_id) == Some(true);
+        self.has_role(account_id, Role::Member)
+            && self.list_grants(account_id, Role::Member).all(|grant| grant.removal_indexes.is_empty())
+            && self.list_grants(other_id, Role::Member).all(is_member_at)
+    }
+
     /// Whether `account_id` may currently manage the members.
     pub fn is_admin(&self, account_id: AccountId) -> bool {
         self.has_role(account_id, Role::Member) && self.has_role(account_id, Role::Admin)

@@ -76,12 +76,14 @@ impl Device {
             }
         }
         // Clearing the table also zeroes its root page, whose free area may hold copies of the texts.
-        if !authors.is_empty()
-            && self.store.query_value("SELECT NOT EXISTS (SELECT 1 FROM unverified_operations)", ())?
-        {
+        if !authors.is_empty() && !self.has_unverified_operations()? {
             self.store.execute("DELETE FROM unverified_operations", ())?;
         }
         Ok(())
+    }
+
+    pub(super) fn has_unverified_operations(&self) -> Result<bool> {
+        self.store.query_value("SELECT EXISTS (SELECT 1 FROM unverified_operations)", ())
     }
 
     fn keep_unverified(&self, supplier: DeviceAddress, operation: &Operation) -> Result<()> {

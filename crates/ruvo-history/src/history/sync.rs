@@ -117,6 +117,16 @@ impl History<'_> {
         Ok(members.map(|(account_id, timestamp)| (account_id, timestamp >> Position::LOGICAL_BITS)).collect())
     }
 
+    /// Whether the local account is a recipient of every message that a group's members address to `account_id`.
+    pub fn receives_all_messages_of(
+        &mut self,
+        conversation_id: ConversationId,
+        account_id: AccountId,
+    ) -> Result<bool, HistoryError> {
+        let membership = self.load_membership(conversation_id)?;
+        Ok(membership.was_added(account_id) && membership.is_in_all_audiences_of(self.local_account_id(), account_id))
+    }
+
     /// Returns the conversations that may be synced with `account_id`, ascending.
     pub fn list_shared_conversations(&mut self, account_id: AccountId) -> Result<Vec<ConversationId>, HistoryError> {
         let mut shared = Vec::new();

@@ -106,17 +106,47 @@ fn another_member_supplies_the_expired_message_of_an_absent_author() {
     let [author, member, straggler] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let conversation_id =
         author.upload(author.create_group(&[member.account_id(), straggler.account_id()])).conversation_id;
+    let direct_id = author.open_conversation(&straggler);
     straggler.sync_once();
     author.send(conversation_id, "expired");
     member.sync_once();
     wait_for_expiry();
 
     run_sync_rounds(&[&member, &straggler]);
-    assert_eq!(straggler.read_texts(conversation_id), ["expired"]);
-    // Only the author's account knows what else it wrote.
-    assert!(straggler.has_gap(conversation_id));
-    run_sync_rounds(&[&author, &straggler]);
     assert_converged(&[&straggler], conversation_id, &["expired"]);
+    assert!(straggler.has_gap(direct_id));
+}
+
+#[test]
+fn later_member_does_not_close_the_gap_of_an_absent_author() {
+    let cluster = start_cluster_with_short_retention();
+    let [author, late_member, straggler] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = straggler.upload(straggler.create_group(&[author.account_id()])).conversation_id;
+    author.sync_once();
+    author.send(conversation_id, "before the add");
+    straggler.publish(conversation_id, Change::AddMembers(vec![late_member.account_id()]));
+    late_member.sync_once();
+    wait_for_expiry();
+
+    run_sync_rounds(&[&late_member, &straggler]);
+    assert!(!late_member.has_gap(conversation_id));
+    assert!(straggler.has_gap(conversation_id));
+}
+
+#[test]
+fn two_restored_members_recover_a_group_from_a_third() {
+    let cluster = TestCluster::start();
+    let [first, second, third] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = first.upload(first.create_group(&[second.account_id(), third.account_id()])).conversation_id;
+    second.sync_once();
+    let (first_backup, second_backup) = (first.copy(&cluster), second.copy(&cluster));
+    first.send(conversation_id, "first");
+    second.send(conversation_id, "second");
+    run_sync_rounds(&[&first, &second]);
+
+    let devices = [&first_backup, &second_backup, &third];
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &["first", "second"]);
 }
 
 #[test]

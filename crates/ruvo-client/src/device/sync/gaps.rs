@@ -1,19 +1,20 @@
 //! Gaps: the accounts whose operations this device may lack, and the rules by which answers close them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{ConversationId, History, HistoryError};
+use ruvo_history::{ConversationId, History, HistoryError, SyncFilter};
 use ruvo_protocol::wire::ResyncRequired;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
 use super::peers::{Peer, Peers, load_peers};
+use super::select_filter;
 use crate::Result;
 use crate::device::Device;
 use crate::profile::{OwnGap, Progress};
 use crate::store::{Store, read_account_id};
 use crate::wire::ReportedGaps;
 
-/// The accounts that fit in one `SyncComplete`.
+/// The accounts or groups that fit in one `SyncComplete`.
 const MAX_REPORTED_GAP_COUNT: usize = 6_000;
 
 /// A row of `gaps`.
@@ -59,8 +60,10 @@ impl Gap {
 /// Decides which conversations the open gaps affect.
 pub struct GapView {
     own_account_id: AccountId,
-    /// The accounts with a gap, other than the own, and the senders of undecryptable messages.
-    account_ids: BTreeSet<AccountId>,
+    /// The result of [`Device::list_other_gap_accounts`].
+    gap_accounts: BTreeMap<AccountId, u64>,
+    /// The accounts that reported a group as complete, each with its `answered_at`.
+    complete_groups: BTreeMap<ConversationId, Vec<(AccountId, u64)>>,
     /// If the own account has a gap, the correspondents that have supplied its operations.
     own_gap_suppliers: Option<BTreeSet<AccountId>>,
     unrecoverable_conversations: BTreeSet<ConversationId>,
@@ -71,8 +74,9 @@ impl GapView {
         if self.unrecoverable_conversations.contains(&id) {
             return Ok(true);
         }
-        for &account_id in &self.account_ids {
-            if history.is_shared(id, account_id)? {
+        let completed_at = self.find_completion_time(history, id)?;
+        for (&account_id, &opened_at) in &self.gap_accounts {
+            if opened_at >= completed_at && history.is_shared(id, account_id)? {
                 return Ok(true);
             }
         }
@@ -87,7 +91,15 @@ impl GapView {
                 || account_id == self.own_account_id
                 || id == ConversationId::derive_direct(self.own_account_id, account_id)
         };
-        self.own_gap_suppliers.is_some() || self.account_ids.iter().any(may_be_member)
+        self.own_gap_suppliers.is_some() || self.gap_accounts.keys().any(may_be_member)
+    }
+
+    /// Returns the time of the latest request that a member answered with the whole group `id`, or 0.
+    fn find_completion_time(&self, history: &mut History<'_>, id: ConversationId) -> Result<u64, HistoryError> {
+        let Some(answers) = self.complete_groups.get(&id).filter(|_| id.is_group()) else { return Ok(0) };
+        let members = history.list_members(id)?;
+        let is_member = |account_id| members.iter().any(|member| member.account_id == account_id);
+        Ok(answers.iter().filter(|answer| is_member(answer.0)).map(|answer| answer.1).max().unwrap_or(0))
     }
 }
 
@@ -149,7 +161,8 @@ impl Device {
         let own_account_id = self.account_id();
         let mut view = GapView {
             own_account_id,
-            account_ids: self.list_other_gap_accounts()?,
+            gap_accounts: self.list_other_gap_accounts()?,
+            complete_groups: BTreeMap::new(),
             own_gap_suppliers: None,
             unrecoverable_conversations: self.store.query_all(
                 "SELECT conversation_id FROM unrecoverable_conversations",
@@ -157,8 +170,20 @@ impl Device {
                 |row| row.get(0).map(ConversationId),
             )?,
         };
-        if let Some(gap) = self.find_own_gap()? {
-            let peers = load_peers(&self.store)?;
+        let own_gap = self.find_own_gap()?;
+        if own_gap.is_none() && view.gap_accounts.is_empty() {
+            return Ok(view);
+        }
+        let peers = load_peers(&self.store)?;
+        // An answer's operations by third accounts take effect only once their signatures are verified.
+        if !self.has_unverified_operations()? {
+            for (address, peer) in &peers {
+                for id in peer.reported_gaps.complete_group_ids.iter().filter_map(|bytes| bytes[..].try_into().ok()) {
+                    view.complete_groups.entry(id).or_default().push((address.account_id, peer.answered_at));
+                }
+            }
+        }
+        if let Some(gap) = own_gap {
             let account_ids = peers.keys().map(|address| address.account_id);
             view.own_gap_suppliers =
                 Some(account_ids.filter(|&id| id != own_account_id && gap.is_supplied_by(&peers, id)).collect());
@@ -174,7 +199,7 @@ impl Device {
             Some(gap) => account_id == own_account_id || !gap.is_supplied_by(&load_peers(&self.store)?, account_id),
             None => false,
         };
-        let mut account_ids = self.list_other_gap_accounts()?;
+        let mut account_ids: BTreeSet<_> = self.list_other_gap_accounts()?.into_keys().collect();
         account_ids.extend(is_own_gap_relevant.then_some(own_account_id));
         account_ids.retain(|id| account_id == own_account_id || [account_id, own_account_id].contains(id));
         let OwnGap { is_unbounded, is_restored, .. } =
@@ -182,7 +207,39 @@ impl Device {
         let is_truncated = account_ids.len() > MAX_REPORTED_GAP_COUNT;
         let account_ids = account_ids.into_iter().take(MAX_REPORTED_GAP_COUNT).map(AccountId::to_bytes).collect();
         let device_list_version = self.directory.load_list(&self.store, own_account_id)?.version();
-        Ok(ReportedGaps { account_ids, is_unbounded: is_unbounded || is_truncated, is_restored, device_list_version })
+        let complete_group_ids =
+            self.list_complete_groups(account_id)?.into_iter().map(ConversationId::to_bytes).collect();
+        Ok(ReportedGaps {
+            account_ids,
+            is_unbounded: is_unbounded || is_truncated,
+            is_restored,
+            device_list_version,
+            complete_group_ids,
+        })
+    }
+
+    /// Returns the groups in which an answer supplies everything that any author addressed to `requester`.
+    fn list_complete_groups(&mut self, requester: AccountId) -> Result<Vec<ConversationId>> {
+        let own_account_id = self.account_id();
+        if requester == own_account_id || self.find_own_gap()?.is_some() || self.has_unverified_operations()? {
+            return Ok(Vec::new());
+        }
+        let view = self.load_gap_view()?;
+        self.history.run(&self.store, |history| {
+            let mut group_ids = Vec::new();
+            for summary in history.list_conversations()? {
+                if group_ids.len() < MAX_REPORTED_GAP_COUNT
+                    && summary.id.is_group()
+                    && !summary.has_gap
+                    && history.receives_all_messages_of(summary.id, requester)?
+                    && select_filter(history, summary.id, requester, own_account_id)? == SyncFilter::All
+                    && !view.affects_conversation(history, summary.id)?
+                {
+                    group_ids.push(summary.id);
+                }
+            }
+            Ok(group_ids)
+        })
     }
 
     pub(super) fn load_gaps(&self) -> Result<Vec<Gap>> {
@@ -213,11 +270,16 @@ impl Device {
         self.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0]).map(drop)
     }
 
-    /// Returns the other accounts with a gap, and the senders of undecryptable messages.
-    fn list_other_gap_accounts(&self) -> Result<BTreeSet<AccountId>> {
-        let sql =
-            "SELECT account_id FROM gaps WHERE account_id != ? UNION SELECT account_id FROM undecryptable_messages";
-        self.store.query_all(sql, [self.account_id().0], read_account_id)
+    /// Returns the other accounts with a gap, each with its `opened_at`. The senders of undecryptable messages have
+    /// the greatest time, because no third account's answer covers them.
+    fn list_other_gap_accounts(&self) -> Result<BTreeMap<AccountId, u64>> {
+        let sql = "SELECT account_id, opened_at FROM gaps WHERE account_id != ?";
+        let mut gap_accounts: BTreeMap<_, _> =
+            self.store.query_all(sql, [self.account_id().0], |row| Ok((read_account_id(row)?, row.get(1)?)))?;
+        let senders: Vec<_> =
+            self.store.query_all("SELECT DISTINCT account_id FROM undecryptable_messages", (), read_account_id)?;
+        gap_accounts.extend(senders.into_iter().map(|account_id| (account_id, u64::MAX)));
+        Ok(gap_accounts)
     }
 
     fn open_gaps(&mut self, account_ids: impl IntoIterator<Item = AccountId>, opened_at: u64) -> Result<()> {
