@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use crate::{Error, Result};
 
 /// The format of the tables, in SQLite's `user_version`. 0 is an empty database.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const DATABASE_FILE_NAME: &str = "device.sqlite";
 const LOCK_FILE_NAME: &str = "lock";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);

@@ -147,7 +147,7 @@ CREATE TABLE sync_request_fragments (
     PRIMARY KEY (account_id, device_index, end_offset)
 );
 
--- Operations to send to another device, in id order per device. A row has a conversation or ends an answer.
+-- Operations to send to another device, in id order per device. A row has a conversation, a request or a completion.
 CREATE TABLE sync_transfers (
     id INTEGER PRIMARY KEY AUTOINCREMENT,
     account_id BLOB NOT NULL,
@@ -155,7 +155,10 @@ CREATE TABLE sync_transfers (
     conversation_id BLOB,
     version_vector BLOB,
     cursor BLOB,
-    completed_request_id INTEGER,
+    -- A SyncRequest whose answer is not planned yet.
+    request BLOB,
+    -- The SyncComplete that ends an answer.
+    completion BLOB,
     UNIQUE (account_id, device_index, conversation_id)
 );
 CREATE INDEX sync_transfers_by_peer ON sync_transfers (account_id, device_index, id);

@@ -210,10 +210,23 @@ fn third_account_supplies_the_signed_messages_of_an_absent_author() {
     admin.sync_once();
     wait_for_expiry();
 
-    run_sync_rounds(&[&laptop, &admin]);
-    assert_eq!(laptop.read_texts(conversation_id), ["from the author"]);
-    // Only the author's account knows whether it wrote more.
+    laptop.sync_once();
     assert!(laptop.has_gap(conversation_id));
+    run_sync_rounds(&[&laptop, &admin]);
+    assert_converged(&[&laptop], conversation_id, &["from the author"]);
+}
+
+#[test]
+fn answer_includes_a_conversation_that_arrives_together_with_the_request() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    // The laptop knows the friend's devices, so no lookup separates the conversation from the request.
+    laptop.verify_accounts(&[friend.account_id()], TIMEOUT).unwrap();
+    let conversation_id = friend.open_conversation(&laptop);
+    friend.send(conversation_id, "before the link");
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    assert_converged(&[&phone, &laptop], conversation_id, &["before the link"]);
 }
 
 /// As in element-meta #2421.

@@ -12,7 +12,7 @@ use super::peers::{RequestState, schedule_request};
 use super::{Reachability, select_filter};
 use crate::crypto::outbound_megolm;
 use crate::device::Device;
-use crate::store::{bind_address, read_address};
+use crate::store::{bind_address, decode_message, read_address};
 use crate::wire::{
     ConversationVersion, OperationBatch, SyncComplete, SyncRequest, SyncRequestFragment, device_message,
 };
@@ -25,8 +25,15 @@ const MAX_STEP_PAGE_COUNT: usize = 8;
 
 /// A row of `sync_transfers`.
 enum Transfer {
-    Conversation { conversation_id: ConversationId, version_vector: Vec<u8>, cursor: Option<Vec<u8>> },
-    Completion { request_id: u64 },
+    /// An encoded [`SyncRequest`] whose answer is not planned yet.
+    Request(Vec<u8>),
+    Conversation {
+        conversation_id: ConversationId,
+        version_vector: Vec<u8>,
+        cursor: Option<Vec<u8>>,
+    },
+    /// An encoded [`SyncComplete`].
+    Completion(Vec<u8>),
 }
 
 impl Device {
@@ -73,8 +80,26 @@ impl Device {
         Ok(Some(fragments.concat().into()))
     }
 
-    /// Plans the answer. [`Self::upload_transfers`] discards it if the peer turns out to be revoked.
+    /// Stores the request. Its answer is planned only when the earlier envelopes are applied, which may still be in the
+    /// pipeline and start a conversation. [`Self::upload_transfers`] discards it if the peer turns out to be revoked.
     fn handle_request(&mut self, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
+        self.delete_transfers(peer)?;
+        self.store.execute(
+            "INSERT INTO sync_transfers (account_id, device_index, request) VALUES (?, ?, ?)",
+            (peer.account_id.0, peer.device_index.0, request.encode_to_vec()),
+        )?;
+        self.session_state.sync.has_transfers = true;
+        if !request.is_reply {
+            outbound_megolm::mark_keys_lost(&self.store, peer)?;
+            let requested_at = self.progress.advance_sync_clock(self.relay_time_ms);
+            schedule_request(&self.store, peer, requested_at, RequestState::DueAsReply)?;
+            self.session_state.sync.has_due_requests = true;
+        }
+        Ok(())
+    }
+
+    /// Replaces the peer's transfers with the answer to `request`.
+    fn plan_answer(&mut self, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
         self.delete_transfers(peer)?;
         let versions: BTreeMap<&[u8], &ConversationVersion> =
             request.conversations.iter().map(|version| (&version.conversation_id[..], version)).collect();
@@ -87,17 +112,12 @@ impl Device {
                 self.schedule_transfer(peer, conversation_id, &known)?;
             }
         }
+        // It reports the current gaps, because the pages may lack the operations that close one during the transfer.
+        let complete = SyncComplete { request_id: request.request_id, gaps: Some(self.report_gaps(peer.account_id)?) };
         self.store.execute(
-            "INSERT INTO sync_transfers (account_id, device_index, completed_request_id) VALUES (?, ?, ?)",
-            (peer.account_id.0, peer.device_index.0, request.request_id),
+            "INSERT INTO sync_transfers (account_id, device_index, completion) VALUES (?, ?, ?)",
+            (peer.account_id.0, peer.device_index.0, complete.encode_to_vec()),
         )?;
-        self.session_state.sync.has_transfers = true;
-        if !request.is_reply {
-            outbound_megolm::mark_keys_lost(&self.store, peer)?;
-            let requested_at = self.progress.advance_sync_clock(self.relay_time_ms);
-            schedule_request(&self.store, peer, requested_at, RequestState::DueAsReply)?;
-            self.session_state.sync.has_due_requests = true;
-        }
         Ok(())
     }
 
@@ -187,8 +207,11 @@ impl Device {
             Transfer::Conversation { conversation_id, version_vector, cursor } => {
                 (conversation_id, version_vector, cursor)
             }
-            Transfer::Completion { request_id } => {
-                let complete = SyncComplete { request_id, gaps: Some(self.report_gaps(peer.account_id)?) };
+            Transfer::Request(request) => {
+                return self.plan_answer(peer, &decode_message("sync request", request)?).map(|()| None);
+            }
+            Transfer::Completion(complete) => {
+                let complete = decode_message("sync completion", complete)?;
                 return self
                     .send_sync_message(session, peer, device_message::Kind::SyncComplete(complete))
                     .map(|()| None);
@@ -217,16 +240,17 @@ impl Device {
 
     fn find_first_transfer(&self, peer: DeviceAddress) -> Result<Option<(i64, Transfer)>> {
         self.store.query_optional(
-            "SELECT id, completed_request_id, conversation_id, version_vector, cursor FROM sync_transfers
+            "SELECT id, request, completion, conversation_id, version_vector, cursor FROM sync_transfers
              WHERE account_id = ? AND device_index = ? ORDER BY id LIMIT 1",
             bind_address(peer),
             |row| {
-                let transfer = match row.get(1)? {
-                    Some(request_id) => Transfer::Completion { request_id },
-                    None => Transfer::Conversation {
-                        conversation_id: ConversationId(row.get(2)?),
-                        version_vector: row.get(3)?,
-                        cursor: row.get(4)?,
+                let transfer = match (row.get(1)?, row.get(2)?) {
+                    (Some(request), _) => Transfer::Request(request),
+                    (_, Some(complete)) => Transfer::Completion(complete),
+                    _ => Transfer::Conversation {
+                        conversation_id: ConversationId(row.get(3)?),
+                        version_vector: row.get(4)?,
+                        cursor: row.get(5)?,
                     },
                 };
                 Ok((row.get(0)?, transfer))
