@@ -59,3 +59,4 @@ envelopes kept expiring between the rounds. The likely cause is that a round too
 
 Two correspondents that were both restored keep a gap, because neither can know that nothing was sent between the backups
 and the restores. The relay's last accepted send sequence could bound that, but it does not say to whom the sends went.
+In a group, a third member now closes it: see [device-review.md](device-review.md).
