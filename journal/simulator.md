@@ -1,0 +1,79 @@
+# The simulator
+
+## Problem
+
+The protocols had been reviewed on paper and never run. A fault test on real processes takes about a minute and cannot
+be replayed, so it explores few interleavings. `docs/simulator.md` describes what was built; this is why, and what it found.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| What to check | Replica internals; or only what devices observe | What devices observe, so that the checks survive changes to the node. The one exception is two leaders in a term: devices rarely notice it, and the first version missed a vote that is not persisted |
+| Devices | A model of the protocol; or the production session | The production session, with a store that lags. That found a bug in the session itself |
+| Limits | Production values; or tiny random ones, different on each node | Tiny ones. A seed of 19 virtual seconds and 240 operations installs about 5 snapshots and holds 23 elections. With production values it would never write a snapshot |
+| Mix of faults | The same weights in every seed; or a random subset | A random subset, since some faults mask others: a reset of the connection clears the stale disk level below |
+| Frames between nodes | Only what TCP does; or also loss, duplication and reordering | Also those, because `peer.proto` says that any frame may be lost |
+| Naming the seed of a panic | A global panic hook; or a thread per seed | A named thread. It works in a release build, which aborts, and needs no global state |
+| Regression tests | The failing seed; or a narrowed scenario | A narrowed scenario. The first tests listed seeds, and the next change to the scenario generator made them meaningless |
+
+The profile is flat: allocation takes about 10%, Ed25519 about 10%, and no function of the node reaches 3%. So the
+simulator was not optimized further.
+
+## Bugs found
+
+| Seed, at the time | Symptom | Cause | Fix and guard |
+|---|---|---|---|
+| 111 | A confirmed link record was `NOT_FOUND` | Its expiry came from the clock of the one node that received it | The age starts no earlier than the shard's last time entry. With the bug restored, 4 of the regression test's 30 seeds fail |
+| 14,555 | Envelopes expired at an age of 2.6 s, with a retention of 2.9 s | A leader whose outgoing frames were held queued a time entry, was deposed, and passed the entry to its successor. The old time then dated newer envelopes | A leader proposes time entries directly or not at all. Even a narrowed scenario reached this in only 1 of 1,500 seeds, so an assertion guards the submission queue |
+| 23,143 | A sign-up never completed | A peer missed the single message that a full disk had space again | Every level is repeated each second. With the bug restored, 8 of the regression test's 150 seeds fail |
+| 23,143 | That login timed out after 1.5 s seven times in a row | Each fast handshake undid the growth of the session's timeout | A timeout doubles the next one; a session test covers it |
+| 202,031 and 3 more of 30,000 | An epoch changed, although only one disk had been lost | A node was ready one WAL append before its recovery was durable. A power loss just then made it lost again while the others rebooted | A replica is current only once its condition is durable. With the bug restored, 3 of the regression test's 200 seeds fail |
+| None | A claimed one-time key could be offered again | A new epoch resets the publication sequence, and a node retries requests from before it. Found while writing the rules for data loss, and reproduced in a shard test | A publication needs a login in the current epoch |
+
+## Failures that were the simulator's
+
+- **Duplicates after an epoch change**, in 13 of 2,000 seeds. A source with a new epoch forwards its whole outbox under a
+  new watermark, so recipients in other shards get some operations twice. The design asks for that. Keying the watermark
+  by the epoch that accepted the item looked like a fix, and is wrong: after a loss, one (epoch, position) can name two
+  operations, and the second would be dropped silently. The check now excuses exactly the operations that were incomplete
+  when their sender's shard changed its epoch. The first guess, a cloned device, was wrong.
+- **Slow, not stuck.** With snapshot chunks of 256 bytes and 60 ms per store write, three seeds needed 41 to 48 s after
+  the faults; with a credit of 431 bytes, two needed more than 25 s to drain. All were making progress. A longer fixed
+  timeout would let the 30 s login timeout hide a missing answer, so the timeout fell from 40 s to 25 s and now runs from
+  the last progress, and disks become fast when the faults stop. Seven seeds with 128 KiB bodies were sending tens of MB
+  of snapshots at as little as 256 KiB/s; that limit now grows with the bodies.
+- **A node that never restarted.** An aimed fault and an exit in the same step overwrote each other.
+
+## Injected bugs
+
+`crates/ruvo-simulator/injected-bugs/run` applies one patch at a time and runs seeds 0 to 199, and more if none fails.
+All 20 bugs were caught, 19 of them within the 200 seeds that the tests run. The counts come from several runs of the
+script while the code was changing, so a rerun gives other counts.
+
+| Bug | Failed seeds | First symptom |
+|---|---|---|
+| `accept-forward-hole` | 4 of 200 | `CaughtUp` omits acknowledged operations |
+| `accept-retry` | 32 of 200 | Duplicated |
+| `acknowledge-before-forward` | 183 of 200 | The result omits a recipient's newer device list |
+| `acknowledge-before-fsync` | 108 of 200 | An undamaged disk is corrupt after a power loss |
+| `acknowledge-unstored-envelope` | 3 of 200 | An unjustified `TRIMMED` |
+| `expire-by-one-clock` | 11 of 200 | An unjustified `EXPIRED` |
+| `forget-outbox-after-election` | 17 of 200 | The recovery stalls |
+| `forget-vote` | 1 of 2,000 | Two leaders in one term |
+| `ignore-clone` | 27 of 200 | A send never completes |
+| `omit-expired-senders` | 48 of 200 | Lost |
+| `omit-outbox-from-checkpoint` | 25 of 200 | Lost |
+| `omit-watermarks-from-checkpoint` | 36 of 200 | A replica's mailbox differs |
+| `reissue-one-time-key` | 44 of 200 | A key is claimed twice |
+| `respond-before-append` | 5 of 200 | Two leaders in one term |
+| `skip-read-index` | 160 of 200 | An existing account is unknown |
+| `skip-watermark` | 104 of 200 | Duplicated |
+| `trim-one-too-far` | 85 of 200 | An unjustified `TRIMMED` |
+| `trust-rebooted-disk` | 6 of 200 | The recovery stalls |
+| `vote-below-recovery-target` | 5 of 200 | `Welcome` has forgotten accepted sends |
+| `vote-with-empty-disk` | 25 of 200 | `Welcome` has forgotten accepted sends |
+
+`forget-vote` was missed at first. It needs a crash between two candidates' requests in one term. Restarts within 1 to
+20 ms, a fault point during elections and the check for two leaders were added together, and it is still rare. Real bugs
+were rarer than most injected ones, at about 1 in 10,000 seeds, so the tests' 200 seeds do not replace a long run.
