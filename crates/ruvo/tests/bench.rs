@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::sync::Mutex;
@@ -21,7 +22,7 @@ const SMALL_WORKLOAD: &str = "
     traffic = { rate = [[0, 200]], mix = { send = 0.8, edit = 0.2 }, body_bytes = [[200, 1]] }
 ";
 
-/// Each run is meant for 2 cores, so more than this at once would starve each other.
+/// Serializes the runs on a small machine, since each one is sized for 2 cores.
 static RUN_LOCK: Mutex<()> = Mutex::new(());
 
 /// The files of one run.
@@ -160,8 +161,6 @@ fn existing_cluster_serves_repeated_runs() {
 
 #[test]
 fn interrupted_run_leaves_nothing_behind() {
-    use std::io::{BufRead, BufReader};
-
     let run = BenchRun::new(&SMALL_WORKLOAD.replace("duration_s = 3", "duration_s = 3000"));
     let mut child = run.build_command(&[]).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
