@@ -43,3 +43,11 @@ changes address that:
 - The relay spaces the retry delays that it hands out, so that refused devices return at half the completion rate.
 - A session halves its window of unaccepted sends at a refusal. Before, a busy device sent up to 1,024 sends again for
   each refusal, and the relay read and discarded all but the first.
+
+Together they cut the refusals to about 9,000 per second; they were not measured separately. A later run, with the value
+log and round batching, acknowledged 31,000 to 46,000 operations in every second of a 15 s burst, and had cleared the
+devices' queues 12 s after it. The largest node peaked at 454 MiB, and the delivery p99 was back at 22 ms in the next
+second. That is one run of a shortened workload, at a load average of about 100.
+
+Under overload the order of service is random: an operation from the burst's first second waited up to 27 s. Giving
+priority to the devices that have waited longest was not tried.

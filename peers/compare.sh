@@ -35,10 +35,11 @@ run_case() {
     ruvo-drain) run_ruvo backlog ;;
     valkey-load)
         VALKEY_PRIMARY_COUNT=8 run_peer_load valkey --publishers-per-primary 16 \
-            --rates 8000,12000,16000,20000,22000,24000,26000,29000,32000,38000,44000
+            --rates 1000,2000,4000,6000,8000,10000,12000,14000,16000,18000,20000,22000,24000,26000,29000,32000,38000,44000
         ;;
     postgres-load)
-        run_peer_load postgres --stream-count 4 --rates 4000,8000,12000,14000,16000,18000,20000,24000,32000,44000
+        run_peer_load postgres --stream-count 4 \
+            --rates 1000,2000,4000,6000,8000,10000,12000,14000,16000,18000,20000,24000,32000,44000
         ;;
     nats-load) run_peer_load nats --rates 250,500,1000,1500,2000,2500 ;;
     valkey-drain) "$run_peer" valkey drain ;;
