@@ -126,6 +126,18 @@ mod tests {
     }
 
     #[test]
+    fn mutated_code_is_rejected_or_names_the_same_device() {
+        let code = generate_code();
+        let text = code.to_string();
+        for offset in 0..text.len() {
+            for replacement in ["", "A", "_", "é"] {
+                let mutated = [&text[..offset], replacement, &text[offset + 1..]].concat();
+                assert!(mutated.parse::<LinkCode>().map_or(true, |parsed| parsed.device_id() == code.device_id()));
+            }
+        }
+    }
+
+    #[test]
     fn parse_rejects_truncated_codes_and_altered_keys() {
         let mut code = generate_code();
         let text = code.to_string();

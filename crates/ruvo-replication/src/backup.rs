@@ -189,7 +189,9 @@ fn read_page(input: &mut dyn Read) -> Result<Option<ShardPage>, BackupError> {
     if payload.is_empty() {
         return Ok(None);
     }
-    let frame = ShardPage::decode(payload).ok().filter(|frame| frame.page.has_valid_keys());
+    let frame = ShardPage::decode(payload)
+        .ok()
+        .filter(|frame| frame.checkpoint.position.is_valid() && frame.page.has_valid_keys());
     frame.map(Some).ok_or(BackupError::Invalid { reason: "a frame does not decode" })
 }
 
@@ -209,4 +211,17 @@ fn compute_checksum(length: &[u8], payload: &[u8]) -> [u8; 4] {
     hasher.update(length);
     hasher.update(payload);
     hasher.finalize().to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn page_with_an_unreachable_index_is_refused() {
+        let checkpoint = Checkpoint { position: LogPosition { term: 1, index: u64::MAX }, ..Checkpoint::default() };
+        let mut frame = Vec::new();
+        write_frame(&ShardPage { checkpoint, ..ShardPage::default() }.encode_to_vec(), &mut frame).unwrap();
+        assert!(matches!(read_page(&mut &frame[..]), Err(BackupError::Invalid { .. })));
+    }
 }

@@ -6,6 +6,9 @@ const GENERATION_SHIFT: u32 = 32;
 /// A clock that is far ahead must leave room for later generations.
 const MAX_CLOCK_GENERATION: u64 = 0xF000_0000;
 
+/// No log reaches this index, and sums of indexes up to it do not overflow.
+const MAX_INDEX: u64 = 1 << 62;
+
 /// Identifies a log entry. The order is Raft's: the greater last position is the more up-to-date log.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message, serde::Serialize, serde::Deserialize)]
 pub struct LogPosition {
@@ -15,6 +18,13 @@ pub struct LogPosition {
     /// The index of the entry. An empty replica is at 0, and a bootstrapped one starts at 1.
     #[prost(uint64, tag = "2")]
     pub index: u64,
+}
+
+impl LogPosition {
+    /// Whether a log can continue from here. Only a decoded position can be invalid.
+    pub(crate) fn is_valid(self) -> bool {
+        self.index <= MAX_INDEX
+    }
 }
 
 /// Returns the generation of `term`, which only a recovery that may have lost entries increases.

@@ -55,6 +55,9 @@ impl RecordHeader {
         let create_error = |cause| StorageError::corrupt(format!("the WAL record at {position:?}: {cause}"));
         let mut data = payload.clone();
         let header = Self::decode_length_delimited(&mut data).map_err(|error| create_error(error.to_string()))?;
+        if let Some(update) = header.updates.iter().find(|update| !update.previous.is_valid()) {
+            return Err(create_error(format!("the log of shard {} continues {:?}", update.shard, update.previous)));
+        }
         let entries = header.updates.iter().flat_map(|update| &update.entries);
         let expected_length: usize = entries.map(|entry| entry.length as usize).sum();
         if data.len() != expected_length {
@@ -83,5 +86,17 @@ impl EntryCursor {
         let location = EntryLocation { record: self.record, offset: self.offset, length: entry.length };
         self.offset += entry.length;
         location
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn record_with_an_unreachable_index_is_corrupt() {
+        let update = ReplicaUpdate { previous: LogPosition { term: 1, index: u64::MAX }, ..ReplicaUpdate::default() };
+        let payload = RecordHeader { updates: vec![update] }.encode_header();
+        assert!(RecordHeader::decode_record(WalPosition::default(), &payload).is_err());
     }
 }

@@ -7,7 +7,7 @@ use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::envelope_log::EnvelopeLog;
-use crate::format::{AccountRecord, DeviceRecord, SendState};
+use crate::format::{AccountRecord, DeviceRecord, MailboxRecord, SendState};
 use crate::mailbox::{LoggedOperation, Mailbox, Tail};
 
 /// What sends and deliveries need to know of an account.
@@ -81,7 +81,7 @@ impl Account {
         let parse_device = |record: DeviceRecord| {
             let mut sends = Box::new(record.sends?);
             sends.results = sends.results.iter().map(copy_result).collect();
-            let mailbox = Mailbox::new(record.mailbox?);
+            let mailbox = Mailbox::new(record.mailbox.filter(is_valid_mailbox)?);
             Some(Device { index: DeviceIndex(record.device_index), sends, mailbox })
         };
         let devices: Option<_> = record.devices.into_iter().map(parse_device).collect();
@@ -134,6 +134,11 @@ impl SendState {
 /// Copies a recipient's result, since a slice would keep its whole log entry or store block in memory.
 pub fn copy_recipient_result(result: &RecipientResult) -> RecipientResult {
     RecipientResult { account_id: Bytes::copy_from_slice(&result.account_id), ..*result }
+}
+
+/// No mailbox reaches the sequence `i64::MAX`, so appends cannot overflow.
+fn is_valid_mailbox(record: &MailboxRecord) -> bool {
+    record.trimmed_sequence <= record.last_sequence && record.last_sequence < i64::MAX as u64
 }
 
 fn copy_result(result: &SendResult) -> SendResult {

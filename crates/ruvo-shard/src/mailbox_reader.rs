@@ -177,7 +177,11 @@ impl MailboxReader {
                 continue;
             }
             let unread_count = (last_sequence + 1 - self.next_sequence()) as usize;
-            let read_count = chunk.envelopes.len().checked_sub(unread_count);
+            let read_count = chunk
+                .envelopes
+                .len()
+                .checked_sub(unread_count)
+                .filter(|_| chunk.periods.len() == chunk.envelopes.len());
             let read_count = read_count.ok_or_else(|| build_error(self.next_sequence()))?;
             for (envelope, &period) in chunk.envelopes.iter().zip(&chunk.periods).skip(read_count) {
                 if self.visit_envelope(envelope.into(), period <= expired_period, deliver).is_break() {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::HashRange;
 use ruvo_protocol::wire::Recipient;
+use ruvo_storage::StorageError;
 
 use crate::format::{ForwardItem, OutboxRecord, ProgressRecord};
 use crate::keys::Table;
@@ -47,7 +48,11 @@ struct Queue {
 }
 
 impl Outbox {
-    pub(crate) fn load(last_position: u64, progress: &[ProgressRecord], records: Vec<OutboxRecord>) -> Self {
+    pub(crate) fn load(
+        last_position: u64,
+        progress: &[ProgressRecord],
+        records: Vec<OutboxRecord>,
+    ) -> Result<Self, StorageError> {
         let build_queue = |record: &ProgressRecord| Queue { progress: record.position, ..Queue::default() };
         let mut outbox = Self {
             last_position,
@@ -59,9 +64,18 @@ impl Outbox {
             extended_queues: Vec::new(),
         };
         for record in records {
-            outbox.insert(record.item.unwrap_or_default(), record.incarnation, record.send_sequence);
+            let item = record.item.unwrap_or_default();
+            let position = item.position;
+            let is_pending =
+                |recipient: &Recipient| outbox.get_progress(parse_shard_hash(&recipient.account_id)).0 < position;
+            if !item.recipients.iter().any(is_pending) {
+                return Err(StorageError::corrupt(format!(
+                    "the operation at position {position} has no pending destination"
+                )));
+            }
+            outbox.insert(item, record.incarnation, record.send_sequence);
         }
-        outbox
+        Ok(outbox)
     }
 
     /// The number of operations.

@@ -11,6 +11,7 @@ use crate::envelope_log::EnvelopeView;
 use crate::format::{AcceptSend, ForwardItem, Origin, SendState, Trim};
 use crate::mailbox::LoggedOperation;
 use crate::outbox::find_recipients;
+use crate::partition::parse_shard_hash;
 use crate::shard::{Shard, ShardEvent};
 
 // These limits decide what a log entry does, so all replicas must have the same values.
@@ -64,6 +65,11 @@ impl Shard {
     pub(crate) fn accept_send(&mut self, command: AcceptSend) -> Result<(), StorageError> {
         let AcceptSend { origin: Some(origin), send: Some(mut send), refusal } = command else { return Ok(()) };
         let Some(device) = origin.parse_device() else { return Ok(()) };
+        // `prepare_send` sorts them. In any other order, the outbox would lose track of the operation's destinations.
+        if !send.recipients.is_sorted_by_key(|recipient| parse_shard_hash(&recipient.account_id)) {
+            tracing::error!(?device, "ignoring a send with unsorted recipients");
+            return Ok(());
+        }
         let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
         let account_outbox_bytes = account.outbox_bytes;
         let Some(sends) = find_sends(account, device, origin.incarnation) else { return Ok(()) };

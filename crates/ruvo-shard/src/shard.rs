@@ -85,6 +85,11 @@ impl Shard {
                 supported_version: FORMAT_VERSION,
             });
         }
+        if !record.progress.is_sorted_by(|left, right| left.first_hash < right.first_hash)
+            || !record.watermarks.is_sorted_by(|left, right| left.first_hash < right.first_hash)
+        {
+            return Err(StorageError::corrupt("the shard's ranges are not in ascending order of first_hash"));
+        }
         let mut outbox_values = Vec::new();
         state.scan(
             &Table::Outbox.build_number_key(0),
@@ -101,7 +106,7 @@ impl Shard {
             accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
             envelope_log: EnvelopeLog::default(),
             records: RecordOverlay::new(state.clone()),
-            outbox: Outbox::load(record.last_position, &record.progress, outbox_records),
+            outbox: Outbox::load(record.last_position, &record.progress, outbox_records)?,
             watermarks: Watermarks::from_records(record.watermarks),
             retention: record.retention.unwrap_or(RetentionRecord { period: 1, ..RetentionRecord::default() }),
             events: Vec::new(),

@@ -3,6 +3,10 @@
 use std::time::{Duration, Instant};
 
 use prost::Message as _;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use ruvo_history::testing::TestDevice;
 use ruvo_history::{Change, Content, ConversationId, Direction, Draft};
 use ruvo_protocol::wire::{
     Challenge, ClientFrame, Deliver, DeviceListChange, Envelope, ErrorCode, Send, SendAck, SendResult, ServerFrame,
@@ -15,7 +19,10 @@ use super::*;
 use crate::Error;
 use crate::profile::Incarnation;
 use crate::store::tests::create_store;
-use crate::wire::{Body, CipherSuite};
+use crate::wire::{
+    Body, CipherSuite, ConversationVersion, DeviceMessage, MegolmKey, OlmCiphertext, OperationBatch, ReportedGaps,
+    SyncComplete, SyncRequest, SyncRequestFragment, body, device_message,
+};
 
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 
@@ -161,4 +168,67 @@ fn unavailable_device_list_delays_the_mailbox_only_until_its_timeout() {
     device.now = deadline;
     device.run_step();
     assert_eq!(device.device.progress.stored_sequence(), 3);
+}
+
+/// Changes up to three bytes of one of `samples`.
+fn mutate_sample(samples: &[Vec<u8>], rng: &mut StdRng) -> bytes::Bytes {
+    let mut sample = samples.choose(rng).unwrap().clone();
+    for _ in 0..rng.random_range(0..=3) {
+        let offset = rng.random_range(0..sample.len());
+        sample[offset] = if rng.random() { rng.random() } else { sample[offset] ^ 1 };
+    }
+    sample.into()
+}
+
+#[test]
+fn mutated_envelopes_do_not_stop_the_mailbox() {
+    let (mut device, mut rng) = (ScriptedDevice::new(), StdRng::seed_from_u64(0));
+    device.send_text("text");
+    let olm = OlmCiphertext { message_type: 1, ciphertext: vec![3; 100].into() };
+    let headers = [olm.encode_to_vec()];
+    let olm_body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: Some(body::Kind::Olm(olm)) };
+    let bodies: Vec<_> =
+        device.log_in().iter().map(|send| send.body.to_vec()).chain([olm_body.encode_to_vec()]).collect();
+    for sequence in 1..=500 {
+        let envelope = Envelope {
+            sender_account_id: device.device.account_id().to_bytes(),
+            sender_device_index: 1,
+            body: mutate_sample(&bodies, &mut rng),
+            header: mutate_sample(&headers, &mut rng),
+        };
+        device.receive(server_message::Kind::Deliver(Deliver { first_sequence: sequence, envelopes: vec![envelope] }));
+        assert_eq!(device.device.progress.stored_sequence(), sequence);
+    }
+}
+
+/// These are plaintexts of Olm messages, which any account can send.
+#[test]
+fn mutated_device_messages_cause_no_error() {
+    let (mut device, mut rng, mut peer) = (ScriptedDevice::new(), StdRng::seed_from_u64(0), TestDevice::new(1, 1));
+    let conversation_id = peer.open_direct(device.device.account_id());
+    let operations = vec![peer.send_text(conversation_id, "text", 1).encode()];
+    let version = ConversationVersion {
+        conversation_id: conversation_id.0.to_vec().into(),
+        version_vector: peer.take_snapshots()[0].version_vector.encode(),
+        digest: vec![1; 4].into(),
+    };
+    let mut kinds = vec![
+        device_message::Kind::Operations(OperationBatch { operations }),
+        device_message::Kind::MegolmKey(MegolmKey { session_id: 1, key: vec![1; 165].into() }),
+    ];
+    for request_id in [1, i64::MAX as u64, u64::MAX] {
+        let data =
+            SyncRequest { request_id, conversations: vec![version.clone()], is_reply: false }.encode_to_vec().into();
+        let gaps = Some(ReportedGaps { account_ids: vec![peer.account_id().to_bytes()], ..ReportedGaps::default() });
+        kinds.push(device_message::Kind::SyncRequestFragment(SyncRequestFragment { offset: 0, data, is_last: true }));
+        kinds.push(device_message::Kind::SyncComplete(SyncComplete { request_id, gaps }));
+    }
+    let encode_message = |kind| DeviceMessage { kind: Some(kind), ..DeviceMessage::default() }.encode_to_vec();
+    let samples: Vec<_> = kinds.into_iter().map(encode_message).collect();
+    device.log_in();
+    for sequence in 1..=1_000 {
+        let kind = DeviceMessage::decode(mutate_sample(&samples, &mut rng)).ok().and_then(|message| message.kind);
+        device.device.handle_sync_message(peer.local_device.address, sequence, kind).unwrap();
+        device.run_step();
+    }
 }

@@ -131,3 +131,17 @@ fn a_restored_destination_adopts_the_progress_of_the_source() {
     let result = fixture.destination.shard.open_reader(fixture.recipient.device, CLUSTER_ID, Some(&old_cursor));
     assert_eq!(result.unwrap().err().unwrap().resume_cursor, Some(Cursor { epoch: 99, sequence: 0, ..old_cursor }));
 }
+
+#[test]
+fn send_with_unsorted_recipients_is_ignored() {
+    let Fixture { sender, recipient, mut source, .. } = Fixture::new(&[]);
+    let command::Kind::AcceptSend(mut command) = sender.build_send(1, &[&sender, &recipient], "body") else {
+        panic!("expected AcceptSend")
+    };
+    command.send.as_mut().unwrap().recipients.reverse();
+    let events = source.apply(command::Kind::AcceptSend(command));
+    source.shard.outbox_mut().align_queues(DESTINATION_RANGE);
+    source.write_checkpoint();
+    source.restart();
+    assert_eq!((events, source.shard.outbox().operation_count()), (vec![], 0));
+}

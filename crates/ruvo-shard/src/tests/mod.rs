@@ -3,6 +3,7 @@
 mod forwarding;
 mod mailboxes;
 mod requests;
+mod stored_values;
 
 use std::sync::Arc;
 

@@ -1,0 +1,48 @@
+//! Stored values that decode, but that no checkpoint writes.
+
+use ruvo_storage::StorageError;
+
+use super::*;
+use crate::format::{AccountRecord, Chunk, OutboxRecord, ProgressRecord, ShardRecord};
+use crate::keys::{Table, build_chunk_key};
+
+const RANGE: HashRange = HashRange { first: 0, last: u64::MAX };
+
+/// Stores one envelope for `TestAccount::new(1)`, edits the value at `key`, and reads the mailbox after a restart.
+fn read_with_edited_value<M: Message + Default>(key: Vec<u8>, edit: impl FnOnce(&mut M)) -> Result<(), StorageError> {
+    let (recipient, sender) = (TestAccount::new(1), TestAccount::new(2));
+    let mut fixture = TestShard::new(RANGE, &[&recipient, &sender]);
+    fixture.apply(sender.build_send(1, &[&recipient], "body"));
+    fixture.write_checkpoint();
+    let state = fixture.shard.state.clone();
+    let mut value = M::decode(state.get(&key)?.unwrap_or_default()).unwrap();
+    edit(&mut value);
+    let value = value.encode_to_vec();
+    fixture.store.commit(state.build_batch(Box::new(move |_, writer| {
+        writer.put(&key, value);
+        Ok(())
+    }))?)?;
+
+    let mut shard = Shard::load(RANGE, state, ShardOptions { account_cache_capacity: 0 })?;
+    let mut reader = shard.open_reader(recipient.device, CLUSTER_ID, None)?.unwrap();
+    let page = shard.prepare_page_read(&reader, 1).run()?;
+    shard.read_mailbox(&mut reader, Some(page), |_| true).map(drop)
+}
+
+#[test]
+fn inconsistent_values_are_errors() {
+    let device = TestAccount::new(1).device;
+    let account_key = Table::Account.build_account_key(device.account_id);
+    assert!(read_with_edited_value(account_key.clone(), |_: &mut AccountRecord| {}).is_ok());
+    let results = [
+        read_with_edited_value(Table::Outbox.build_number_key(1), |_: &mut OutboxRecord| {}),
+        read_with_edited_value(Table::Shard.build_key(&[]), |record: &mut ShardRecord| {
+            record.progress = vec![ProgressRecord::default(); 2];
+        }),
+        read_with_edited_value(account_key, |record: &mut AccountRecord| {
+            record.devices[0].mailbox.as_mut().unwrap().trimmed_sequence = 2;
+        }),
+        read_with_edited_value(build_chunk_key(device, 1), |chunk: &mut Chunk| chunk.periods.clear()),
+    ];
+    assert!(results.iter().all(Result::is_err), "{results:?}");
+}
