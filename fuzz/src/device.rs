@@ -1,0 +1,149 @@
+//! What a device receives from the relay and from other accounts.
+
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_client::history_store::{SCHEMA, SqliteHistoryStore};
+use ruvo_client::{LinkCode, RecoveryKey};
+use ruvo_history::testing::TestDevice;
+use ruvo_history::{Content, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector};
+use ruvo_protocol::wire::{
+    DeviceHeader, DeviceListChange, DeviceListEntry, GetDeviceList, Recipient, SignUpClaims, SignUpToken, request,
+};
+use ruvo_protocol::{DeviceIndex, DeviceList};
+use ruvo_session::test_identity::TestAccount;
+use ruvo_session::{Action, Credentials, Event, Session, SessionConfig, SessionOptions};
+
+use crate::Step;
+use crate::cluster::{CLUSTER_ID, SHARD_RANGES, START_TIME_MS, build_operator_key};
+
+/// The first two accounts are in shard 0, and the third is in shard 1.
+pub static ACCOUNTS: LazyLock<[TestAccount; 3]> = LazyLock::new(|| {
+    let mut accounts = (0..).map(TestAccount::new);
+    [0, 0, 1]
+        .map(|index| accounts.find(|account| SHARD_RANGES[index].contains(account.account_id().shard_hash())).unwrap())
+});
+
+/// Returns a connecting session of `ACCOUNTS[account_index]`. The first device signs up.
+pub fn start_session(account_index: usize, device_index: u32, now: Instant) -> Session {
+    let account = &ACCOUNTS[account_index];
+    let mut credentials = Credentials::new(account.build_identity(DeviceIndex(device_index)), 1);
+    credentials.sign_up = (device_index == 1).then(|| account.build_sign_up(issue_token(account_index as u8)));
+    let options = SessionOptions { ack_delay: Duration::from_millis(50), ..SessionOptions::default() };
+    let config = SessionConfig { cluster_id: CLUSTER_ID, addresses: vec!["relay".to_owned()], options };
+    let mut session = Session::new(Arc::new(config), credentials, now, 1);
+    session.connect(now);
+    session
+}
+
+/// Token 0 is single-use.
+pub fn issue_token(number: u8) -> SignUpToken {
+    let claims = SignUpClaims {
+        token_id: vec![number; 16].into(),
+        cluster_id: CLUSTER_ID.to_bytes(),
+        expires_at_ms: 2 * START_TIME_MS,
+        reusable: number != 0,
+    };
+    SignUpToken::issue(&claims, &build_operator_key())
+}
+
+/// Queues two sends to all accounts and a request.
+pub fn queue_traffic(session: &mut Session) {
+    let build_recipient = |account: &TestAccount| Recipient {
+        account_id: account.account_id().to_bytes(),
+        device_list_version: 1,
+        headers: vec![DeviceHeader { device_index: 1, header: "header".into() }],
+        explicit_devices: false,
+    };
+    for body in ["first", "second"] {
+        let _ = session.send_operation(ACCOUNTS.iter().map(build_recipient).collect(), body.into());
+    }
+    let account_id = ACCOUNTS[2].account_id().to_bytes();
+    session.send_request(request::Kind::GetDeviceList(GetDeviceList { account_id, known_version: 0 }));
+}
+
+/// Handles the session's timers and events as a caller must, and returns the frames that it transmits.
+pub fn drive_session(session: &mut Session, now: Instant) -> Vec<Bytes> {
+    session.handle_timeout(now);
+    while let Some(event) = session.poll_event() {
+        match event {
+            Event::Envelopes { cursor, .. } => session.mark_stored(cursor.sequence, now),
+            Event::ResyncRequired(_) => session.confirm_resync(),
+            Event::SendCompleted { send_sequence, .. } => session.confirm_sends(send_sequence),
+            _ => {}
+        }
+    }
+    session.estimate_relay_time_ms(now);
+    session.poll_timeout();
+    let actions = std::iter::from_fn(|| session.poll_action(now));
+    actions.filter_map(|action| if let Action::Transmit(frame) = action { Some(frame) } else { None }).collect()
+}
+
+/// Channel 0 is a frame. Channel 1 queues traffic, and any other advances the time by as many seconds.
+pub fn check_server_frames(steps: &[Step]) {
+    let mut now = Instant::now();
+    let mut session = start_session(0, 1, now);
+    for step in steps {
+        drive_session(&mut session, now);
+        now += Duration::from_millis(10);
+        match step.channel {
+            0 => session.handle_frame(step.data.clone(), now),
+            1 => queue_traffic(&mut session),
+            seconds => now += Duration::from_secs(seconds.into()),
+        }
+    }
+    drive_session(&mut session, now);
+}
+
+/// Channel 0 is a device list entry, 1 a change that its signer signs, and any other a sign-up token, link code
+/// or recovery key as text.
+pub fn check_device_lists(steps: &[Step]) {
+    let account = &ACCOUNTS[0];
+    let mut device_list = DeviceList::new(account.account_id());
+    for step in steps {
+        let entry = match step.channel {
+            0 => DeviceListEntry::decode(step.data.clone()).ok(),
+            1 => DeviceListChange::decode(step.data.clone())
+                .ok()
+                .map(|change| change.sign(&*account.build_identity(DeviceIndex(change.signer_device_index)).signer)),
+            _ => {
+                let text = String::from_utf8_lossy(&step.data);
+                let _ = (text.parse::<LinkCode>(), text.parse::<RecoveryKey>());
+                if let Ok(token) = text.parse::<SignUpToken>() {
+                    let _ = token.verify(build_operator_key().verifying_key().as_bytes(), CLUSTER_ID, START_TIME_MS);
+                }
+                None
+            }
+        };
+        let version = device_list.version();
+        let is_appended = entry.is_some_and(|entry| device_list.append(&entry).is_ok());
+        assert_eq!(device_list.version(), version + u32::from(is_appended));
+    }
+}
+
+/// Channel 0 is an operation from its author, and any other the version vector of a sync request.
+pub fn check_operations(steps: &[Step]) {
+    let connection = rusqlite::Connection::open_in_memory().unwrap();
+    connection.execute_batch(SCHEMA).unwrap();
+    connection.set_prepared_statement_cache_capacity(64);
+    let mut device = TestDevice::with_store(0, 9, SqliteHistoryStore::new(&connection));
+    let account_id = device.account_id();
+    for step in steps {
+        let _ = (Content::decode(step.data.clone()), SyncCursor::decode(&step.data));
+        if step.channel == 0 {
+            let Ok(operation) = Operation::decode(step.data.clone()) else { continue };
+            let author = operation.header.payload.identity.author;
+            let operation = operation.authenticate(account_id, author, |_| None);
+            device.open_history().apply(operation).expect("no operation makes a batch fail");
+        } else if let Ok(known) = &VersionVector::decode(step.data.clone()) {
+            for conversation_id in device.open_history().list_shared_conversations(account_id).unwrap() {
+                device.read_missing(&SyncRequest { conversation_id, account_id, known, filter: SyncFilter::All });
+            }
+        }
+    }
+    let snapshots = device.take_snapshots();
+    device.restart();
+    assert_eq!(device.take_snapshots(), snapshots);
+}
