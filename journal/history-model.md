@@ -37,7 +37,8 @@ It contradicts the design in three points, in which the model follows `docs/hist
 ## Results
 
 There was one difference in 1,500 seeds per test. A delete whose target is a no-op of the control lane stays buffered in
-the engine, while the page said that any no-op ends the wait. Only a forger can produce it.
+the engine, while the page said that any no-op ends the wait. Only a forger can produce it. The page was corrected, and 8,000
+seeds per test then showed no difference.
 
 The comparison can fail. Each of these changes to the model, alone, fails at the default of 200 seeds:
 

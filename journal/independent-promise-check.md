@@ -30,6 +30,12 @@ Unit tests alter a correct record once for each kind of violation. Three real cl
 | A retention of 4 s, where the checker expects 6 s | 271 `expired_early` |
 | A retention of 14 s, where it expects 6 s | 35 `expired_late` |
 
+## Results
+
+135 runs of 70 to 180 s, on 3 and 7 nodes and on successive commits, had 2,544 faults and 4.7 million acknowledged sends.
+Six of them ran at a nominal 1,500 sends per second. None showed a violation by the relay. Seven failed because of the
+client, the proxies or a check, as listed below. The machine's load average was mostly between 70 and 165.
+
 ## Wrong guesses
 
 - The checker took an absent cursor as always valid, and reported `EPOCH_CHANGED` for a new account as a false gap. The
