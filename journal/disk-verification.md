@@ -38,4 +38,5 @@ The first damage test sampled 24 offsets per file and passed. That was misleadin
 | A debug assertion in the journal decoder | 632 panics, in unoptimized builds only | Build fjall without debug assertions |
 | A flush or compaction that ends during a commit publishes a later sequence number | A new snapshot showed **half of a batch**, in 5 or more of 60 runs of the conformance test on a loaded machine | Readers use a snapshot from before the commit while it runs: 0 of 40 runs of a stricter test |
 
-After the first two fixes, all of about 217,000 damaged disks were harmless or detected (every offset of 22 files).
+After the first two fixes, damage at every used offset of every file was harmless or detected. With the value log, that
+is 200,888 damaged disks.

@@ -209,6 +209,10 @@ mod tests {
             (first_key..200_u8).step_by(5).for_each(|key| compactor.keyspace.insert([key], vec![key; 50_000]).unwrap());
             compactor.flush_memtable().unwrap();
         }
+        // A flush reduces this only after the wait for it has ended, and it counts against the available space.
+        while database.write_buffer_size() > 0 {
+            std::thread::yield_now();
+        }
         compactor
     }
 
