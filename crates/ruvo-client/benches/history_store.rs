@@ -106,7 +106,7 @@ fn open_database(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
     connection.execute_batch(&std::env::var("PRE").unwrap_or_default())?;
     connection.execute_batch(
-        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA cache_size = -32000;
+        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA cache_size = -16384;
          PRAGMA temp_store = MEMORY; PRAGMA wal_autocheckpoint = 10000",
     )?;
     connection.set_prepared_statement_cache_capacity(64);

@@ -32,7 +32,7 @@ use crate::{Event, Result};
 const MAX_BATCH_ENVELOPE_COUNT: usize = 2_048;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The batches that one step starts, and that it stores, if nothing waits for it. They share its commit.
-const MAX_STEP_BATCH_COUNT: usize = 3;
+const MAX_STEP_BATCH_COUNT: usize = 2;
 /// The batches between stages 1 and 3: one step's are decrypted while the previous step's are stored.
 const MAX_PIPELINE_DEPTH: usize = 2 * MAX_STEP_BATCH_COUNT;
 /// The queued envelopes from which own operations take precedence over storing them.

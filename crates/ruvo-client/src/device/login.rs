@@ -14,7 +14,7 @@ use crate::profile::Incarnation;
 use crate::{Error, Event, Result};
 
 /// Bounds the memory of a catch-up, and keeps several batches in its pipeline.
-const CREDIT_BYTES: u64 = 10 << 20;
+const CREDIT_BYTES: u64 = 8 << 20;
 
 /// Returns the settings of the SDK's sessions.
 pub fn build_session_config(config: &ClientConfig) -> Arc<SessionConfig> {
