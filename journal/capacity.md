@@ -1,0 +1,21 @@
+# Capacity after the first speed work
+
+Commit 9c680d2 against `baseline`, alternately, on the machine of `baseline.md`: `reference.toml`, 6 nodes on 6 cores.
+The baseline ran at a fixed rate, since its own capacity search had been measured half an hour earlier (4,626, 6,308 and
+6,308 operations/s). No run had a violation.
+
+| Commit | Operations/s | Per CPU-second | p50, ms | p99, ms |
+|---|---|---|---|---|
+| `baseline` | 12,000, fixed | 2,406; 2,434; 2,533 | 11.3; 11.2; 8.4 | 250; 170; 145 |
+| 9c680d2 | Capacity: 22,046; 22,500; 23,285 | 4,652; 4,850; 4,762 | 15.2; 14.5; 17.2 | 37; 32; 44 |
+
+That is 3.6 times the baseline's median capacity, and 60% of the target of 6,250 per core. The steps, each described in
+its own entry: the value log and direct I/O, adaptive batching and no I/O thread on a shared core, and the envelope log.
+
+Full runs at 24,495, 27,000 and 30,000 operations/s had a p99 of 55, 58 and 133 ms. A profile near saturation, on 3 nodes
+with the value log, had 36% of the CPU in the event loop's system calls, about a third in its own code with no function
+above 3%, and 8% in the store. The hot functions are those that touch a connection or an account first, which suggests
+cache misses; these machines have no hardware counters to confirm it.
+
+Not tried yet: fewer structures per connection between the node and the socket, decoding log entries without
+allocation, and a CPU budget for catch-up.
