@@ -44,10 +44,13 @@ changes address that:
 - A session halves its window of unaccepted sends at a refusal. Before, a busy device sent up to 1,024 sends again for
   each refusal, and the relay read and discarded all but the first.
 
-Together they cut the refusals to about 9,000 per second; they were not measured separately. A later run, with the value
-log and round batching, acknowledged 31,000 to 46,000 operations in every second of a 15 s burst, and had cleared the
-devices' queues 12 s after it. The largest node peaked at 454 MiB, and the delivery p99 was back at 22 ms in the next
-second. That is one run of a shortened workload, at a load average of about 100.
+Together they cut the refusals to about 9,000 per second; they were not measured separately.
 
-Under overload the order of service is random: an operation from the burst's first second waited up to 27 s. Giving
+One full run of `overload.toml` at commit d10f2bb, which also has the value log and round batching (load average 53),
+acknowledged 36,000 to 51,000 operations in every second of the burst, without a violation. The devices' queues were
+empty 8 s after the burst, and the delivery p99 was 20 ms in the next second. The largest node peaked at 461 MiB, which
+includes its 10,000 connections. The capacity was not measured under the same conditions, so this does not establish the
+target of 90% of it.
+
+Under overload the order of service is random: in that run, an operation waited up to 23 s. Giving
 priority to the devices that have waited longest was not tried.

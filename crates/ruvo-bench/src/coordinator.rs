@@ -50,7 +50,7 @@ struct Coordinator<'a> {
 pub fn run_benchmark(options: &BenchOptions) -> anyhow::Result<Report> {
     let mut workload: Workload = options.workload_text.parse()?;
     if let Some(rate) = options.rate {
-        workload.replace_rate(rate)?;
+        workload.replace_rate(rate).map_err(|error| anyhow::anyhow!("invalid --rate: {error}"))?;
     }
     let population = Population::new(&workload)?;
     ensure!(
