@@ -71,10 +71,10 @@ pub fn drive_session(session: &mut Session, now: Instant) -> Vec<Bytes> {
         match event {
             Event::Envelopes { cursor, .. } => session.mark_stored(cursor.sequence, now),
             Event::ResyncRequired(_) => session.confirm_resync(),
-            Event::SendCompleted { send_sequence, .. } => session.confirm_sends(send_sequence),
             _ => {}
         }
     }
+    session.confirm_sends(session.completed_sequence());
     session.estimate_relay_time_ms(now);
     session.poll_timeout();
     let actions = std::iter::from_fn(|| session.poll_action(now));

@@ -17,6 +17,9 @@ use crate::device::ACCOUNTS;
 /// The channel that writes a checkpoint and restarts. Lower channels are entries, and higher ones are epochs.
 pub const RESTART_CHANNEL: u32 = 1;
 
+/// A mailbox record that contradicts its chunks can require resyncs without end.
+const MAX_RESYNC_COUNT: usize = 100;
+
 /// A replica of shard 0.
 pub struct Replica {
     shard: Shard,
@@ -100,7 +103,7 @@ impl Replica {
 
     fn read_mailbox(&mut self, device: DeviceAddress, lines: &mut Vec<String>) -> Result<(), StorageError> {
         let mut cursor: Option<Cursor> = None;
-        loop {
+        for _ in 0..MAX_RESYNC_COUNT {
             let resync = match self.shard.open_reader(device, CLUSTER_ID, cursor.as_ref())? {
                 Err(resync) => resync,
                 Ok(mut reader) => {
@@ -118,11 +121,9 @@ impl Replica {
                     }
                 }
             };
-            if resync.resume_cursor == cursor {
-                return Err(StorageError::corrupt(format!("the resync of {device:?} does not change its cursor")));
-            }
             cursor = resync.resume_cursor;
         }
+        Err(StorageError::corrupt(format!("{device:?} is not drained after {MAX_RESYNC_COUNT} resyncs")))
     }
 }
 

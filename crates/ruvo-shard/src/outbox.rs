@@ -68,6 +68,9 @@ impl Outbox {
             let position = item.position;
             let is_pending =
                 |recipient: &Recipient| outbox.get_progress(parse_shard_hash(&recipient.account_id)).0 < position;
+            if outbox.operations.range(position..).next().is_some() {
+                return Err(StorageError::corrupt(format!("the operation at position {position} is out of order")));
+            }
             if !item.recipients.iter().any(is_pending) {
                 return Err(StorageError::corrupt(format!(
                     "the operation at position {position} has no pending destination"

@@ -3,7 +3,7 @@
 use ruvo_storage::StorageError;
 
 use super::*;
-use crate::format::{AccountRecord, Chunk, OutboxRecord, ProgressRecord, ShardRecord};
+use crate::format::{AccountRecord, Chunk, ForwardItem, OutboxRecord, ProgressRecord, ShardRecord};
 use crate::keys::{Table, build_chunk_key};
 
 const RANGE: HashRange = HashRange { first: 0, last: u64::MAX };
@@ -45,4 +45,12 @@ fn inconsistent_values_are_errors() {
         read_with_edited_value(build_chunk_key(device, 1), |chunk: &mut Chunk| chunk.periods.clear()),
     ];
     assert!(results.iter().all(Result::is_err), "{results:?}");
+}
+
+#[test]
+fn repeated_outbox_position_is_an_error() {
+    let item = ForwardItem { position: 1, recipients: vec![Recipient::default()], ..ForwardItem::default() };
+    let record = OutboxRecord { item: Some(item), ..OutboxRecord::default() };
+    assert!(crate::Outbox::load(1, &[], vec![record.clone()]).is_ok());
+    assert!(crate::Outbox::load(1, &[], vec![record; 2]).is_err());
 }
