@@ -48,15 +48,38 @@ enum Phase {
     Finished,
 }
 
+/// The kinds of reads, from the most urgent to the least.
+#[derive(PartialEq)]
+pub enum ReadKind {
+    /// The traffic of a device that is logged in.
+    Live,
+    /// The rest of a handshake, a login, or the end of a connection.
+    Transition,
+    /// A ClientHello, which costs a key exchange and a signature.
+    KeyExchange,
+}
+
 impl Connection {
     pub fn new(id: ConnectionId, stream: TlsStream, permit: SocketPermit) -> Self {
         let phase = Phase::Upgrading(Vec::new());
         Self { id, stream, phase, plaintext_output: Vec::new(), is_blocked: false, rejection: None, _permit: permit }
     }
 
-    /// Whether the next read may cost a key exchange and a signature.
-    pub fn awaits_key_exchange(&self) -> bool {
-        self.is_upgrading() && self.stream.session().negotiated_key_exchange_group().is_none()
+    /// What the next read is likely to be.
+    pub fn read_kind(&self) -> ReadKind {
+        if self.stream.has_hung_up() {
+            ReadKind::Transition
+        } else if self.is_upgrading() && self.stream.session().negotiated_key_exchange_group().is_none() {
+            ReadKind::KeyExchange
+        } else if self.is_logged_in() {
+            ReadKind::Live
+        } else {
+            ReadKind::Transition
+        }
+    }
+
+    fn is_logged_in(&self) -> bool {
+        matches!(&self.phase, Phase::Open(decoder) if decoder.max_message_bytes == MAX_FRAME_BYTES)
     }
 
     pub fn is_upgrading(&self) -> bool {
@@ -91,7 +114,12 @@ impl Connection {
     /// Reads with one system call, reports the complete messages, and returns the number of bytes read.
     pub fn read(&mut self, buffers: &mut ReadBuffers, events: &mut DeviceEvents) -> usize {
         let max_bytes = match &self.phase {
-            Phase::Open(decoder) if decoder.max_message_bytes == MAX_FRAME_BYTES => MAX_ROUND_READ_BYTES,
+            Phase::Upgrading(_) if self.stream.has_hung_up() => {
+                // The device gave up, so its handshake is not worth the time.
+                self.abort(events);
+                return 0;
+            }
+            _ if self.is_logged_in() => MAX_ROUND_READ_BYTES,
             Phase::Open(_) | Phase::Upgrading(_) => MAX_LOGIN_READ_BYTES,
             _ => return self.stream.discard_input(buffers).inspect_err(|_| self.abort(events)).unwrap_or(0),
         };

@@ -12,19 +12,20 @@ use rustls::ServerConfig;
 use ruvo_node::ConnectionId;
 use slab::Slab;
 
-use super::connection::Connection;
+use super::connection::{Connection, ReadKind};
 use super::{DeviceCommand, DeviceEvents, SocketPermit};
 use crate::transport::counters::SharedCounters;
 use crate::transport::poller::find_earliest;
 use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream};
 
-/// The reads of one round. Connections beyond either limit are first in the next round.
+/// The live reads of one round. Connections beyond either limit are first in the next round.
 const MAX_ROUND_READ_COUNT: usize = 1_024;
 const MAX_ROUND_READ_BYTES: usize = 1 << 20;
-/// Key exchanges get as much time per round as the thread spent on everything else, within these bounds. So a login
-/// storm takes half of a busy thread and all of an idle one, and adds at most the upper bound to a round.
-const MIN_KEY_EXCHANGE_TIME: Duration = Duration::from_micros(500);
-const MAX_KEY_EXCHANGE_TIME: Duration = Duration::from_millis(4);
+/// Connections that start or end get as much time per round as the thread spent on everything else, within these
+/// bounds. So a storm of them takes half of a busy thread and all of an idle one, and adds at most the upper bound to a
+/// round.
+const MIN_CHURN_TIME: Duration = Duration::from_micros(500);
+const MAX_CHURN_TIME: Duration = Duration::from_millis(4);
 /// The time that a closing connection has to take its last output and close its side.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How late a timeout may fire, so that a stream of connections does not cause a wake-up for each.
@@ -58,14 +59,16 @@ pub struct DeviceServer {
     next_serial: u64,
     buffers: ReadBuffers,
     buffered_bytes: usize,
-    /// These three queues hold each connection at most once.
-    read_queue: VecDeque<ConnectionId>,
+    /// A readable connection is in the queue of its [`ReadKind`], and after a hang-up possibly in its earlier one too.
+    live_queue: VecDeque<ConnectionId>,
+    transition_queue: VecDeque<ConnectionId>,
+    /// Served newest first. In an overload, the oldest devices are about to give up, and would waste the work.
     key_exchange_queue: VecDeque<ConnectionId>,
     flush_queue: Vec<ConnectionId>,
     /// Each kind of timeout has one length, so its deadlines are in order.
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
     close_deadlines: VecDeque<(Instant, ConnectionId)>,
-    last_key_exchange_time: Instant,
+    last_churn_time: Instant,
     round_start: Instant,
     /// What the node has yet to be told.
     pub events: DeviceEvents,
@@ -99,12 +102,13 @@ impl DeviceServer {
             next_serial: 0,
             buffers: ReadBuffers::default(),
             buffered_bytes: 0,
-            read_queue: VecDeque::new(),
+            live_queue: VecDeque::new(),
+            transition_queue: VecDeque::new(),
             key_exchange_queue: VecDeque::new(),
             flush_queue: Vec::new(),
             handshake_deadlines: VecDeque::new(),
             close_deadlines: VecDeque::new(),
-            last_key_exchange_time: Instant::now(),
+            last_churn_time: Instant::now(),
             round_start: Instant::now(),
             events: Vec::new(),
         })
@@ -112,7 +116,8 @@ impl DeviceServer {
 
     /// When the next round must start, without a further event.
     pub fn deadline(&self) -> Option<Instant> {
-        if !(self.read_queue.is_empty() && self.key_exchange_queue.is_empty() && self.events.is_empty()) {
+        let queues = [&self.live_queue, &self.transition_queue, &self.key_exchange_queue];
+        if queues.iter().any(|queue| !queue.is_empty()) || !self.events.is_empty() {
             return Some(self.round_start);
         }
         let queues = [&self.handshake_deadlines, &self.close_deadlines];
@@ -121,19 +126,22 @@ impl DeviceServer {
 
     pub fn record_event(&mut self, event: &Event) {
         if let Some(slot) = self.slots.get_mut(event.token().0) {
+            let read_kind = slot.connection.read_kind();
             slot.connection.stream.record_event(event);
+            // A device that hangs up must not hold its socket at the bottom of the key exchange queue.
+            slot.is_read_queued &= slot.connection.read_kind() == read_kind;
             self.schedule_connection(event.token().0);
         }
     }
 
-    /// Gives each readable connection one read, in the order in which they became readable, and applies the timeouts.
+    /// Gives each live connection one read, in the order in which they became readable, and applies the timeouts.
     pub fn read(&mut self, now: Instant) {
         self.round_start = now;
-        let max_read_count = self.read_queue.len().min(MAX_ROUND_READ_COUNT);
+        let max_read_count = self.live_queue.len().min(MAX_ROUND_READ_COUNT);
         let (mut read_count, mut read_bytes) = (0, 0);
         while read_count < max_read_count
             && read_bytes < MAX_ROUND_READ_BYTES
-            && let Some(connection_id) = self.read_queue.pop_front()
+            && let Some(connection_id) = self.live_queue.pop_front()
         {
             read_count += 1;
             read_bytes += self.read_connection(connection_id);
@@ -186,11 +194,11 @@ impl DeviceServer {
         });
     }
 
-    /// Writes to each connection that has output, and then spends the round's time for key exchanges.
+    /// Writes to each connection that has output, and then spends the round's time for connections that start or end.
     pub fn flush(&mut self) {
         self.flush_connections();
-        if !self.key_exchange_queue.is_empty() {
-            self.run_key_exchanges();
+        if !self.transition_queue.is_empty() || !self.key_exchange_queue.is_empty() {
+            self.serve_churn();
         }
         if self.buffered_bytes > self.settings.max_buffered_bytes {
             self.evict_largest_connections();
@@ -211,30 +219,30 @@ impl DeviceServer {
         self.settings.counters.device_write_count.add(write_count);
     }
 
-    fn run_key_exchanges(&mut self) {
+    fn serve_churn(&mut self) {
         let start = Instant::now();
-        let end = start + (start - self.last_key_exchange_time).clamp(MIN_KEY_EXCHANGE_TIME, MAX_KEY_EXCHANGE_TIME);
-        self.last_key_exchange_time = start;
-        while self.last_key_exchange_time < end
-            && let Some(connection_id) = self.key_exchange_queue.pop_front()
+        let end = start + (start - self.last_churn_time).clamp(MIN_CHURN_TIME, MAX_CHURN_TIME);
+        self.last_churn_time = start;
+        while self.last_churn_time < end
+            && let Some(connection_id) =
+                self.transition_queue.pop_front().or_else(|| self.key_exchange_queue.pop_back())
         {
             self.read_connection(connection_id);
             self.settings.counters.device_read_count.add(1);
             self.flush_connections();
-            self.last_key_exchange_time = Instant::now();
+            self.last_churn_time = Instant::now();
         }
+        // An overload never reaches the oldest entries, whose connections end by `handshake_timeout` at the latest.
+        let has_ended =
+            |id: &mut ConnectionId| self.slots.get(get_slot_index(*id)).is_none_or(|slot| slot.connection.id != *id);
+        while self.key_exchange_queue.pop_front_if(has_ended).is_some() {}
     }
 
     fn read_connection(&mut self, connection_id: ConnectionId) -> usize {
         let mut read_bytes = 0;
         self.update_slot(connection_id, |slot, buffers, events| {
             slot.is_read_queued = false;
-            if slot.connection.is_upgrading() && slot.connection.stream.has_hung_up() {
-                // Work for devices that gave up would keep the queue long enough for the next ones to give up too.
-                slot.connection.abort(events);
-            } else {
-                read_bytes = slot.connection.read(buffers, events);
-            }
+            read_bytes = slot.connection.read(buffers, events);
         });
         read_bytes
     }
@@ -282,8 +290,11 @@ impl DeviceServer {
         slot.buffered_bytes = connection.buffered_bytes();
         self.buffered_bytes += slot.buffered_bytes;
         if connection.stream.is_readable() && !std::mem::replace(&mut slot.is_read_queued, true) {
-            let queue =
-                if connection.awaits_key_exchange() { &mut self.key_exchange_queue } else { &mut self.read_queue };
+            let queue = match connection.read_kind() {
+                ReadKind::Live => &mut self.live_queue,
+                ReadKind::Transition => &mut self.transition_queue,
+                ReadKind::KeyExchange => &mut self.key_exchange_queue,
+            };
             queue.push_back(connection.id);
         }
         if connection.needs_flush() && !std::mem::replace(&mut slot.is_flush_queued, true) {
