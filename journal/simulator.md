@@ -29,6 +29,7 @@ simulator was not optimized further.
 | 23,143 | A sign-up never completed | A peer missed the single message that a full disk had space again | Every level is repeated each second. With the bug restored, 8 of the regression test's 150 seeds fail |
 | 23,143 | That login timed out after 1.5 s seven times in a row | Each fast handshake undid the growth of the session's timeout | A timeout doubles the next one; a session test covers it |
 | 202,031 and 3 more of 30,000 | An epoch changed, although only one disk had been lost | A node was ready one WAL append before its recovery was durable. A power loss just then made it lost again while the others rebooted | A replica is current only once its condition is durable. With the bug restored, 3 of the regression test's 200 seeds fail |
+| 17,024, the only failure of the first 100,000 | Envelopes expired 0.6 s early, with every clock right | Delayed frames make peers' clocks look behind, and the median of the clocks dated the envelopes | The date is at least the leader's own clock. A leader whose clock is ahead thus expires late, until another leader corrects it. The seed is a test. A leader whose clock is behind and whose peers' frames are delayed can still expire early by that delay |
 | None | A claimed one-time key could be offered again | A new epoch resets the publication sequence, and a node retries requests from before it. Found while writing the rules for data loss, and reproduced in a shard test | A publication needs a login in the current epoch |
 
 ## Failures that were the simulator's

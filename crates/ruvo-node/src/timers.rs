@@ -60,7 +60,8 @@ impl Node {
             let mut clocks_ms: Vec<u64> = replica.nodes.iter().filter_map(read_clock).collect();
             let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
             if let Some(mut time) = AdvanceTime::from_clocks(&mut clocks_ms, replica.nodes.len(), retention_ms) {
-                time.latest_ms = time.latest_ms.saturating_add(CLOCK_MARGIN_MS);
+                // Delayed frames make the peers' clocks look behind. If the own clock is ahead, expiry is only late.
+                time.latest_ms = time.latest_ms.max(now.wall_time_ms).saturating_add(CLOCK_MARGIN_MS);
                 // Never through the submission queue, which may pass it to a later leader. It would then date
                 // envelopes that are younger than its time, and they would expire early.
                 let entry = LogEntry { commands: vec![Command { kind: Some(command::Kind::AdvanceTime(time)) }] };
