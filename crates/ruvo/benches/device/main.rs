@@ -18,6 +18,8 @@ use ruvo_cluster::{ClusterOptions, LocalCluster};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const TIMEOUT: Duration = Duration::from_secs(1_800);
+/// The rounds of syncs that complete any link.
+const LINK_ROUND_COUNT: usize = 5;
 
 #[derive(Parser)]
 struct Arguments {
@@ -82,6 +84,13 @@ fn main() -> Result<()> {
         let directory = link_device(&cluster, &reader, &format!("offline-{index}"))?;
         Client::open(&directory, TIMEOUT)?.sync(TIMEOUT)?;
         directories.push(directory);
+    }
+    // A device would otherwise answer the later devices' link requests with the backlog, during its catch-up.
+    for _ in 0..LINK_ROUND_COUNT {
+        reader.sync(TIMEOUT)?;
+        for directory in &directories {
+            Client::open(directory, TIMEOUT)?.sync(TIMEOUT)?;
+        }
     }
     traffic::generate_backlog(&cluster, &reader, arguments.operations)?;
     let expected = reader.list_conversations()?;
