@@ -60,3 +60,15 @@ Every membership operation evaluates all of the group's membership operations ag
 single adds, one more add costs 46 ms, all 5,000 in one batch 51 ms, a message 20 µs, and the first message after opening
 the store 31 ms. Creating those 5,000 one at a time took 221 s in total, so an app should add accounts in lists. An
 incremental evaluation would remove this, at the price of a second implementation of voiding.
+
+## A stale sync request costs a whole upload
+
+After answers were planned only once the earlier envelopes are applied (`device-review.md`), the benchmark's catch-up took
+17 to 22 s instead of 6. Its devices were linked one after another and then stayed offline, so each had the later ones'
+link requests at the head of its mailbox, with empty version vectors. It answered each with the entire backlog, which
+those devices also had in their own mailboxes. Before that fix the conversations were unknown when the answer was planned,
+which hid the cost.
+
+The benchmark now completes the links first, since it measures a catch-up. The waste remains in the product: an answer
+includes operations that arrived after its request. Limiting it to what was stored when it was planned should be safe,
+because later operations reach the requester's own mailbox, but needs care with tombstones and with forwarding.

@@ -51,3 +51,7 @@ client, the proxies or a check, as listed below. The machine's load average was 
   relay cannot recognize it. The client was fixed, and the check is unchanged.
 - A device that should have left after its first login missed that moment, and logged in again after a forced recovery had
   lost its new account. It now leaves after its first `Welcome`, even if the connection is already closed.
+
+Both changes to the checks were read by the author of the shard, who did not write them. The first is stricter than before
+in both directions. The second is narrower only for an epoch that ended, and its test shows that two confirmed sends with
+one sequence are still caught there.
