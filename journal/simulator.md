@@ -78,3 +78,9 @@ script while the code was changing, so a rerun gives other counts.
 `forget-vote` was missed at first. It needs a crash between two candidates' requests in one term. Restarts within 1 to
 20 ms, a fault point during elections and the check for two leaders were added together, and it is still rare. Real bugs
 were rarer than most injected ones, at about 1 in 10,000 seeds, so the tests' 200 seeds do not replace a long run.
+
+## Review of the changed checks
+
+The author of the shard, who did not write these changes, read their descriptions above and accepted them. A slow disk is
+a fault, so it should end with the others. A timeout from the last progress still fails a stuck seed, because the work
+after the faults is finite. The exception for duplicates is the limit of P2 that `docs/guarantees.md` states.
