@@ -72,3 +72,6 @@ which hid the cost.
 The benchmark now completes the links first, since it measures a catch-up. The waste remains in the product: an answer
 includes operations that arrived after its request. Limiting it to what was stored when it was planned should be safe,
 because later operations reach the requester's own mailbox, but needs care with tombstones and with forwarding.
+
+With the links completed, the catch-up took 8.1 to 8.3 s and 28 CPU seconds on the idle machine, and 6.6 to 9.3 s on three
+separate 8-core machines. So the guess that the earlier 6.2 s was inflated by other load was wrong.
