@@ -10,7 +10,7 @@ use ruvo_protocol::NodeId;
 
 use super::raft_adapter::{build_raft_message, to_raft_id};
 use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
-use super::{EntryReader, Replica};
+use super::{EntryReader, LEASE_TICKS, Replica};
 use crate::context::Context;
 use crate::message::{Append, AppendResponse, Body, HeartbeatResponse, LogEntry};
 use crate::{LogPosition, ProposeError};
@@ -32,6 +32,8 @@ pub(super) struct Leadership {
     /// The commit index at the previous tick.
     previous_commit_index: u64,
     transfer_ticks: u32,
+    /// The consecutive ticks in which no quorum answered.
+    isolated_ticks: usize,
     /// The consecutive ticks in which this node's WAL was overloaded.
     overloaded_ticks: u32,
 }
@@ -129,6 +131,14 @@ impl Replica {
             let transferee = self.raft.lead_transferee.take();
             let followers = leadership.followers.iter_mut().filter(|(node, _)| Some(to_raft_id(**node)) == transferee);
             followers.for_each(|(_, follower)| (follower.stable_ticks, follower.can_lead) = (0, false));
+        }
+        let heard_count = 1 + leadership.followers.values().filter(|follower| follower.silent_ticks <= 1).count();
+        let has_quorum = heard_count >= raft::majority(self.members.len());
+        leadership.isolated_ticks = if has_quorum { 0 } else { leadership.isolated_ticks + 1 };
+        // raft-rs checks once per lease, so it takes up to two to notice. Devices wait on this node until then.
+        if leadership.isolated_ticks >= LEASE_TICKS {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            return self.collect_raft_output(context);
         }
         self.replicated_index = self.raft.prs().iter().map(|(_, progress)| progress.matched).min().unwrap_or(0);
         self.raft.tick();
