@@ -19,3 +19,10 @@ cache misses; these machines have no hardware counters to confirm it.
 
 Not tried yet: fewer structures per connection between the node and the socket, decoding log entries without
 allocation, and a CPU budget for catch-up.
+
+## `peer.toml`
+
+The side-by-side run with Valkey and PostgreSQL did not complete: Ruvo's capacity search passed 54,000 operations/s for
+5 s, then failed all four of its 20 s runs (p99 192, 54, 60 and 72 ms at 54,000, 48,600, 40,500 and 29,701), and
+`compare.sh` stops at a failed case. The generators lagged by 3 to 5 ms in those runs. Minutes later the same binary had a
+p99 of 22 ms at 48,000, with a lag of 0.5 ms, so I suspect the host, but did not establish it.

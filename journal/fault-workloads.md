@@ -58,3 +58,23 @@ timeouts returned in run 2; the cause was not isolated, since the relay's thread
 `hot-accounts`, `large-groups`, `large-bodies`, `device-headers`, `idle-churn`, `slow-readers` and `expiry` ran only at
 an eighth of their rate or less, with 1,500 to 5,000 accounts, on 3 nodes and saturated cores, and had no violations.
 Their rates are estimates from the roofline. `steady-state.toml` has not run.
+
+## On an idle machine
+
+Commit c6f8fe5, with the generators on 26 cores. No run had a violation.
+
+| `failover.toml` | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Stall after a kill, ms | 342 | 716 | 292 |
+| Pause | 1,233 | 1,168 | 1,287 |
+| Partition of a zone | **2,246** | **2,081** | **2,229** |
+| Reboot of a zone | 707 | 688 | 617 |
+| Wiped; old; corrupt disk | 658; 551; 559 | 546; 434; 682 | 498; 609; 257 |
+| The wiped node is ready after, s | 10.7 | 9.6 | 9.5 |
+| Seconds with a p99 above 100 ms between its restart and then | 2 (169 and 108 ms) | 0 | 0 |
+
+The partition missed its 2 s in every run. raft-rs checks a leader's quorum once per lease, so an isolated leader stepped
+down after one to two leases, and its devices were redirected only 400 ms after that. The leader now counts the ticks
+without a quorum itself, and steps down after one lease. With only that fault, one run each: 2,291 ms before and 1,543 ms
+after.
+The whole workload then stalled for 1,441 ms at the partition (one run; `docs/performance.md` has the rest).
