@@ -61,7 +61,10 @@ impl LocalRelay {
         }
         let mut cluster_options = ClusterOptions::new(&options.binary_path);
         cluster_options.node_count = node_count;
-        cluster_options.node_cpus = vec![cpus.cpus().to_vec(); node_count];
+        cluster_options.node_cpus = match cpus.cpus() {
+            cpus if cpus.len() == node_count => cpus.iter().map(|&cpu| vec![cpu]).collect(),
+            cpus => vec![cpus.to_vec(); node_count],
+        };
         let reusable_token_lifetime = cluster_options.spec.reusable_token_lifetime;
         cluster_options.spec = ClusterSpec { retention: workload.retention(), reusable_token_lifetime, ..spec.clone() };
         cluster_options.has_partition_proxies =
