@@ -31,6 +31,7 @@ mod job;
 mod local_disk;
 mod metadata;
 mod options;
+mod prefetch;
 mod simulation;
 mod storage;
 mod store;
@@ -40,6 +41,7 @@ pub use error::StorageError;
 pub use file_system::{DiskSpace, read_disk_space};
 pub use job::{Job, JobQueue};
 pub use options::{StorageOptions, ValuePlacement};
+pub use prefetch::prefetch;
 pub use simulation::{DiskImage, SimulatedDisk};
 pub use storage::{DiskCondition, Storage};
 pub use store::{
