@@ -1,6 +1,6 @@
 //! What an operator can inspect.
 
-use ruvo_protocol::{AccountId, DeviceIndex, NodeId, ShardId};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId, ShardId};
 use ruvo_replication::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,10 @@ pub struct MailboxStatus {
     pub trimmed_sequence: u64,
     /// The sequence of the last envelope.
     pub last_sequence: u64,
+    /// The unacknowledged envelopes that have expired. The device gets `ResyncRequired` for them.
+    pub expired_count: u64,
+    /// The unacknowledged envelopes that can still be delivered.
+    pub waiting_count: u64,
     /// The sequence of the device's last accepted send.
     pub accepted_send_sequence: u64,
     /// Its accepted sends that wait for other shards.
@@ -119,13 +123,21 @@ impl Node {
             device_index: device.index,
             trimmed_sequence: device.mailbox.trimmed_sequence(),
             last_sequence: device.mailbox.last_sequence(),
+            expired_count: 0,
+            waiting_count: device.mailbox.last_sequence() - device.mailbox.trimmed_sequence(),
             accepted_send_sequence: device.sends.accepted_sequence,
             pending_send_count: device.sends.pending_sequences.len(),
         });
-        Ok(Some(AccountStatus {
+        let mut status = AccountStatus {
             shard_id,
             device_list_version: account.device_list_version(),
             mailboxes: mailboxes.collect(),
-        }))
+        };
+        for mailbox in &mut status.mailboxes {
+            let device = DeviceAddress { account_id, device_index: mailbox.device_index };
+            mailbox.expired_count = replica.shard.count_expired_envelopes(device)?;
+            mailbox.waiting_count -= mailbox.expired_count;
+        }
+        Ok(Some(status))
     }
 }

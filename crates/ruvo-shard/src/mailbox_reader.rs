@@ -77,14 +77,7 @@ impl Shard {
             None => mailbox.created_epoch() == epoch,
         };
         let delivered_sequence = cursor.map_or(0, |cursor| cursor.sequence);
-        let reader = MailboxReader {
-            device,
-            cluster_id,
-            delivered_sequence,
-            gap: None,
-            listed_addresses: SmallVec::new(),
-            newest_listed_sequence: 0,
-        };
+        let reader = MailboxReader::new(device, cluster_id, delivered_sequence);
         let reason = if !is_current_epoch {
             ResyncReason::EpochChanged
         } else if delivered_sequence > mailbox.last_sequence() {
@@ -137,6 +130,23 @@ impl Shard {
         })
     }
 
+    /// Returns the number of unacknowledged envelopes of the active `device` that have expired. It blocks to read the
+    /// chunks through the first retained envelope.
+    pub fn count_expired_envelopes(&mut self, device: DeviceAddress) -> Result<u64, StorageError> {
+        let trimmed_sequence = load_mailbox(&mut self.accounts, device)?.trimmed_sequence();
+        let mut reader = MailboxReader::new(device, ClusterId([0; 16]), trimmed_sequence);
+        let mut page = None;
+        loop {
+            match self.read_mailbox(&mut reader, page.take(), |_| false)? {
+                ReadStatus::PageRequired => page = Some(self.prepare_page_read(&reader, 1).run()?),
+                ReadStatus::Resync(resync) => {
+                    return Ok(resync.resume_cursor.map_or(0, |cursor| cursor.sequence - trimmed_sequence));
+                }
+                ReadStatus::Drained | ReadStatus::Declined => return Ok(0),
+            }
+        }
+    }
+
     /// Prepares to read the chunks after the reader's position, ending with the one that reaches `max_bytes`.
     pub fn prepare_page_read(&self, reader: &MailboxReader, max_bytes: usize) -> PageRead {
         PageRead { state: self.state.clone(), device: reader.device, first_sequence: reader.next_sequence(), max_bytes }
@@ -149,6 +159,11 @@ fn load_mailbox(accounts: &mut AccountCache, address: DeviceAddress) -> Result<&
 }
 
 impl MailboxReader {
+    fn new(device: DeviceAddress, cluster_id: ClusterId, delivered_sequence: u64) -> Self {
+        let listed_addresses = SmallVec::new();
+        Self { device, cluster_id, delivered_sequence, gap: None, listed_addresses, newest_listed_sequence: 0 }
+    }
+
     /// The last sequence that was delivered, or at which the reader started.
     pub fn delivered_sequence(&self) -> u64 {
         self.delivered_sequence

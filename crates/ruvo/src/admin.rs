@@ -183,13 +183,15 @@ fn print_mailboxes(administrator: &Administrator, account_id: AccountId, output:
     output.print_result(&account, || {
         let mut lines = vec![
             format!("shard {}, device list version {}", account.shard_id, account.device_list_version),
-            format_row(&json!(["device", "trimmed", "last", "accepted_sends", "pending_sends"])),
+            format_row(&json!(["device", "trimmed", "last", "expired", "waiting", "accepted_sends", "pending_sends"])),
         ];
         lines.extend(account.mailboxes.iter().map(|mailbox| {
             format_row(&json!([
                 mailbox.device_index,
                 mailbox.trimmed_sequence,
                 mailbox.last_sequence,
+                mailbox.expired_count,
+                mailbox.waiting_count,
                 mailbox.accepted_send_sequence,
                 mailbox.pending_send_count,
             ]))

@@ -130,6 +130,8 @@ fn check_random_history(seed: u64) {
 
         let cursor = rng.random_range(trimmed_sequence.saturating_sub(1)..=model.len() as u64);
         let expired_count = model.partition_point(|envelope| envelope.2.is_some_and(|at| at + RETENTION_MS <= time_ms));
+        let expected_count = (expired_count as u64).saturating_sub(trimmed_sequence);
+        assert_eq!(shard.shard.count_expired_envelopes(recipient.device).unwrap(), expected_count, "seed {seed}");
         match shard.read_bodies(&recipient, cursor) {
             Ok(bodies) => {
                 assert!(cursor >= trimmed_sequence.max(expired_count as u64), "seed {seed}: a silent gap");
