@@ -1,5 +1,6 @@
 //! Device connections: their state, the dispatch of their messages, and how they end.
 
+use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -20,12 +21,16 @@ use crate::timers::LOGIN_TIMEOUT;
 
 /// The messages that wait for one connection's next frame. A device that provokes more is disconnected.
 const MAX_QUEUED_MESSAGE_COUNT: usize = 1_024;
+/// A round writes to this many recipients of large groups, or to as many as other connections if that is more.
+const MIN_BULK_WRITES_PER_ROUND: usize = 32;
 
 /// All device connections, and those with something to write.
 #[derive(Default)]
 pub struct Connections {
     pub by_id: HashMap<ConnectionId, Box<Connection>>,
-    pub scheduled_ids: Vec<ConnectionId>,
+    scheduled_ids: Vec<ConnectionId>,
+    /// The recipients of operations to large groups. Writing to all in one round would delay every other conversation.
+    bulk_ids: VecDeque<ConnectionId>,
 }
 
 pub struct Connection {
@@ -33,6 +38,7 @@ pub struct Connection {
     /// Messages for the next frame, other than `SendAck` and delivery, which are built from the shard's state.
     messages: Vec<server_message::Kind>,
     is_scheduled: bool,
+    is_bulk_scheduled: bool,
     /// The socket's buffer is full, so nothing is delivered.
     pub is_blocked: bool,
     pub pending_request_count: usize,
@@ -116,6 +122,29 @@ impl Connections {
         Some(connection)
     }
 
+    /// Like [`Self::schedule_write`], but the write may wait for several rounds.
+    pub fn schedule_bulk_write(&mut self, connection_id: ConnectionId) {
+        if let Some(connection) = self.by_id.get_mut(&connection_id)
+            && !std::mem::replace(&mut connection.is_bulk_scheduled, true)
+        {
+            self.bulk_ids.push_back(connection_id);
+        }
+    }
+
+    pub fn has_scheduled_writes(&self) -> bool {
+        !self.scheduled_ids.is_empty() || !self.bulk_ids.is_empty()
+    }
+
+    /// Schedules this round's share of the bulk writes.
+    fn promote_bulk_writes(&mut self) {
+        for _ in 0..self.scheduled_ids.len().max(MIN_BULK_WRITES_PER_ROUND) {
+            let Some(connection_id) = self.bulk_ids.pop_front() else { break };
+            if let Some(connection) = self.schedule_write(connection_id) {
+                connection.is_bulk_scheduled = false;
+            }
+        }
+    }
+
     pub fn queue_message(&mut self, connection_id: ConnectionId, message: server_message::Kind) {
         if let Some(connection) = self.schedule_write(connection_id) {
             connection.messages.push(message);
@@ -140,6 +169,7 @@ impl Node {
             state: ConnectionState::Challenged { nonce },
             messages: Vec::new(),
             is_scheduled: false,
+            is_bulk_scheduled: false,
             is_blocked: false,
             pending_request_count: 0,
             last_frame_at: now.instant,
@@ -229,6 +259,7 @@ impl Node {
 
     /// Writes one frame to each scheduled connection.
     pub(crate) fn write_scheduled_connections(&mut self) -> Result<(), StorageError> {
+        self.connections.promote_bulk_writes();
         for connection_id in std::mem::take(&mut self.connections.scheduled_ids) {
             let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { continue };
             connection.is_scheduled = false;

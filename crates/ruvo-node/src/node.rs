@@ -164,7 +164,7 @@ impl Node {
 
     /// Returns when the next round is due without input. It is in the past while bounded work remains.
     pub fn poll_timeout(&self) -> Instant {
-        let has_work = !self.connections.scheduled_ids.is_empty()
+        let has_work = self.connections.has_scheduled_writes()
             || !self.checked_logins.is_empty()
             || !self.output.local_messages.is_empty()
             || self.replicas.values().any(|replica| replica.read_checks.can_start_check());

@@ -159,9 +159,13 @@ impl Node {
         }
         for event in events.drain(..) {
             match event {
-                ShardEvent::MailboxesExtended { account_id } => {
+                ShardEvent::MailboxesExtended { account_id, is_bulk } => {
                     for &(_, connection_id) in self.replicas[&shard_id].devices.get(&account_id).into_iter().flatten() {
-                        self.connections.schedule_write(connection_id);
+                        if is_bulk {
+                            self.connections.schedule_bulk_write(connection_id);
+                        } else {
+                            self.connections.schedule_write(connection_id);
+                        }
                     }
                 }
                 ShardEvent::DevicesChanged { account_id } => self.check_account_connections(shard_id, account_id)?,

@@ -22,6 +22,9 @@ const MAX_OUTBOX_BYTES: u64 = 32 << 20;
 /// A send is refused while its device has not confirmed this many recipients' results.
 const MAX_UNCONFIRMED_RESULT_COUNT: usize = 4 * MAX_RECIPIENT_COUNT;
 
+/// An operation with this many recipients in one shard is delivered after those of smaller conversations.
+const MIN_BULK_RECIPIENT_COUNT: usize = 48;
+
 /// Builds the command for `send`. A send that breaks a limit becomes a permanent refusal without content.
 pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
     let refusal = normalize_send(&mut send).err();
@@ -148,6 +151,7 @@ impl Shard {
         if recipients.is_empty() {
             return Ok(results);
         }
+        let is_bulk = recipients.len() >= MIN_BULK_RECIPIENT_COUNT;
         let period = self.retention.assign_period();
         let address = self.envelope_log.append_operation(operation, period);
         let logged = LoggedOperation { address, period, credit_bytes: operation.credit_bytes() };
@@ -158,7 +162,7 @@ impl Shard {
             let sender_index = (account_id.0 == operation.sender_account_id).then_some(operation.sender_device_index);
             let log = &mut self.envelope_log;
             if account.is_some_and(|account| account.append_operation(log, logged, recipient, sender_index)) {
-                self.events.push(ShardEvent::MailboxesExtended { account_id });
+                self.events.push(ShardEvent::MailboxesExtended { account_id, is_bulk });
             }
         }
         Ok(results)

@@ -56,8 +56,8 @@ pub struct ShardOptions {
 #[derive(Debug, PartialEq)]
 #[allow(missing_docs)]
 pub enum ShardEvent {
-    /// Some mailboxes of the account have a new envelope.
-    MailboxesExtended { account_id: AccountId },
+    /// Some mailboxes of the account have a new envelope. `is_bulk` if the operation has many recipients in this shard.
+    MailboxesExtended { account_id: AccountId, is_bulk: bool },
     /// The account's device list, or the incarnation of one of its devices, changed.
     DevicesChanged { account_id: AccountId },
     /// The send consumed its sequence.
