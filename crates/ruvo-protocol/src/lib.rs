@@ -1,5 +1,6 @@
 //! What devices and the relay share: wire messages, identifiers, limits, and the signatures that both verify.
 
+mod address;
 mod client_config;
 mod device_list;
 mod error;
@@ -9,6 +10,7 @@ pub mod limits;
 mod signatures;
 mod time;
 
+pub use address::{build_node_name, format_proxied_address, parse_device_address, parse_node_name};
 pub use client_config::ClientConfig;
 pub use device_list::{Device, DeviceList, DeviceListError};
 pub use frame::decode_client_frame;

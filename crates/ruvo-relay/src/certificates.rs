@@ -11,6 +11,7 @@ use rcgen::{
     PKCS_ECDSA_P256_SHA256,
 };
 use ruvo_protocol::NodeId;
+pub(crate) use ruvo_protocol::build_node_name;
 
 /// Issues the certificates of one cluster.
 pub struct CertificateAuthority {
@@ -114,11 +115,6 @@ fn create_file(path: &Path, text: &str, mode: u32) -> Result<(), CertificateErro
     let file = std::fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
     file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
         .map_err(|source| CertificateError::Create { path: path.to_owned(), source })
-}
-
-/// Returns the name that only the certificate of `node_id` carries.
-pub(crate) fn build_node_name(node_id: NodeId, server_name: &str) -> String {
-    format!("node-{node_id}.{server_name}")
 }
 
 /// Returns the name that only admin certificates carry.

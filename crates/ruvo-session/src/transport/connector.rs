@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use ruvo_protocol::limits::MAX_FRAME_BYTES;
-use ruvo_protocol::{ClientConfig, WEBSOCKET_PATH};
+use ruvo_protocol::{ClientConfig, WEBSOCKET_PATH, build_node_name, parse_device_address};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -74,26 +74,33 @@ impl Connector {
         Self { local_address: Some(local_address), ..self }
     }
 
-    /// Connects to the node at `address`, which is `host:port`. It has no timeout of its own.
+    /// Connects to the node at `address`, which is `host:port` or `node-<node_id>@host:port`. It has no timeout of its
+    /// own.
     pub async fn connect(&self, address: &str) -> Result<Connection, TransportError> {
+        let (node_id, endpoint) = parse_device_address(address);
+        let name = match node_id.map(|node_id| build_node_name(node_id, &self.server_name.to_str())) {
+            Some(name) => ServerName::try_from(name.clone())
+                .map_err(|_| TransportError::InvalidServerName { server_name: name })?,
+            None => ServerName::clone(&self.server_name),
+        };
         let stream = self
-            .connect_tls(address)
+            .connect_tls(endpoint, name)
             .await
             .map_err(|cause| TransportError::Connect { address: address.to_owned(), cause })?;
         let config = build_websocket_config();
-        tokio_tungstenite::client_async_with_config(format!("wss://{address}{WEBSOCKET_PATH}"), stream, Some(config))
+        tokio_tungstenite::client_async_with_config(format!("wss://{endpoint}{WEBSOCKET_PATH}"), stream, Some(config))
             .await
             .map(|(connection, _)| connection)
             .map_err(|cause| TransportError::Upgrade { address: address.to_owned(), cause: Box::new(cause) })
     }
 
-    async fn connect_tls(&self, address: &str) -> io::Result<TlsStream<TcpStream>> {
+    async fn connect_tls(&self, address: &str, name: ServerName<'static>) -> io::Result<TlsStream<TcpStream>> {
         let stream = match self.local_address {
             Some(local_address) => connect_from(local_address, address).await?,
             None => TcpStream::connect(address).await?,
         };
         stream.set_nodelay(true)?;
-        self.tls.connect(ServerName::clone(&self.server_name), stream).await
+        self.tls.connect(name, stream).await
     }
 }
 
