@@ -42,6 +42,12 @@ pub struct NodeOptions {
     /// The free disk space below which the node's shards refuse sends, or a fifth of the disk if that is less. Below
     /// half of it, they also refuse forwards.
     pub min_free_disk_bytes: u64,
+    /// A node that shuts down redirects 1,000 devices per second, or more if that would take longer than this.
+    #[serde(with = "humantime_serde")]
+    pub max_drain_duration: Duration,
+    /// The `host:port` through which devices reach all nodes, if they cannot reach the nodes' own addresses.
+    #[serde(skip)]
+    pub load_balancer_address: Option<String>,
     /// Raft's timeouts and limits.
     #[serde(skip)]
     pub replication: ruvo_replication::Options,
@@ -58,6 +64,8 @@ impl Default for NodeOptions {
             page_bytes: 128 << 10,
             send_burst_count: 4_096,
             min_free_disk_bytes: 2 << 30,
+            max_drain_duration: Duration::from_secs(30),
+            load_balancer_address: None,
             replication: ruvo_replication::Options::default(),
         }
     }

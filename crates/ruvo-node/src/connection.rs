@@ -96,7 +96,7 @@ pub fn build_origin(device: DeviceAddress, incarnation: u64) -> Origin {
 }
 
 impl Connection {
-    fn get_shard_id(&self) -> Option<ShardId> {
+    pub fn get_shard_id(&self) -> Option<ShardId> {
         match &self.state {
             ConnectionState::Challenged { .. } => None,
             ConnectionState::LoggingIn(login) => Some(login.shard_id),
@@ -253,7 +253,10 @@ impl Node {
         node_ids
             .iter()
             .filter_map(|&id| self.cluster_map.find_node(id))
-            .map(|node| node.device_address.clone())
+            .map(|node| match &self.options.load_balancer_address {
+                Some(address) => ruvo_protocol::format_proxied_address(node.node_id, address),
+                None => node.device_address.clone(),
+            })
             .collect()
     }
 

@@ -24,6 +24,7 @@ mod replicas;
 mod requests;
 mod router;
 mod sends;
+mod shutdown;
 mod status;
 mod submissions;
 mod timers;

@@ -20,6 +20,7 @@ use crate::peer_wire::DiskLevel;
 use crate::replicas::Replica;
 use crate::requests::Requests;
 use crate::router::Router;
+use crate::shutdown::Drain;
 use crate::status::Counters;
 use crate::submissions::Submissions;
 use crate::timers::{IDLE_SWEEP_INTERVAL, TICK_INTERVAL};
@@ -40,6 +41,7 @@ pub struct Node {
     /// The first error outside `flush`, which the next `flush` returns.
     pub(crate) failure: Option<StorageError>,
     pub(crate) is_shutting_down: bool,
+    pub(crate) drain: Option<Drain>,
     next_tick_at: Instant,
 
     pub(crate) replication: Replication,
@@ -98,6 +100,7 @@ impl Node {
             counters: Counters::default(),
             failure: None,
             is_shutting_down: false,
+            drain: None,
             next_tick_at: now.instant,
             replication,
             replicas: BTreeMap::new(),
@@ -124,12 +127,6 @@ impl Node {
     /// Returns the nodes that share a shard with this one. The runtime keeps connections to them open.
     pub fn list_replication_peers(&self) -> Vec<NodeId> {
         self.replication.list_peers().collect()
-    }
-
-    /// Hands over leadership and redirects new logins. The process may exit once the status has no leaders.
-    pub fn begin_shutdown(&mut self) {
-        self.is_shutting_down = true;
-        self.replication.begin_shutdown();
     }
 
     /// Ends the wait of a shard that cannot recover safely, at the risk of losing acknowledged operations.

@@ -34,6 +34,7 @@ impl Node {
         self.redirect_from_unavailable_replicas();
         self.submit_time_entries();
         self.close_expired_connections();
+        self.advance_shutdown();
     }
 
     fn redirect_from_unavailable_replicas(&mut self) {

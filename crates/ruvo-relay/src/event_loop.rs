@@ -40,14 +40,12 @@ impl EventLoop {
         loop {
             self.node.flush(now)?;
             self.execute_effects();
-            if self
-                .shutdown_deadline
-                .is_some_and(|deadline| deadline <= now.instant || self.node.status().leader_count == 0)
-            {
+            let handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
+            if self.node.is_drained() || handover_deadline.is_some_and(|deadline| deadline <= now.instant) {
                 return Ok(());
             }
             let node_deadline = self.node.poll_timeout();
-            let deadline = self.shutdown_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
+            let deadline = handover_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
             self.transport.receive(Some(deadline), &mut events).map_err(RelayError::Runtime)?;
             now = Now::read_system_clocks();
             self.handle_inputs(&mut events, now);

@@ -1,0 +1,53 @@
+//! A graceful shutdown: the node hands over its leaderships, and then redirects its devices at a limited rate.
+//!
+//! Closing all connections at once would make the other replicas queue their logins for seconds.
+
+use crate::effect::ConnectionId;
+use crate::node::Node;
+use crate::timers::TICK_INTERVAL;
+
+/// 1,000 per second, which take a sixth of a core on each of two other replicas.
+const MIN_REDIRECTS_PER_TICK: usize = 50;
+
+/// The connections that a node still has to redirect before it exits.
+pub struct Drain {
+    connection_ids: Vec<ConnectionId>,
+    redirects_per_tick: usize,
+}
+
+impl Node {
+    /// Hands over leadership, and redirects new logins and then the connected devices.
+    pub fn begin_shutdown(&mut self) {
+        self.is_shutting_down = true;
+        self.replication.begin_shutdown();
+    }
+
+    /// Whether the node has handed over its leaderships, and is redirecting its devices or has done so.
+    pub fn is_draining(&self) -> bool {
+        self.drain.is_some()
+    }
+
+    /// Whether the process can exit without any device noticing.
+    pub fn is_drained(&self) -> bool {
+        self.drain.as_ref().is_some_and(|drain| drain.connection_ids.is_empty())
+    }
+
+    pub(crate) fn advance_shutdown(&mut self) {
+        if !self.is_shutting_down || (self.drain.is_none() && self.replicas.values().any(|replica| replica.is_leader)) {
+            return;
+        }
+        let mut drain = self.drain.take().unwrap_or_else(|| {
+            let connection_ids = self.connections.find_all(|connection| connection.get_shard_id().is_some());
+            let tick_count = self.options.max_drain_duration.div_duration_f64(TICK_INTERVAL) as usize;
+            let redirects_per_tick = connection_ids.len().div_ceil(tick_count.max(1)).max(MIN_REDIRECTS_PER_TICK);
+            Drain { connection_ids, redirects_per_tick }
+        });
+        let remaining_count = drain.connection_ids.len().saturating_sub(drain.redirects_per_tick);
+        for connection_id in drain.connection_ids.drain(remaining_count..) {
+            if let Some(shard_id) = self.connections.by_id.get(&connection_id).and_then(|it| it.get_shard_id()) {
+                self.redirect_connection(connection_id, shard_id, true);
+            }
+        }
+        self.drain = Some(drain);
+    }
+}
