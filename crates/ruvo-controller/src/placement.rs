@@ -11,16 +11,18 @@ pub const REPLICA_COUNT: usize = 3;
 
 /// Divides the hash space into `shards_per_node` equal shards per node, each with that node as its preferred leader.
 ///
-/// Nodes are arranged in a ring that alternates zones. A shard's replicas are its leader and the next nodes in other
-/// zones, so a node replicates with a few neighbors only, whatever the size of the cluster.
+/// Nodes are arranged in a ring that alternates zones. A shard's replicas are its leader and the next or the previous
+/// nodes in other zones, so a node replicates with a few neighbors only, whatever the size of the cluster.
 pub fn plan_shards(nodes: &[NodeInfo], shards_per_node: usize) -> Vec<ShardInfo> {
     let ring = interleave_zones(nodes);
     let shard_count = ring.len() * shards_per_node;
     (0..shard_count)
         .map(|index| {
-            let mut replicas = select_replicas(&ring, index % ring.len());
-            // Alternating the followers spreads a failed node's shards over both of them.
-            if (index / ring.len()) % 2 == 1 {
+            let (turn, leader_index) = (index / ring.len(), index % ring.len());
+            // Alternating the direction spreads a failed node's devices over all four of its peers, and its
+            // leaderships over two of them. Both directions give the same copysets.
+            let mut replicas = select_replicas(&ring, leader_index, turn % 2 == 1);
+            if turn / 2 % 2 == 1 {
                 replicas[1..].reverse();
             }
             let first_hash = (((index as u128) << 64) / shard_count as u128) as u64;
@@ -43,8 +45,11 @@ fn interleave_zones(nodes: &[NodeInfo]) -> Vec<&NodeInfo> {
     ranked_nodes.into_iter().map(|(_, node)| node).collect()
 }
 
-fn select_replicas(ring: &[&NodeInfo], leader_index: usize) -> Vec<NodeId> {
+fn select_replicas(ring: &[&NodeInfo], leader_index: usize, is_reversed: bool) -> Vec<NodeId> {
     let mut candidates: Vec<_> = ring[leader_index..].iter().chain(&ring[..leader_index]).collect();
+    if is_reversed {
+        candidates[1..].reverse();
+    }
     let mut replicas: Vec<&NodeInfo> = Vec::new();
     while replicas.len() < REPLICA_COUNT && !candidates.is_empty() {
         let is_in_new_zone = |node: &&&NodeInfo| replicas.iter().all(|replica| replica.zone != node.zone);
@@ -90,6 +95,21 @@ mod tests {
                 assert_eq!(map.shards.iter().filter(|shard| shard.replicas[0] == node.node_id).count(), 2);
             }
         }
+    }
+
+    #[test]
+    fn shards_of_one_leader_use_all_of_its_peers_as_followers() {
+        let map = plan_cluster(30, 3);
+        let list_peers = |is_selected: fn(&ShardInfo) -> bool| -> BTreeSet<u32> {
+            map.shards
+                .iter()
+                .filter(|shard| is_selected(shard))
+                .flat_map(|shard| &shard.replicas)
+                .map(|id| id.0)
+                .collect()
+        };
+        assert_eq!(list_peers(|shard| shard.replicas[0] == NodeId(9)), (7..=11).collect());
+        assert_eq!(list_peers(|shard| shard.replicas.contains(&NodeId(9))), (7..=11).collect());
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::HashMap;
 use rand::RngExt;
+use rand::seq::SliceRandom;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, Redirect, server_message};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, PROTOCOL_VERSION, ShardId};
@@ -233,7 +234,7 @@ impl Node {
 
     /// Sends the device to the shard's replicas: the leader first, and this node last unless it is the leader.
     pub(crate) fn redirect_connection(&mut self, connection_id: ConnectionId, shard_id: ShardId, avoids_self: bool) {
-        let mut replicas = self.router.list_replicas(shard_id);
+        let mut replicas = self.order_replicas(shard_id);
         replicas.sort_by_key(|&node_id| avoids_self && node_id == self.node_id);
         let addresses = self.list_device_addresses(&replicas);
         self.close_connection(connection_id, server_message::Kind::Redirect(Redirect { addresses }));
@@ -247,6 +248,15 @@ impl Node {
         for connection_id in self.connections.find_all(|connection| connection.get_shard_id() == Some(shard_id)) {
             self.redirect_connection(connection_id, shard_id, avoids_self);
         }
+    }
+
+    /// Returns the shard's replicas in the order for one device to try. The leader is first. The others are shuffled, so
+    /// that a failed node's devices spread over all of them.
+    pub(crate) fn order_replicas(&mut self, shard_id: ShardId) -> Vec<NodeId> {
+        let mut replicas = self.router.list_replicas(shard_id);
+        let leader_count = usize::from(self.router.get_leader(shard_id).is_some());
+        replicas[leader_count..].shuffle(&mut self.rng);
+        replicas
     }
 
     pub(crate) fn list_device_addresses(&self, node_ids: &[NodeId]) -> Vec<String> {

@@ -16,6 +16,7 @@ mod disk;
 mod effect;
 mod forwarding;
 mod login;
+mod migration;
 mod node;
 mod output;
 mod peers;

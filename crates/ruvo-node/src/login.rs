@@ -154,7 +154,8 @@ impl Node {
             sends: SendTracker::new(welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence)),
             delivery: Delivery::default(),
         });
-        welcome.replica_addresses = self.list_device_addresses(&self.router.list_replicas(shard_id));
+        let replicas = self.order_replicas(shard_id);
+        welcome.replica_addresses = self.list_device_addresses(&replicas);
         self.connections.queue_message(connection_id, server_message::Kind::Welcome(welcome));
         self.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
         self.counters.login_count += 1;

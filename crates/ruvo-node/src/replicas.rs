@@ -15,6 +15,7 @@ use crate::admission::SendLoad;
 use crate::checkpoints::CheckpointState;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
 use crate::forwarding::Streams;
+use crate::migration::Migration;
 use crate::node::Node;
 use crate::peer_wire::peer_message;
 use crate::read_checks::ReadChecks;
@@ -31,6 +32,7 @@ pub struct Replica {
     pub unavailable_since: Option<Instant>,
     /// The logged-in devices, without recovery logins.
     pub devices: HashMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>>,
+    pub migration: Migration,
     pub send_load: SendLoad,
     pub streams: Streams,
     pub read_checks: ReadChecks,
@@ -120,6 +122,7 @@ impl Node {
             is_leader: false,
             unavailable_since: Some(now),
             devices: HashMap::default(),
+            migration: Migration::default(),
             send_load: SendLoad::new(self.options.send_burst_count, now),
             streams: Streams::new(),
             read_checks,

@@ -34,6 +34,8 @@ pub struct NodeStatus {
 pub struct Counters {
     /// Completed logins.
     pub login_count: u64,
+    /// Connections that a follower redirected to a leader that had returned.
+    pub migrated_connection_count: u64,
     /// Sends that consumed their sequence.
     pub accepted_send_count: u64,
     /// Retryable refusals of sends.

@@ -32,6 +32,7 @@ impl Node {
         self.check_streams();
         self.check_requests();
         self.redirect_from_unavailable_replicas();
+        self.advance_migrations();
         self.submit_time_entries();
         self.close_expired_connections();
         self.advance_shutdown();

@@ -24,7 +24,7 @@ impl SessionConfig {
     }
 }
 
-/// Limits and timeouts. The three failure timeouts are minimums: they grow while the relay is slow to answer.
+/// Limits and timeouts. The failure timeouts are minimums: they grow while the relay is slow to answer.
 #[derive(Clone, Debug)]
 pub struct SessionOptions {
     /// How many bytes the relay may deliver beyond those that the caller has stored.
@@ -40,6 +40,9 @@ pub struct SessionOptions {
     pub pong_timeout: Duration,
     /// The failure timeout from the start of a connection to `Challenge`.
     pub connect_timeout: Duration,
+    /// Replaces `connect_timeout` from the loss of an established connection until the next one. The other replicas are
+    /// then alive but have all of the failed node's devices in their queues, and a retry would only lengthen those.
+    pub failover_connect_timeout: Duration,
     /// The failure timeout from `Login` to `Welcome`.
     pub login_timeout: Duration,
     /// How long a node may answer only pings while a send, request or check is outstanding.
@@ -57,6 +60,7 @@ impl Default for SessionOptions {
             keepalive_interval: Duration::from_secs(55),
             pong_timeout: Duration::from_millis(600),
             connect_timeout: Duration::from_millis(500),
+            failover_connect_timeout: Duration::from_secs(3),
             login_timeout: Duration::from_millis(1_500),
             stall_timeout: Duration::from_secs(20),
             max_backoff: Duration::from_secs(4),

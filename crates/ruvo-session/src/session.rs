@@ -35,6 +35,8 @@ pub struct Session {
     redirect_count: u32,
     /// The same since the last connection that lasted, so that one that fails right after `Welcome` also backs off.
     failure_count: u32,
+    /// Whether an established connection has failed and has no successor yet.
+    is_failing_over: bool,
     backoff: Backoff,
     detector: FailureDetector,
     /// The relay's wall clock in Unix milliseconds, and when it was received.
@@ -93,6 +95,7 @@ impl Session {
             addresses: AddressSelector::new(rng.random::<u32>() as usize),
             redirect_count: 0,
             failure_count: 0,
+            is_failing_over: false,
             backoff: Backoff { rng, max_delay: config.options.max_backoff },
             detector: FailureDetector::new(now),
             relay_time: None,
@@ -117,6 +120,7 @@ impl Session {
             self.addresses.restart_at_current();
             self.failure_count = 0;
         }
+        self.is_failing_over = false;
         if !self.is_stopped() {
             self.leave_connection(State::Offline);
         }

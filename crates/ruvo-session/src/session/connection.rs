@@ -94,7 +94,9 @@ impl Session {
             self.handle_failure(StopReason::NoAddresses.into(), now);
             return None;
         };
-        let timeout = self.detector.scale_timeout(self.config.options.connect_timeout);
+        let options = &self.config.options;
+        let min_timeout = if self.is_failing_over { options.failover_connect_timeout } else { options.connect_timeout };
+        let timeout = self.detector.scale_timeout(min_timeout);
         self.state = State::AwaitingChallenge(Timer { start: now, timeout });
         Some(Action::Connect(address))
     }
@@ -136,6 +138,7 @@ impl Session {
             }
             Failure::Reconnect(reason) => {
                 let connect_at = now + self.draw_reconnect_delay(&reason, now);
+                self.is_failing_over |= self.is_established();
                 self.leave_connection(State::BackingOff { connect_at });
                 self.redirect_count = self.redirect_count.saturating_add(1);
                 self.failure_count = self.failure_count.saturating_add(1);
@@ -275,7 +278,7 @@ impl Session {
     }
 
     fn enter_established_state(&mut self, epoch: u64, now: Instant) {
-        self.redirect_count = 0;
+        (self.redirect_count, self.is_failing_over) = (0, false);
         self.detector.reset_connection(now);
         self.state = State::Established { since: now, epoch };
     }

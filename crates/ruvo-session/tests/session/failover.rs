@@ -53,6 +53,14 @@ fn connect_timeouts_start_short_and_grow() {
 }
 
 #[test]
+fn device_of_a_failed_node_waits_for_a_busy_replica() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.session.handle_connection_lost("reset".to_owned(), fixture.now);
+    assert_eq!(fixture.wait_for_connect().0, "b");
+    assert_eq!(fixture.wait_for_connect().1, SessionOptions::default().failover_connect_timeout);
+}
+
+#[test]
 fn login_timeouts_grow_although_challenges_are_fast() {
     let mut fixture = Fixture::new(|_| {});
     fixture.wait_for_connect();
