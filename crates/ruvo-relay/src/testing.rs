@@ -120,8 +120,7 @@ impl TestCluster {
 
 /// Returns a blocking stream whose handshake runs with its first read or write.
 pub fn connect_tls(address: SocketAddr, files: &TlsFiles) -> ClientStream {
-    let mut config = TlsIdentity::read(files).unwrap().build_client_config().unwrap();
-    std::sync::Arc::make_mut(&mut config).enable_secret_extraction = true;
+    let config = TlsIdentity::read(files).unwrap().build_client_config().unwrap();
     let socket = TcpStream::connect(address).unwrap();
     socket.set_nodelay(true).unwrap();
     socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();

@@ -74,6 +74,7 @@ impl TlsIdentity {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.roots.clone())
             .with_client_auth_cert(self.chain.clone(), self.private_key.clone_key())?;
+        config.enable_secret_extraction = true;
         config.resumption = rustls::client::Resumption::disabled();
         Ok(Arc::new(config))
     }
@@ -83,6 +84,7 @@ impl TlsIdentity {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(self.chain.clone(), self.private_key.clone_key())?;
+        config.enable_secret_extraction = true;
         config.ignore_client_order = true;
         // Resumption would save 15% of a handshake, and cost a packet and a cache entry for every connection.
         config.send_tls13_tickets = 0;
@@ -92,8 +94,8 @@ impl TlsIdentity {
 }
 
 /// Checks that the certificate that the other party proved in its handshake carries `name`.
-pub(crate) fn verify_peer_name(connection: &CommonState, name: &str) -> Result<(), TlsConfigError> {
-    verify_name(connection.peer_certificates().and_then(<[_]>::first), name)
+pub(crate) fn verify_peer_name(connection: Option<&CommonState>, name: &str) -> Result<(), TlsConfigError> {
+    verify_name(connection.and_then(CommonState::peer_certificates).and_then(<[_]>::first), name)
 }
 
 pub(crate) fn parse_name(name: &str) -> Result<ServerName<'static>, TlsConfigError> {

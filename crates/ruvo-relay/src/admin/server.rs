@@ -70,7 +70,7 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
         let mut stream = StreamOwned::new(connection, socket);
         stream.conn.complete_io(&mut stream.sock)?;
         let request = read_line::<AdminRequest>(&mut BufReader::new(&mut stream), MAX_REQUEST_BYTES);
-        let response = match (verify_peer_name(&stream.conn, &self.admin_name), &request) {
+        let response = match (verify_peer_name(Some(&stream.conn), &self.admin_name), &request) {
             (Err(error), _) => Err(format!("permission denied: {error}")),
             (Ok(()), Err(error)) => Err(format!("invalid request: {error}")),
             (Ok(()), Ok(request)) => (self.handle_request)(request.clone()),

@@ -7,6 +7,7 @@ mod pacer;
 mod peer;
 mod poller;
 mod settings;
+mod tls_records;
 mod tls_stream;
 
 use std::io;
@@ -68,6 +69,7 @@ impl Transport {
     pub fn receive(&mut self, deadline: Option<Instant>, events: &mut TransportEvents) -> io::Result<()> {
         let now = self.poller.wait(find_earliest([deadline, self.devices.deadline(), self.peers.deadline()]))?;
         self.counters.round_count.add(1);
+        self.poller.events().for_each(|event| self.devices.prefetch_connection(event));
         for event in self.poller.events() {
             if event.token() < PEER_LISTENER_TOKEN {
                 self.devices.record_event(event, now);

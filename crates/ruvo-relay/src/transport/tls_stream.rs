@@ -4,7 +4,6 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
 
-use bytes::{Buf, BytesMut};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -12,15 +11,14 @@ use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
-use rustls::{ClientConfig, CommonState, ServerConfig};
+use rustls::{AlertDescription, ClientConfig, CommonState, ServerConfig};
+
+use super::tls_records::{KeySchedule, MAX_RECORD_PLAINTEXT_BYTES, RECORD_OVERHEAD_BYTES, RecordLayer};
 
 /// The most that one [`TlsStream::read`] takes from the socket.
 pub const MAX_READ_BYTES: usize = 256 << 10;
 /// The input that may wait for the rest of its record or handshake message. A message has at most 64 KiB.
 const MAX_RETAINED_INPUT_BYTES: usize = 80 << 10;
-const MAX_RECORD_PLAINTEXT_BYTES: usize = 16 << 10;
-/// The header, content type and authentication tag of a TLS 1.3 record.
-const RECORD_OVERHEAD_BYTES: usize = 22;
 
 /// One TLS connection. Report its events with [`Self::record_event`], and call [`Self::flush`] after reading or
 /// encrypting.
@@ -29,8 +27,9 @@ pub struct TlsStream {
     session: Session,
     /// An incomplete record or handshake message.
     retained_input: Vec<u8>,
-    /// Records that the socket has not taken yet.
-    output: BytesMut,
+    /// Records, of which the socket has taken the first `written_bytes`.
+    output: Vec<u8>,
+    written_bytes: usize,
     is_readable: bool,
     is_writable: bool,
     has_hung_up: bool,
@@ -41,6 +40,13 @@ pub struct ReadBuffers {
     ciphertext: Box<[u8]>,
     /// What the last [`TlsStream::read`] decrypted.
     pub plaintext: Vec<u8>,
+}
+
+/// The buffers through which all streams of one thread write.
+#[derive(Default)]
+pub struct WriteBuffers {
+    pub plaintext: Vec<u8>,
+    pub ciphertext: Vec<u8>,
 }
 
 /// Why a stream ended.
@@ -54,9 +60,19 @@ pub enum StreamError {
     Tls(#[from] rustls::Error),
     #[error("a TLS handshake message exceeds {MAX_RETAINED_INPUT_BYTES} bytes")]
     OversizedHandshake,
+    #[error("a TLS record is invalid: {0:?}")]
+    InvalidRecord(AlertDescription),
 }
 
 enum Session {
+    /// Until the first plaintext is encrypted.
+    Handshake(Box<HandshakeSession>),
+    Established(RecordLayer),
+    /// The change from one to the other failed.
+    Failed,
+}
+
+enum HandshakeSession {
     Client(UnbufferedClientConnection),
     Server(UnbufferedServerConnection),
 }
@@ -78,7 +94,7 @@ impl Default for ReadBuffers {
 impl TlsStream {
     /// Wraps an accepted socket.
     pub fn new_server(socket: TcpStream, config: Arc<ServerConfig>) -> Result<Self, StreamError> {
-        Ok(Self::new(socket, Session::Server(UnbufferedServerConnection::new(config)?)))
+        Ok(Self::new(socket, HandshakeSession::Server(UnbufferedServerConnection::new(config)?)))
     }
 
     /// Wraps a socket that may still be connecting, and queues the ClientHello.
@@ -87,14 +103,22 @@ impl TlsStream {
         config: Arc<ClientConfig>,
         name: ServerName<'static>,
     ) -> Result<Self, StreamError> {
-        let mut stream = Self::new(socket, Session::Client(UnbufferedClientConnection::new(config, name)?));
+        let mut stream = Self::new(socket, HandshakeSession::Client(UnbufferedClientConnection::new(config, name)?));
         stream.queue_outgoing(Outgoing::Nothing)?;
         Ok(stream)
     }
 
-    fn new(socket: TcpStream, session: Session) -> Self {
-        let (retained_input, output) = Default::default();
-        Self { socket, session, retained_input, output, is_readable: false, is_writable: false, has_hung_up: false }
+    fn new(socket: TcpStream, session: HandshakeSession) -> Self {
+        Self {
+            socket,
+            session: Session::Handshake(Box::new(session)),
+            retained_input: Vec::new(),
+            output: Vec::new(),
+            written_bytes: 0,
+            is_readable: false,
+            is_writable: false,
+            has_hung_up: false,
+        }
     }
 
     /// Registers the socket once, for both directions: the kernel reports a writable edge only after a short write.
@@ -108,8 +132,12 @@ impl TlsStream {
         self.is_writable |= event.is_writable();
     }
 
-    pub fn session(&self) -> &CommonState {
-        self.session.common_state()
+    /// The state of the handshake, which is available at least until the first plaintext is encrypted.
+    pub fn handshake_state(&self) -> Option<&CommonState> {
+        match &self.session {
+            Session::Handshake(session) => Some(session.common_state()),
+            _ => None,
+        }
     }
 
     /// Whether a read may return data or the end of the stream.
@@ -128,12 +156,12 @@ impl TlsStream {
     }
 
     pub fn output_bytes(&self) -> usize {
-        self.output.len()
+        self.output.len() - self.written_bytes
     }
 
     /// The input and output that this stream holds.
     pub fn buffered_bytes(&self) -> usize {
-        self.retained_input.len() + self.output.len()
+        self.retained_input.len() + self.output_bytes()
     }
 
     /// Reads at most `max_bytes` with one system call, decrypts them into `buffers.plaintext`, and returns the number
@@ -177,7 +205,29 @@ impl TlsStream {
 
     /// Encrypts `plaintext` and appends it to the output. The handshake must be complete, and no call may have failed.
     pub fn encrypt(&mut self, plaintext: &[u8]) -> Result<(), StreamError> {
-        self.queue_outgoing(Outgoing::Plaintext(plaintext))
+        self.queue_outgoing(Outgoing::Plaintext(plaintext))?;
+        // After it has encrypted, rustls holds no record of its own. Retained input may be part of a handshake message.
+        if self.handshake_state().is_some()
+            && !plaintext.is_empty()
+            && self.retained_input.is_empty()
+            && let Session::Handshake(session) = std::mem::replace(&mut self.session, Session::Failed)
+        {
+            self.session = Session::Established(session.into_record_layer()?);
+        }
+        Ok(())
+    }
+
+    /// Does the same as [`Self::encrypt`] and [`Self::flush`], but in the shared `buffer` if no output is waiting.
+    pub fn write(&mut self, plaintext: &[u8], buffer: &mut Vec<u8>) -> Result<bool, StreamError> {
+        if !self.output.is_empty() {
+            return self.encrypt(plaintext).and_then(|()| self.flush());
+        }
+        buffer.clear();
+        std::mem::swap(&mut self.output, buffer);
+        let result = self.encrypt(plaintext).and_then(|()| self.write_socket());
+        *buffer = std::mem::take(&mut self.output);
+        self.output.extend_from_slice(&buffer[std::mem::take(&mut self.written_bytes)..]);
+        result
     }
 
     /// Appends the close_notify alert to the output.
@@ -196,14 +246,23 @@ impl TlsStream {
 
     /// Writes the output with at most one system call, and returns whether it made one.
     pub fn flush(&mut self) -> Result<bool, StreamError> {
+        let has_written = self.write_socket()?;
+        if self.output_bytes() == 0 {
+            (self.output, self.written_bytes) = (Vec::new(), 0);
+        } else if self.written_bytes >= self.output_bytes() {
+            self.output.drain(..std::mem::take(&mut self.written_bytes));
+        }
+        Ok(has_written)
+    }
+
+    fn write_socket(&mut self) -> Result<bool, StreamError> {
         if self.output.is_empty() || !self.is_writable {
             return Ok(false);
         }
-        match self.socket.write(&self.output) {
-            Ok(written_bytes) if written_bytes == self.output.len() => self.output = BytesMut::new(),
+        match self.socket.write(&self.output[self.written_bytes..]) {
             Ok(written_bytes) => {
-                self.output.advance(written_bytes);
-                self.is_writable = false;
+                self.written_bytes += written_bytes;
+                self.is_writable = self.output_bytes() == 0;
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
             Err(error) => return Err(error.into()),
@@ -218,13 +277,6 @@ impl TlsStream {
 }
 
 impl Session {
-    fn common_state(&self) -> &CommonState {
-        match self {
-            Self::Client(connection) => connection,
-            Self::Server(connection) => connection,
-        }
-    }
-
     /// Decrypts the complete records of `input` into `plaintext`, then appends the session's own records and `outgoing`
     /// to `output`. Returns the number of input bytes consumed. After a TLS error, `output` ends with its alert.
     fn process(
@@ -232,7 +284,51 @@ impl Session {
         input: &mut [u8],
         plaintext: &mut Vec<u8>,
         outgoing: Outgoing<'_>,
-        output: &mut BytesMut,
+        output: &mut Vec<u8>,
+    ) -> Result<usize, StreamError> {
+        match (self, outgoing) {
+            (Self::Handshake(session), _) => session.process(input, plaintext, outgoing, output),
+            (Self::Established(records), Outgoing::Nothing) => records.decrypt(input, plaintext).inspect_err(|error| {
+                if let &StreamError::InvalidRecord(description) = error {
+                    records.encrypt_alert(description, output);
+                }
+            }),
+            (Self::Established(records), Outgoing::Plaintext(bytes)) => records.encrypt(bytes, output).map(|()| 0),
+            (Self::Established(records), Outgoing::CloseNotify) => {
+                records.encrypt_alert(AlertDescription::CloseNotify, output);
+                Ok(0)
+            }
+            (Self::Failed, _) => Err(StreamError::Closed),
+        }
+    }
+}
+
+impl HandshakeSession {
+    fn into_record_layer(self) -> Result<RecordLayer, rustls::Error> {
+        match self {
+            Self::Client(connection) => connection
+                .dangerous_into_kernel_connection()
+                .map(|(secrets, schedule)| RecordLayer::new(secrets, KeySchedule::Client(schedule))),
+            Self::Server(connection) => connection
+                .dangerous_into_kernel_connection()
+                .map(|(secrets, schedule)| RecordLayer::new(secrets, KeySchedule::Server(schedule))),
+        }
+    }
+
+    fn common_state(&self) -> &CommonState {
+        match self {
+            Self::Client(connection) => connection,
+            Self::Server(connection) => connection,
+        }
+    }
+
+    /// See [`Session::process`].
+    fn process(
+        &mut self,
+        input: &mut [u8],
+        plaintext: &mut Vec<u8>,
+        outgoing: Outgoing<'_>,
+        output: &mut Vec<u8>,
     ) -> Result<usize, StreamError> {
         let mut consumed_bytes = 0;
         let mut first_error = None;
@@ -260,7 +356,7 @@ fn handle_status<Data>(
     status: UnbufferedStatus<'_, '_, Data>,
     plaintext: &mut Vec<u8>,
     outgoing: Outgoing<'_>,
-    output: &mut BytesMut,
+    output: &mut Vec<u8>,
 ) -> (usize, Result<bool, StreamError>) {
     let mut discarded_bytes = status.discard;
     let result = status.state.map_err(StreamError::Tls).and_then(|state| {
@@ -300,7 +396,7 @@ fn handle_status<Data>(
 
 /// Lets `encode` append to `output`, with room for `expected_bytes` or else for the size that it asks for.
 fn append_records(
-    output: &mut BytesMut,
+    output: &mut Vec<u8>,
     mut expected_bytes: usize,
     mut encode: impl FnMut(&mut [u8]) -> Result<usize, EncryptError>,
 ) -> Result<(), rustls::Error> {

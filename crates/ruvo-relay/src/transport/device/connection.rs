@@ -8,8 +8,8 @@ use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 use super::upgrade::accept_upgrade;
 use super::websocket::{FrameError, Message, MessageDecoder, append_close_frame, append_frame};
-use super::{DeviceEvent, DeviceEvents, SocketPermit};
-use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream};
+use super::{DeviceCommand, DeviceEvent, DeviceEvents, SocketPermit};
+use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream, WriteBuffers};
 
 /// The most that one connection reads per round, so that a bulk upload does not delay the others.
 const MAX_ROUND_READ_BYTES: usize = 64 << 10;
@@ -24,7 +24,7 @@ pub struct Connection {
     pub id: ConnectionId,
     pub stream: TlsStream,
     phase: Phase,
-    /// The frames of this round, which become one TLS record and one write.
+    /// The transport's own output, which precedes the frames of the next flush.
     plaintext_output: Vec<u8>,
     is_blocked: bool,
     /// Why the transport refused the connection, for the log.
@@ -69,7 +69,7 @@ impl Connection {
     pub fn read_kind(&self) -> ReadKind {
         if self.stream.has_hung_up() {
             ReadKind::Transition
-        } else if self.is_upgrading() && self.stream.session().negotiated_key_exchange_group().is_none() {
+        } else if self.stream.handshake_state().is_some_and(|state| state.negotiated_key_exchange_group().is_none()) {
             ReadKind::KeyExchange
         } else if self.is_logged_in() {
             ReadKind::Live
@@ -189,21 +189,21 @@ impl Connection {
     }
 
     /// Queues a binary message, unless the connection is closing.
-    pub fn queue_frame(&mut self, frame: &[u8]) {
+    fn queue_frame(&mut self, frame: &[u8]) {
         if self.is_open() {
             append_frame(&mut self.plaintext_output, OpCode::Data(Data::Binary), frame);
         }
     }
 
     /// Accepts messages of up to [`MAX_FRAME_BYTES`] from now on.
-    pub fn lift_login_limit(&mut self) {
+    fn lift_login_limit(&mut self) {
         if let Phase::Open(decoder) = &mut self.phase {
             decoder.max_message_bytes = MAX_FRAME_BYTES;
         }
     }
 
     /// Closes the connection after its queued frames.
-    pub fn close(&mut self, events: &mut DeviceEvents) {
+    fn close(&mut self, events: &mut DeviceEvents) {
         if self.is_open() {
             append_close_frame(&mut self.plaintext_output, CloseCode::Normal, "");
             self.end_session(Phase::Closing, events);
@@ -228,9 +228,26 @@ impl Connection {
         self.phase = phase;
     }
 
-    /// Encrypts the queued frames and writes with at most one system call. Returns whether it made one.
-    pub fn flush(&mut self, events: &mut DeviceEvents) -> bool {
-        let has_written = self.write_output().inspect_err(|_| self.abort(events)).unwrap_or(false);
+    /// Applies `commands`, encrypts the queued frames and writes with at most one system call. Returns whether it made
+    /// one.
+    pub fn flush<'a>(
+        &mut self,
+        commands: impl Iterator<Item = &'a DeviceCommand>,
+        buffers: &mut WriteBuffers,
+        events: &mut DeviceEvents,
+    ) -> bool {
+        buffers.plaintext.clear();
+        buffers.plaintext.extend_from_slice(&self.plaintext_output);
+        self.plaintext_output = std::mem::take(&mut buffers.plaintext);
+        for command in commands {
+            match command {
+                DeviceCommand::Send(frame) => self.queue_frame(frame),
+                DeviceCommand::LiftLoginLimit => self.lift_login_limit(),
+                DeviceCommand::Close => self.close(events),
+            }
+        }
+        buffers.plaintext = std::mem::take(&mut self.plaintext_output);
+        let has_written = self.write_output(buffers).inspect_err(|_| self.abort(events)).unwrap_or(false);
         let is_blocked = self.stream.output_bytes() > 0;
         if self.stream.output_bytes() > MAX_OUTPUT_BYTES {
             self.evict(&format!("the unwritten output exceeds {MAX_OUTPUT_BYTES} bytes"), events);
@@ -240,15 +257,17 @@ impl Connection {
         has_written
     }
 
-    fn write_output(&mut self) -> Result<bool, StreamError> {
-        if !self.plaintext_output.is_empty() {
-            self.stream.encrypt(&std::mem::take(&mut self.plaintext_output))?;
-        }
-        if matches!(self.phase, Phase::Closing) {
+    fn write_output(&mut self, WriteBuffers { plaintext, ciphertext }: &mut WriteBuffers) -> Result<bool, StreamError> {
+        let has_written = if matches!(self.phase, Phase::Closing) {
+            self.stream.encrypt(plaintext)?;
             self.stream.queue_close_notify()?;
             self.phase = Phase::Draining;
-        }
-        let has_written = self.stream.flush()?;
+            self.stream.flush()?
+        } else if plaintext.is_empty() {
+            self.stream.flush()?
+        } else {
+            self.stream.write(plaintext, ciphertext)?
+        };
         if matches!(self.phase, Phase::Draining) && self.stream.output_bytes() == 0 {
             self.stream.shut_down_writing()?;
             self.phase = Phase::Lingering;

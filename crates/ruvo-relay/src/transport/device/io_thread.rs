@@ -114,6 +114,7 @@ impl IoLoop {
     /// Returns false once the node's thread has dropped its handle.
     fn run_round(&mut self) -> bool {
         let now = self.poller.wait(self.server.deadline()).expect("epoll_wait succeeds on a valid instance");
+        self.poller.events().for_each(|event| self.server.prefetch_connection(event.token()));
         self.poller.events().for_each(|event| self.server.record_event(event));
         if self.queue_sizes.event_bytes.load(Ordering::Relaxed) < MAX_QUEUED_EVENT_BYTES {
             self.server.read(now);

@@ -113,6 +113,13 @@ impl Devices {
         }
     }
 
+    /// Prepares for [`Self::record_event`]. Call it for all events first, so that their cache misses overlap.
+    pub fn prefetch_connection(&self, event: &Event) {
+        if let Servers::Inline(server) = &self.servers {
+            server.prefetch_connection(event.token());
+        }
+    }
+
     pub fn record_event(&mut self, event: &Event, now: Instant) {
         if event.token() == DEVICE_LISTENER_TOKEN {
             self.listener.record_event(now);

@@ -10,17 +10,20 @@ use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustls::ServerConfig;
 use ruvo_node::ConnectionId;
+use ruvo_storage::prefetch;
 use slab::Slab;
 
 use super::connection::{Connection, ReadKind};
 use super::{DeviceCommand, DeviceEvents, SocketPermit};
 use crate::transport::counters::SharedCounters;
 use crate::transport::poller::find_earliest;
-use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream};
+use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream, WriteBuffers};
 
 /// The live reads of one round. Connections beyond either limit are first in the next round.
 const MAX_ROUND_READ_COUNT: usize = 1_024;
 const MAX_ROUND_READ_BYTES: usize = 1 << 20;
+/// How many commands ahead a flush prefetches a connection.
+const PREFETCH_DISTANCE: usize = 4;
 /// Connections that start or end get as much time per round as the thread spent on everything else, within these
 /// bounds. So a storm of them takes half of a busy thread and all of an idle one, and adds at most the upper bound to a
 /// round.
@@ -58,12 +61,15 @@ pub struct DeviceServer {
     slots: Slab<Box<Slot>>,
     next_serial: u64,
     buffers: ReadBuffers,
+    write_buffers: WriteBuffers,
     buffered_bytes: usize,
     /// A readable connection is in the queue of its [`ReadKind`], and after a hang-up possibly in its earlier one too.
     live_queue: VecDeque<ConnectionId>,
     transition_queue: VecDeque<ConnectionId>,
     /// Served newest first. In an overload, the oldest devices are about to give up, and would waste the work.
     key_exchange_queue: VecDeque<ConnectionId>,
+    commands: Vec<(ConnectionId, DeviceCommand)>,
+    /// The connections that have output without a command.
     flush_queue: Vec<ConnectionId>,
     /// Each kind of timeout has one length, so its deadlines are in order.
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
@@ -101,10 +107,12 @@ impl DeviceServer {
             slots: Slab::new(),
             next_serial: 0,
             buffers: ReadBuffers::default(),
+            write_buffers: WriteBuffers::default(),
             buffered_bytes: 0,
             live_queue: VecDeque::new(),
             transition_queue: VecDeque::new(),
             key_exchange_queue: VecDeque::new(),
+            commands: Vec::new(),
             flush_queue: Vec::new(),
             handshake_deadlines: VecDeque::new(),
             close_deadlines: VecDeque::new(),
@@ -122,6 +130,11 @@ impl DeviceServer {
         }
         let queues = [&self.handshake_deadlines, &self.close_deadlines];
         find_earliest(queues.map(|queue| queue.front().map(|&(deadline, _)| deadline + TIMEOUT_SLACK)))
+    }
+
+    /// Starts to load the connection whose socket has `token`, if there is one, into the CPU's caches.
+    pub fn prefetch_connection(&self, Token(slot_index): Token) {
+        self.slots.get(slot_index).into_iter().for_each(|slot| prefetch(&**slot));
     }
 
     pub fn record_event(&mut self, event: &Event) {
@@ -185,13 +198,10 @@ impl DeviceServer {
         Ok(())
     }
 
-    /// Applies `command`, unless its connection has ended.
+    /// Applies `command` in the next [`Self::flush`], unless its connection has ended. Consecutive commands for one
+    /// connection share a write.
     pub fn apply_command(&mut self, connection_id: ConnectionId, command: DeviceCommand) {
-        self.update_slot(connection_id, |slot, _, events| match command {
-            DeviceCommand::Send(frame) => slot.connection.queue_frame(&frame),
-            DeviceCommand::LiftLoginLimit => slot.connection.lift_login_limit(),
-            DeviceCommand::Close => slot.connection.close(events),
-        });
+        self.commands.push((connection_id, command));
     }
 
     /// Writes to each connection that has output, and then spends the round's time for connections that start or end.
@@ -206,17 +216,32 @@ impl DeviceServer {
     }
 
     fn flush_connections(&mut self) {
-        let mut flush_queue = std::mem::take(&mut self.flush_queue);
-        let mut write_count = 0;
-        for connection_id in flush_queue.drain(..) {
-            self.update_slot(connection_id, |slot, _, events| {
-                slot.is_flush_queued = false;
-                write_count += u64::from(slot.connection.flush(events) && !slot.connection.is_upgrading());
-            });
+        let mut commands = std::mem::take(&mut self.commands);
+        let mut upcoming_ids = commands.iter().map(|&(connection_id, _)| connection_id).skip(PREFETCH_DISTANCE);
+        for batch in commands.chunk_by(|left, right| left.0 == right.0) {
+            for connection_id in upcoming_ids.by_ref().take(batch.len()) {
+                self.prefetch_connection(Token(get_slot_index(connection_id)));
+            }
+            self.flush_connection(batch[0].0, batch);
+        }
+        commands.clear();
+        self.commands = commands;
+        for connection_id in std::mem::take(&mut self.flush_queue) {
+            self.flush_connection(connection_id, &[]);
         }
         debug_assert!(self.flush_queue.is_empty(), "a flushed connection needs no flush");
-        self.flush_queue = flush_queue;
-        self.settings.counters.device_write_count.add(write_count);
+    }
+
+    fn flush_connection(&mut self, connection_id: ConnectionId, commands: &[(ConnectionId, DeviceCommand)]) {
+        let mut buffers = std::mem::take(&mut self.write_buffers);
+        let mut has_written = false;
+        self.update_slot(connection_id, |slot, _, events| {
+            slot.is_flush_queued = false;
+            let commands = commands.iter().map(|(_, command)| command);
+            has_written = slot.connection.flush(commands, &mut buffers, events) && !slot.connection.is_upgrading();
+        });
+        self.write_buffers = buffers;
+        self.settings.counters.device_write_count.add(has_written.into());
     }
 
     fn serve_churn(&mut self) {

@@ -7,8 +7,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message as _;
-use rustls::crypto::cipher::OutboundPlainMessage;
-use rustls::{ConnectionTrafficSecrets, ContentType, ProtocolVersion};
+use rustls::crypto::cipher::{InboundOpaqueMessage, MessageDecrypter, MessageEncrypter, OutboundPlainMessage};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{
+    AlertDescription, ClientConfig, ClientConnection, ConnectionTrafficSecrets, ContentType, ProtocolVersion,
+    RootCertStore,
+};
 use ruvo_protocol::limits::{MAX_FRAME_BYTES, MAX_LOGIN_FRAME_BYTES};
 use ruvo_protocol::wire::{self, ErrorCode};
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -185,24 +191,133 @@ fn tls_key_update_keeps_the_connection_working() {
 }
 
 #[test]
+fn tls_key_update_before_the_first_response_is_answered() {
+    run_test(|server| {
+        let mut stream = server.connect_tls();
+        stream.conn.complete_io(&mut stream.sock).unwrap();
+        stream.conn.refresh_traffic_keys().unwrap();
+        let (mut client, _) = tungstenite::client("wss://relay.test/v1", stream).unwrap();
+        assert_eq!(client.read().unwrap().into_data(), "greeting");
+        assert_echo(&mut client, "rekeyed".into());
+    });
+}
+
+#[test]
+fn every_cipher_suite_works() {
+    run_test(|server| {
+        for suite in aws_lc_rs::ALL_CIPHER_SUITES.iter().filter(|suite| suite.tls13().is_some()) {
+            let provider = CryptoProvider { cipher_suites: vec![*suite], ..aws_lc_rs::default_provider() };
+            let mut roots = RootCertStore::empty();
+            roots.add(CertificateDer::from_pem_file(&server.client_files.ca_certificate).unwrap()).unwrap();
+            let builder = ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+            let config = builder.unwrap().with_root_certificates(roots).with_no_client_auth();
+            let mut stream = server.connect_tls();
+            stream.conn = ClientConnection::new(config.into(), "relay.test".try_into().unwrap()).unwrap();
+            let (mut client, _) = tungstenite::client("wss://relay.test/v1", stream).unwrap();
+            assert_eq!(client.read().unwrap().into_data(), "greeting");
+            assert_echo(&mut client, generate_payload(1_000));
+            assert_eq!(client.get_ref().conn.negotiated_cipher_suite(), Some(*suite));
+        }
+    });
+}
+
+/// A logged-in client that encrypts and decrypts single TLS records.
+struct RecordClient {
+    socket: TcpStream,
+    encrypter: (u64, Box<dyn MessageEncrypter>),
+    decrypter: (u64, Box<dyn MessageDecrypter>),
+}
+
+impl RecordClient {
+    fn new(server: &EchoServer) -> Self {
+        let ClientStream { conn: connection, sock: socket } = server.log_in().into_inner();
+        let algorithm = connection.negotiated_cipher_suite().unwrap().tls13().unwrap().aead_alg;
+        let secrets = connection.dangerous_extract_secrets().unwrap();
+        let [sending, receiving] = [secrets.tx, secrets.rx].map(|secrets| match secrets {
+            (sequence, ConnectionTrafficSecrets::Aes128Gcm { key, iv }) => (sequence, key, iv),
+            _ => panic!("expected AES-128-GCM"),
+        });
+        let encrypter = (sending.0, algorithm.encrypter(sending.1, sending.2));
+        Self { socket, encrypter, decrypter: (receiving.0, algorithm.decrypter(receiving.1, receiving.2)) }
+    }
+
+    fn encrypt_record(&mut self, typ: ContentType, payload: &[u8]) -> Vec<u8> {
+        let message = OutboundPlainMessage { typ, version: ProtocolVersion::TLSv1_2, payload: payload.into() };
+        self.encrypter.0 += 1;
+        self.encrypter.1.encrypt(message, self.encrypter.0 - 1).unwrap().encode()
+    }
+
+    fn read_record(&mut self) -> (ContentType, Vec<u8>) {
+        let mut header = [0; 5];
+        self.socket.read_exact(&mut header).unwrap();
+        let mut payload = vec![0; u16::from_be_bytes([header[3], header[4]]).into()];
+        self.socket.read_exact(&mut payload).unwrap();
+        let message = InboundOpaqueMessage::new(header[0].into(), ProtocolVersion::TLSv1_2, &mut payload);
+        self.decrypter.0 += 1;
+        let message = self.decrypter.1.decrypt(message, self.decrypter.0 - 1).unwrap();
+        (message.typ, message.payload.to_vec())
+    }
+}
+
+#[test]
 fn server_can_write_while_a_tls_handshake_message_is_incomplete() {
     run_test(|server| {
-        let ClientStream { conn: connection, sock: mut socket } = server.log_in().into_inner();
-        let suite = connection.negotiated_cipher_suite().unwrap().tls13().unwrap();
-        let (sequence, ConnectionTrafficSecrets::Aes128Gcm { key, iv }) =
-            connection.dangerous_extract_secrets().unwrap().tx
-        else {
-            panic!("expected AES-128-GCM");
-        };
-        let mut encrypter = suite.aead_alg.encrypter(key, iv);
-        let mut encrypt_record = |typ, payload: &[u8], sequence| {
-            let message = OutboundPlainMessage { typ, version: ProtocolVersion::TLSv1_2, payload: payload.into() };
-            encrypter.encrypt(message, sequence).unwrap().encode()
-        };
-        let frame_record = encrypt_record(ContentType::ApplicationData, &encode_client_frame(0x82, b"echo"), sequence);
-        let partial_key_update = encrypt_record(ContentType::Handshake, &[24, 0], sequence + 1);
-        socket.write_all(&[frame_record, partial_key_update].concat()).unwrap();
-        assert_ne!(socket.read(&mut [0; 100]).unwrap(), 0);
+        let mut client = RecordClient::new(server);
+        let frame_record = client.encrypt_record(ContentType::ApplicationData, &encode_client_frame(0x82, b"echo"));
+        let partial_key_update = client.encrypt_record(ContentType::Handshake, &[24, 0]);
+        client.socket.write_all(&[frame_record, partial_key_update].concat()).unwrap();
+        assert_eq!(client.read_record(), (ContentType::ApplicationData, b"\x82\x04echo".to_vec()));
+    });
+}
+
+#[test]
+fn padded_tls_record_is_accepted_in_single_bytes() {
+    run_test(|server| {
+        let mut client = RecordClient::new(server);
+        // The content type 0 is the last byte of the padding.
+        let inner_plaintext = [encode_client_frame(0x82, b"echo"), vec![23, 0, 0]].concat();
+        for byte in client.encrypt_record(ContentType::Unknown(0), &inner_plaintext) {
+            client.socket.write_all(&[byte]).unwrap();
+        }
+        assert_eq!(client.read_record(), (ContentType::ApplicationData, b"\x82\x04echo".to_vec()));
+    });
+}
+
+#[test]
+fn invalid_tls_records_get_a_fatal_alert() {
+    use AlertDescription::{BadRecordMac, RecordOverflow, UnexpectedMessage};
+    use ContentType::{ApplicationData, Handshake};
+    type BuildInput = fn(&mut RecordClient) -> Vec<u8>;
+    let cases: [(BuildInput, AlertDescription); 10] = [
+        (
+            |client| {
+                let mut record = client.encrypt_record(ApplicationData, b"modified");
+                record[7] ^= 1;
+                record
+            },
+            BadRecordMac,
+        ),
+        (|client| client.encrypt_record(ApplicationData, b"").repeat(2), BadRecordMac),
+        (|_| vec![23, 3, 3, 0, 0], BadRecordMac),
+        (|client| client.encrypt_record(ApplicationData, &[0; 16_385]), RecordOverflow),
+        (|_| vec![21, 3, 3, 0, 2, 1, 0], UnexpectedMessage),
+        (|client| client.encrypt_record(ContentType::Unknown(0), &[0]), UnexpectedMessage),
+        (|client| client.encrypt_record(Handshake, b""), UnexpectedMessage),
+        (|client| client.encrypt_record(Handshake, &[24, 0, 0, 1, 2]), UnexpectedMessage),
+        (|client| client.encrypt_record(Handshake, &[24, 0, 0, 1, 0, 24]), UnexpectedMessage),
+        (
+            |client| [client.encrypt_record(Handshake, &[24]), client.encrypt_record(ApplicationData, b"x")].concat(),
+            UnexpectedMessage,
+        ),
+    ];
+    run_test(|server| {
+        for (build_input, expected_alert) in cases {
+            let mut client = RecordClient::new(server);
+            let input = build_input(&mut client);
+            client.socket.write_all(&input).unwrap();
+            assert_eq!(client.read_record(), (ContentType::Alert, vec![2, expected_alert.into()]));
+            assert_eq!(server.receive_event(), DeviceEvent::Closed);
+        }
     });
 }
 

@@ -106,7 +106,7 @@ impl Peers {
         let link = &mut self.links[link_index];
         match link.phase {
             Phase::Connecting if link.stream.is_writable() => link.phase = Phase::Securing,
-            Phase::Securing if !link.stream.session().is_handshaking() => {
+            Phase::Securing if link.stream.handshake_state().is_some_and(|state| !state.is_handshaking()) => {
                 link.send_hello(&self.hello.encode_next())?;
                 link.phase = Phase::AwaitingAnswer;
             }
@@ -153,7 +153,7 @@ impl Peers {
         let hello = self.hello.decode_compatible(frame)?;
         let node_id = hello.node_id();
         verify_peer_name(
-            self.links[link_index].stream.session(),
+            self.links[link_index].stream.handshake_state(),
             &build_node_name(node_id, &self.settings.server_name),
         )?;
         if !self.settings.addresses.contains_key(&node_id) {

@@ -15,7 +15,7 @@ use super::hello::{Hello, HelloError, MAX_HELLO_BYTES};
 use crate::TlsConfigError;
 use crate::transport::counters::Counter;
 use crate::transport::poller::find_earliest;
-use crate::transport::tls_stream::{StreamError, TlsStream};
+use crate::transport::tls_stream::{StreamError, TlsStream, WriteBuffers};
 
 /// The size of one frame, and of the frames that may wait for one peer.
 pub const MAX_QUEUED_BYTES: usize = 4 * MAX_PEER_FRAME_BYTES;
@@ -148,15 +148,18 @@ impl Link {
     pub fn flush(
         &mut self,
         queue: &mut FrameQueue,
-        plaintext: &mut Vec<u8>,
+        WriteBuffers { plaintext, ciphertext }: &mut WriteBuffers,
         write_count: &Counter,
     ) -> Result<bool, StreamError> {
         for _ in 0..MAX_ROUND_WRITE_COUNT {
-            if !queue.is_empty() && self.stream.is_writable() && self.stream.output_bytes() < WRITE_CHUNK_BYTES {
-                queue.take_chunk(plaintext, WRITE_CHUNK_BYTES);
-                self.stream.encrypt(plaintext)?;
-            }
-            if !self.stream.flush()? {
+            let has_written =
+                if !queue.is_empty() && self.stream.is_writable() && self.stream.output_bytes() < WRITE_CHUNK_BYTES {
+                    queue.take_chunk(plaintext, WRITE_CHUNK_BYTES);
+                    self.stream.write(plaintext, ciphertext)?
+                } else {
+                    self.stream.flush()?
+                };
+            if !has_written {
                 return Ok(false);
             }
             write_count.add(1);

@@ -27,7 +27,7 @@ use self::resolver::Resolver;
 use super::counters::SharedCounters;
 use super::listener::Listener;
 use super::poller::{Poller, find_earliest};
-use super::tls_stream::{MAX_READ_BYTES, ReadBuffers};
+use super::tls_stream::{MAX_READ_BYTES, ReadBuffers, WriteBuffers};
 use super::{FIRST_PEER_TOKEN, PEER_LISTENER_TOKEN};
 
 /// The reads that one established link makes per round.
@@ -81,6 +81,7 @@ pub struct Peers {
     scan_time: Option<Instant>,
     now: Instant,
     buffers: ReadBuffers,
+    write_buffers: WriteBuffers,
     events: PeerEvents,
 }
 
@@ -114,6 +115,7 @@ impl Peers {
             scan_time: None,
             now: Instant::now(),
             buffers: ReadBuffers::default(),
+            write_buffers: WriteBuffers::default(),
             events: Vec::new(),
         })
     }
@@ -230,7 +232,7 @@ impl Peers {
             let peer = link.node_id.filter(|_| link.is_established()).and_then(|node_id| self.peers.get_mut(&node_id));
             let mut empty_queue = FrameQueue::default();
             let queue = peer.map_or(&mut empty_queue, |peer| &mut peer.queue);
-            let result = link.flush(queue, &mut self.buffers.plaintext, &self.settings.counters.peer_write_count);
+            let result = link.flush(queue, &mut self.write_buffers, &self.settings.counters.peer_write_count);
             self.scan_time = find_earliest([self.scan_time, link.deadline()]);
             match result {
                 Ok(has_more_output) if has_more_output || link.stream.is_readable() => self.activate_link(link_index),

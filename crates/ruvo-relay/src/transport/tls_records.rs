@@ -1,0 +1,202 @@
+//! The TLS 1.3 record layer (RFC 8446, section 5) of a connection whose handshake rustls has completed.
+//!
+//! rustls keeps 3.5 KiB per connection in several allocations, mostly expanded keys, which a mostly idle connection
+//! never finds in the CPU's caches. Expanding a key for each use is faster than loading it. So, as for kernel TLS, rustls
+//! hands over the traffic keys and keeps only the key schedule. The journal entry hot-path.md has the measurements.
+
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, UnboundKey};
+use rustls::client::ClientConnectionData;
+use rustls::crypto::cipher::Nonce;
+use rustls::kernel::KernelConnection;
+use rustls::server::ServerConnectionData;
+use rustls::{AlertDescription, ConnectionTrafficSecrets, ContentType, ExtractedSecrets};
+
+use super::tls_stream::StreamError;
+
+pub const MAX_RECORD_PLAINTEXT_BYTES: usize = 16 << 10;
+const HEADER_BYTES: usize = 5;
+const TAG_BYTES: usize = 16;
+/// The header, content type and authentication tag of a record.
+pub const RECORD_OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + TAG_BYTES;
+/// The outer content type and the legacy version of every encrypted record.
+const HEADER_PREFIX: [u8; 3] = [23, 3, 3];
+/// The type and length of a KeyUpdate message. Its one further byte says whether the receiver must update its key too.
+const KEY_UPDATE_PREFIX: [u8; 4] = [24, 0, 0, 1];
+/// Each KeyUpdate costs a key derivation.
+const MAX_KEY_UPDATES_PER_READ: usize = 32;
+/// The records that one key encrypts. AES-GCM keeps its safety margin up to 2^24.5. Tests reach their lower limit.
+const MAX_RECORDS_PER_KEY: u64 = if cfg!(test) { 64 } else { 1 << 24 };
+const WARNING_ALERT_LEVEL: u8 = 1;
+const FATAL_ALERT_LEVEL: u8 = 2;
+
+/// Encrypts and decrypts the records of one connection. After an error, it must not be used again.
+pub struct RecordLayer {
+    sending: TrafficKey,
+    receiving: TrafficKey,
+    schedule: Box<KeySchedule>,
+    /// How much of [`KEY_UPDATE_PREFIX`] has arrived, since a handshake message may span records.
+    key_update_bytes: u8,
+    is_key_update_requested: bool,
+}
+
+/// What derives the next traffic keys.
+pub enum KeySchedule {
+    Client(KernelConnection<ClientConnectionData>),
+    Server(KernelConnection<ServerConnectionData>),
+}
+
+struct TrafficKey {
+    sequence: u64,
+    secrets: ConnectionTrafficSecrets,
+}
+
+impl RecordLayer {
+    pub fn new(secrets: ExtractedSecrets, schedule: KeySchedule) -> Self {
+        Self {
+            sending: secrets.tx.into(),
+            receiving: secrets.rx.into(),
+            schedule: Box::new(schedule),
+            key_update_bytes: 0,
+            is_key_update_requested: false,
+        }
+    }
+
+    /// Appends the records of `plaintext` to `output`.
+    pub fn encrypt(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> Result<(), StreamError> {
+        let mut cipher = self.sending.expand();
+        for fragment in plaintext.chunks(MAX_RECORD_PLAINTEXT_BYTES) {
+            if std::mem::take(&mut self.is_key_update_requested) || self.sending.sequence >= MAX_RECORDS_PER_KEY {
+                self.sending.seal(&cipher, ContentType::Handshake, &[&KEY_UPDATE_PREFIX[..], &[0]].concat(), output);
+                self.sending = self.schedule.update_sending_key()?;
+                cipher = self.sending.expand();
+            }
+            self.sending.seal(&cipher, ContentType::ApplicationData, fragment, output);
+        }
+        Ok(())
+    }
+
+    /// Appends an alert to `output`.
+    pub fn encrypt_alert(&mut self, description: AlertDescription, output: &mut Vec<u8>) {
+        let level = if description == AlertDescription::CloseNotify { WARNING_ALERT_LEVEL } else { FATAL_ALERT_LEVEL };
+        self.sending.seal(&self.sending.expand(), ContentType::Alert, &[level, description.into()], output);
+    }
+
+    /// Decrypts the complete records of `input` into `plaintext`, and returns the number of bytes consumed.
+    pub fn decrypt(&mut self, input: &mut [u8], plaintext: &mut Vec<u8>) -> Result<usize, StreamError> {
+        let mut cipher = self.receiving.expand();
+        let (mut consumed_bytes, mut key_update_count) = (0, 0);
+        while let Some((&mut header, remainder)) = input[consumed_bytes..].split_first_chunk_mut::<HEADER_BYTES>() {
+            let length = usize::from(u16::from_be_bytes([header[3], header[4]]));
+            if header[0] != HEADER_PREFIX[0] {
+                return Err(StreamError::InvalidRecord(AlertDescription::UnexpectedMessage));
+            } else if length > MAX_RECORD_PLAINTEXT_BYTES + RECORD_OVERHEAD_BYTES - HEADER_BYTES {
+                return Err(StreamError::InvalidRecord(AlertDescription::RecordOverflow));
+            }
+            let Some(record) = remainder.get_mut(..length) else { break };
+            consumed_bytes += HEADER_BYTES + length;
+            match (self.receiving.open(&cipher, header, record)?, self.key_update_bytes) {
+                ((ContentType::ApplicationData, content), 0) => plaintext.extend_from_slice(content),
+                ((ContentType::Alert, &[_, description]), 0) => match description.into() {
+                    AlertDescription::CloseNotify => return Err(StreamError::Closed),
+                    AlertDescription::UserCanceled => {}
+                    description => return Err(rustls::Error::AlertReceived(description).into()),
+                },
+                ((ContentType::Handshake, content), _) if key_update_count < MAX_KEY_UPDATES_PER_READ => {
+                    self.handle_key_update_fragment(content)?;
+                    cipher = self.receiving.expand();
+                    key_update_count += 1;
+                }
+                _ => return Err(StreamError::InvalidRecord(AlertDescription::UnexpectedMessage)),
+            }
+        }
+        Ok(consumed_bytes)
+    }
+
+    /// No other handshake message can arrive: servers issue no tickets and request no certificate after the handshake.
+    fn handle_key_update_fragment(&mut self, fragment: &[u8]) -> Result<(), StreamError> {
+        let missing_prefix = &KEY_UPDATE_PREFIX[self.key_update_bytes.into()..];
+        if !fragment.is_empty() && missing_prefix.starts_with(fragment) {
+            self.key_update_bytes += fragment.len() as u8;
+            return Ok(());
+        }
+        // The message must end with its record, because the next record has another key.
+        let Some(&[request @ (0 | 1)]) = fragment.strip_prefix(missing_prefix) else {
+            return Err(StreamError::InvalidRecord(AlertDescription::UnexpectedMessage));
+        };
+        self.key_update_bytes = 0;
+        self.is_key_update_requested |= request == 1;
+        self.receiving = self.schedule.update_receiving_key()?;
+        Ok(())
+    }
+}
+
+impl KeySchedule {
+    fn update_sending_key(&mut self) -> Result<TrafficKey, rustls::Error> {
+        match self {
+            Self::Client(connection) => connection.update_tx_secret().map(TrafficKey::from),
+            Self::Server(connection) => connection.update_tx_secret().map(TrafficKey::from),
+        }
+    }
+
+    fn update_receiving_key(&mut self) -> Result<TrafficKey, rustls::Error> {
+        match self {
+            Self::Client(connection) => connection.update_rx_secret().map(TrafficKey::from),
+            Self::Server(connection) => connection.update_rx_secret().map(TrafficKey::from),
+        }
+    }
+}
+
+impl From<(u64, ConnectionTrafficSecrets)> for TrafficKey {
+    fn from((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
+        Self { sequence, secrets }
+    }
+}
+
+impl TrafficKey {
+    fn get_parts(&self) -> (&'static aead::Algorithm, &[u8], &rustls::crypto::cipher::Iv) {
+        match &self.secrets {
+            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key.as_ref(), iv),
+            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key.as_ref(), iv),
+            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key.as_ref(), iv),
+            _ => unreachable!("the provider has no other TLS 1.3 cipher suite"),
+        }
+    }
+
+    fn expand(&self) -> LessSafeKey {
+        let (algorithm, key, _) = self.get_parts();
+        LessSafeKey::new(UnboundKey::new(algorithm, key).expect("the key's length suits its algorithm"))
+    }
+
+    fn take_nonce(&mut self) -> aead::Nonce {
+        let nonce = Nonce::new(self.get_parts().2, self.sequence);
+        self.sequence += 1;
+        aead::Nonce::assume_unique_for_key(nonce.0)
+    }
+
+    fn seal(&mut self, cipher: &LessSafeKey, content_type: ContentType, content: &[u8], output: &mut Vec<u8>) {
+        output.reserve(content.len() + RECORD_OVERHEAD_BYTES);
+        let start = output.len();
+        output.extend_from_slice(&HEADER_PREFIX);
+        output.extend_from_slice(&((content.len() + 1 + TAG_BYTES) as u16).to_be_bytes());
+        output.extend_from_slice(content);
+        output.push(content_type.into());
+        let (header, inner_plaintext) = output[start..].split_at_mut(HEADER_BYTES);
+        let tag = cipher.seal_in_place_separate_tag(self.take_nonce(), Aad::from(header), inner_plaintext);
+        output.extend_from_slice(tag.expect("a record is within the cipher's length limit").as_ref());
+    }
+
+    /// Returns the record's content type and content, without padding.
+    fn open<'a>(
+        &mut self,
+        cipher: &LessSafeKey,
+        header: [u8; HEADER_BYTES],
+        record: &'a mut [u8],
+    ) -> Result<(ContentType, &'a [u8]), StreamError> {
+        let inner_plaintext = cipher
+            .open_in_place(self.take_nonce(), Aad::from(header), record)
+            .map_err(|_| StreamError::InvalidRecord(AlertDescription::BadRecordMac))?;
+        let type_index = inner_plaintext.iter().rposition(|&byte| byte != 0);
+        let type_index = type_index.ok_or(StreamError::InvalidRecord(AlertDescription::UnexpectedMessage))?;
+        Ok((inner_plaintext[type_index].into(), &inner_plaintext[..type_index]))
+    }
+}
