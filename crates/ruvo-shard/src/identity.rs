@@ -9,10 +9,10 @@ use ruvo_storage::StorageError;
 use crate::account::{Account, Device};
 use crate::format::shard_request::Kind;
 use crate::format::{
-    DeviceListRecord, ExpiringRecord, KeyRecord, MailboxRecord, Origin, RedeemToken, SendState, ShardRequest,
-    StoreLinkRecord,
+    DeviceListRecord, ExpiringRecord, KeyRecord, MailboxRecord, OneTimeKeyRecord, Origin, RedeemToken, SendState,
+    ShardRequest, StoreLinkRecord,
 };
-use crate::keys::{Table, build_device_keys_key, build_record_expiry_key};
+use crate::keys::{Table, build_record_expiry_key};
 use crate::mailbox::Mailbox;
 use crate::partition::parse_shard_hash;
 use crate::shard::{Shard, ShardEvent};
@@ -77,7 +77,7 @@ impl Shard {
         let signing_key = record.signing_key[..].try_into();
         let signing_key =
             signing_key.map_err(|_| StorageError::corrupt(format!("device {device} has no signing key")))?;
-        Ok((signing_key, record.one_time_keys.len()))
+        Ok((signing_key, record.one_time_key_count as usize))
     }
 
     pub(crate) fn execute_request(&mut self, request: ShardRequest) -> Result<Response, StorageError> {
@@ -185,14 +185,15 @@ impl Shard {
         if let Some(index) = account.devices.iter().position(is_revoked) {
             let revoked = account.devices.remove(index);
             let device = DeviceAddress { account_id, device_index: revoked.index };
-            self.records.delete(build_device_keys_key(device));
+            self.records.delete(Table::Keys.build_device_key(device));
+            self.records.delete(Table::OneTimeKeys.build_device_key(device));
             self.revoked_mailboxes.push((device, revoked.mailbox));
         }
         if let Some(&ruvo_protocol::Device { index, signing_key, .. }) = added_device {
             let mailbox = Mailbox::new(MailboxRecord { created_epoch: self.epoch, ..MailboxRecord::default() });
             account.devices.reserve_exact(1);
             account.devices.push(Device { index, sends: Box::default(), mailbox });
-            let key = build_device_keys_key(DeviceAddress { account_id, device_index: index });
+            let key = Table::Keys.build_device_key(DeviceAddress { account_id, device_index: index });
             let signing_key = Bytes::copy_from_slice(&signing_key);
             self.records.put(key, &KeyRecord { signing_key, fallback_key, ..KeyRecord::default() });
         }
@@ -218,11 +219,24 @@ impl Shard {
 
     /// Reads the keys of `device`, without one-time keys from another incarnation or epoch.
     fn read_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<KeyRecord, StorageError> {
-        let record: KeyRecord = self.records.get(&build_device_keys_key(device))?.unwrap_or_default();
+        let record: KeyRecord = self.records.get(&Table::Keys.build_device_key(device))?.unwrap_or_default();
         if (record.incarnation, record.epoch) == (incarnation, self.epoch) {
             return Ok(record);
         }
-        Ok(KeyRecord { incarnation, epoch: self.epoch, publication_sequence: 0, one_time_keys: Vec::new(), ..record })
+        Ok(KeyRecord { incarnation, epoch: self.epoch, publication_sequence: 0, one_time_key_count: 0, ..record })
+    }
+
+    fn read_one_time_keys(&self, device: DeviceAddress, record: &KeyRecord) -> Result<Vec<Prekey>, StorageError> {
+        if record.one_time_key_count == 0 {
+            return Ok(Vec::new());
+        }
+        Ok(self.records.get::<OneTimeKeyRecord>(&Table::OneTimeKeys.build_device_key(device))?.unwrap_or_default().keys)
+    }
+
+    fn write_keys(&mut self, device: DeviceAddress, record: KeyRecord, one_time_keys: Vec<Prekey>) {
+        let record = KeyRecord { one_time_key_count: one_time_keys.len() as u32, ..record };
+        self.records.put(Table::Keys.build_device_key(device), &record);
+        self.records.put(Table::OneTimeKeys.build_device_key(device), &OneTimeKeyRecord { keys: one_time_keys });
     }
 
     /// Returns the device's incarnation and the epoch of its last login.
@@ -250,10 +264,11 @@ impl Shard {
         let mut record = self.read_keys(device, incarnation).map_err(Storage)?;
         if request.publication_sequence > record.publication_sequence {
             record.publication_sequence = request.publication_sequence;
-            record.one_time_keys.extend(request.one_time_keys);
-            record.one_time_keys.drain(..record.one_time_keys.len().saturating_sub(MAX_ONE_TIME_KEY_COUNT));
+            let mut one_time_keys = self.read_one_time_keys(device, &record).map_err(Storage)?;
+            one_time_keys.extend(request.one_time_keys);
+            one_time_keys.drain(..one_time_keys.len().saturating_sub(MAX_ONE_TIME_KEY_COUNT));
             record.fallback_key = request.fallback_key.or(record.fallback_key);
-            self.records.put(build_device_keys_key(device), &record);
+            self.write_keys(device, record, one_time_keys);
         }
         Ok(())
     }
@@ -265,11 +280,12 @@ impl Shard {
         for &device_index in &request.device_indexes {
             let device = DeviceAddress { account_id, device_index: DeviceIndex(device_index) };
             let Some((incarnation, _)) = self.find_incarnation(device).map_err(Storage)? else { continue };
-            let mut record = self.read_keys(device, incarnation).map_err(Storage)?;
-            let is_fallback = record.one_time_keys.is_empty();
-            let prekey = if is_fallback { record.fallback_key.clone() } else { Some(record.one_time_keys.remove(0)) };
+            let record = self.read_keys(device, incarnation).map_err(Storage)?;
+            let mut one_time_keys = self.read_one_time_keys(device, &record).map_err(Storage)?;
+            let is_fallback = one_time_keys.is_empty();
+            let prekey = if is_fallback { record.fallback_key.clone() } else { Some(one_time_keys.remove(0)) };
             if !is_fallback {
-                self.records.put(build_device_keys_key(device), &record);
+                self.write_keys(device, record, one_time_keys);
             }
             prekeys.push(wire::ClaimedPrekey { device_index, prekey, is_fallback });
         }

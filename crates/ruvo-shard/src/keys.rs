@@ -29,6 +29,8 @@ pub enum Table {
     MailboxExpiry = 10,
     /// Unix milliseconds, the key of an `ExpiringRecord`: empty.
     RecordExpiry = 11,
+    /// Account, device index: `OneTimeKeyRecord`.
+    OneTimeKeys = 12,
 }
 
 impl Table {
@@ -43,13 +45,13 @@ impl Table {
         self.build_key(&[&account_id.0])
     }
 
+    pub fn build_device_key(self, device: DeviceAddress) -> Vec<u8> {
+        self.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes()])
+    }
+
     pub fn build_number_key(self, number: u64) -> Vec<u8> {
         self.build_key(&[&number.to_be_bytes()])
     }
-}
-
-pub fn build_device_keys_key(device: DeviceAddress) -> Vec<u8> {
-    Table::Keys.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes()])
 }
 
 pub fn build_chunk_key(device: DeviceAddress, last_sequence: u64) -> Vec<u8> {
