@@ -1,10 +1,10 @@
 //! Login. After each read-index check, it either completes or commits the one thing that it still lacks: the account,
 //! or the incarnation.
 
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use ed25519_dalek::VerifyingKey;
 use ruvo_protocol::wire::{Error, ErrorCode, Login, SignUp, Welcome, server_message};
-use ruvo_protocol::{
-    AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text, verify_signature,
-};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
 use ruvo_shard::format::{CreateAccount, RedeemToken, StartIncarnation, shard_request};
 use ruvo_shard::{build_revoked_error, build_unknown_account_error};
 use ruvo_storage::StorageError;
@@ -33,12 +33,20 @@ pub struct PendingLogin {
 
 impl PendingLogin {
     fn verify(&mut self, public_key: &[u8; 32]) -> Result<(), Error> {
-        self.is_verified = self.is_verified || verify_signature(public_key, &self.signed_text, &self.login.signature);
+        self.is_verified =
+            self.is_verified || verify_login_signature(public_key, &self.signed_text, &self.login.signature);
         if !self.is_verified {
             return Err(Error::new(ErrorCode::Unauthenticated, "the login signature is invalid"));
         }
         Ok(())
     }
+}
+
+/// Like [`ruvo_protocol::verify_signature`], with aws-lc's faster assembly. That accepts keys of small order, for which
+/// anyone can sign, so they are excluded first.
+fn verify_login_signature(public_key: &[u8; 32], text: &[u8], signature: &[u8]) -> bool {
+    VerifyingKey::from_bytes(public_key).is_ok_and(|key| !key.is_weak())
+        && UnparsedPublicKey::new(&ED25519, public_key).verify(text, signature).is_ok()
 }
 
 impl Node {
@@ -213,5 +221,26 @@ impl Node {
         let pending = self.get_pending_login(connection_id).expect("only a pending login makes this request");
         let origin = build_origin(pending.device, pending.login.incarnation);
         self.send_shard_request(connection_id, Requester::Login, Some(origin), kind);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ed25519_dalek::{Signer, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn verify_login_signature_rejects_other_texts_and_weak_keys() {
+        let key = SigningKey::from_bytes(&[3; 32]);
+        let (public_key, signature) = (key.verifying_key().to_bytes(), key.sign(b"text").to_bytes());
+        assert!(verify_login_signature(&public_key, b"text", &signature));
+        assert!(!verify_login_signature(&public_key, b"other", &signature));
+        assert!(!verify_login_signature(&public_key, b"text", &signature[..63]));
+
+        // With the identity point as both the key and R, and S = 0, the verification equation holds for every text.
+        let mut forged_signature = [0; 64];
+        forged_signature[0] = 1;
+        assert!(!verify_login_signature(forged_signature.first_chunk().unwrap(), b"text", &forged_signature));
     }
 }
