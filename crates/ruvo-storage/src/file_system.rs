@@ -47,6 +47,10 @@ pub(crate) trait Directory: Send + Sync {
     fn list_names(&self) -> Result<Vec<String>>;
     /// Opens a file for reading and writing, or returns `None` if it does not exist.
     fn open_file(&self, name: &str) -> Result<Option<Arc<dyn File>>>;
+    /// Like [`Directory::open_file`], for a file that is not written.
+    fn open_file_for_reading(&self, name: &str) -> Result<Option<Arc<dyn File>>> {
+        self.open_file(name)
+    }
     /// Creates an empty file, or truncates an existing one.
     fn create_file(&self, name: &str) -> Result<Arc<dyn File>>;
     /// Renames a file atomically, replacing `new_name`.
@@ -117,6 +121,15 @@ impl Directory for OsDirectory {
         match self.open_with(name, &mut OpenOptions::new()) {
             Err(StorageError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
             result => result.map(Some),
+        }
+    }
+
+    fn open_file_for_reading(&self, name: &str) -> Result<Option<Arc<dyn File>>> {
+        let path = self.path.join(name);
+        match fs::File::open(&path) {
+            Ok(file) => Ok(Some(Arc::new(OsFile { file, direct_file: None, path }))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(StorageError::io("open", path, error)),
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use super::files::{FileId, Reference, StoredValue, ValueReader, format_file_name, list_file_ids};
+use super::files::{FileId, Reference, StoredValue, format_file_name, list_file_ids};
 use super::{ValueLog, try_scan};
 use crate::error::{Result, StorageError};
 use crate::store::{RESERVED_KEY_PREFIX, WriteBatch};
@@ -102,7 +102,7 @@ impl Collector {
         let is_retired = |file_id| self.retired_files.iter().any(|(_, file_ids)| file_ids.contains(&file_id));
         let mut files = BTreeMap::new();
         for file_id in list_file_ids(directory)?.into_iter().filter(|&id| !is_retired(id)) {
-            if let Some(file) = directory.open_file(&format_file_name(file_id))? {
+            if let Some(file) = directory.open_file_for_reading(&format_file_name(file_id))? {
                 files.insert(file_id, FileUsage { length: file.read_length()?, live_bytes: 0 });
             }
         }
@@ -126,7 +126,6 @@ impl Collector {
 
     /// Copies the live values of `file_ids` to the active file. Each step excludes commits, so none is overwritten.
     fn relocate_values(&self, file_ids: &BTreeSet<FileId>) -> Result<()> {
-        let mut reader = ValueReader::new(&*self.log.state.data_directory);
         let mut next_key = Some(Vec::new());
         while let Some(start_key) = next_key {
             next_key = self.log.use_writer(|writer| {
@@ -135,7 +134,7 @@ impl Collector {
                     if !file_ids.contains(&reference.file_id) {
                         return Ok(0);
                     }
-                    batch.put(key, reader.read_value(reference)?);
+                    batch.put(key, self.log.reader.read_value(reference)?);
                     Ok(reference.length.into())
                 })?;
                 if !batch.is_empty() {
@@ -181,8 +180,7 @@ impl Collector {
     /// Removes files in the order of their retirement, since an older view may also read the files retired later.
     fn remove_retired_files(&mut self) -> Result<()> {
         while let Some((_, file_ids)) = self.retired_files.pop_front_if(|(token, _)| token.strong_count() == 0) {
-            let directory = &self.log.state.data_directory;
-            file_ids.into_iter().try_for_each(|file_id| directory.remove_file(&format_file_name(file_id)))?;
+            file_ids.into_iter().try_for_each(|file_id| self.log.reader.remove_file(file_id))?;
         }
         Ok(())
     }

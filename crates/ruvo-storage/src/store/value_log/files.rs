@@ -1,8 +1,10 @@
 //! The files of the value log, and the tagged form in which the engine holds a value or a reference to it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use parking_lot::Mutex;
 
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::error::{Result, StorageError};
@@ -15,6 +17,7 @@ const REFERENCE_TAG: u8 = 1;
 pub(super) const REFERENCE_BYTES: usize = 21;
 /// Values are written in pieces of about this size.
 const WRITE_BYTES: usize = 1 << 20;
+const MAX_OPEN_FILE_COUNT: usize = 192;
 
 pub(super) type FileId = u64;
 
@@ -46,10 +49,10 @@ pub(super) struct ValueWriter {
     buffer: AlignedBuffer,
 }
 
-/// Reads values, and keeps the last file open for the next one.
-pub(super) struct ValueReader<'a> {
-    directory: &'a dyn Directory,
-    last_file: Option<(FileId, Arc<dyn File>)>,
+/// Reads values, and keeps their files open: opening and closing one costs more than a read from the page cache.
+pub(super) struct ValueReader {
+    directory: Arc<dyn Directory>,
+    open_files: Mutex<VecDeque<(FileId, Arc<dyn File>)>>,
 }
 
 /// Returns the ID of the value file `name`.
@@ -163,27 +166,41 @@ impl ValueWriter {
     }
 }
 
-impl<'a> ValueReader<'a> {
-    pub fn new(directory: &'a dyn Directory) -> Self {
-        Self { directory, last_file: None }
+impl ValueReader {
+    pub fn new(directory: Arc<dyn Directory>) -> Self {
+        Self { directory, open_files: Mutex::default() }
     }
 
     /// Returns the value that the engine holds as `stored_bytes`.
-    pub fn resolve_value(&mut self, stored_bytes: Bytes) -> Result<Bytes> {
+    pub fn resolve_value(&self, stored_bytes: Bytes) -> Result<Bytes> {
         match StoredValue::decode(stored_bytes)? {
             StoredValue::Inline(value) => Ok(value),
             StoredValue::Referenced(reference) => self.read_value(reference),
         }
     }
 
-    pub fn read_value(&mut self, reference: Reference) -> Result<Bytes> {
+    pub fn read_value(&self, reference: Reference) -> Result<Bytes> {
         let create_error = || StorageError::corrupt(format!("the value at {reference:?} is damaged or missing"));
-        let file = match self.last_file.take() {
-            Some((file_id, file)) if file_id == reference.file_id => file,
-            _ => self.directory.open_file(&format_file_name(reference.file_id))?.ok_or_else(create_error)?,
-        };
+        let file = self.open_file(reference.file_id)?.ok_or_else(create_error)?;
         let value = file.read_at(reference.offset.into(), reference.length as usize)?;
-        self.last_file = Some((reference.file_id, file));
         value.filter(|value| crc32fast::hash(value) == reference.checksum).map(Bytes::from).ok_or_else(create_error)
+    }
+
+    /// Closes and removes a file that no view can read any more.
+    pub fn remove_file(&self, file_id: FileId) -> Result<()> {
+        self.open_files.lock().retain(|&(open_id, _)| open_id != file_id);
+        self.directory.remove_file(&format_file_name(file_id))
+    }
+
+    fn open_file(&self, file_id: FileId) -> Result<Option<Arc<dyn File>>> {
+        if let Some((_, file)) = self.open_files.lock().iter().find(|&&(open_id, _)| open_id == file_id) {
+            return Ok(Some(Arc::clone(file)));
+        }
+        let file = self.directory.open_file_for_reading(&format_file_name(file_id))?;
+        Ok(file.inspect(|file| {
+            let mut open_files = self.open_files.lock();
+            open_files.truncate(MAX_OPEN_FILE_COUNT - 1);
+            open_files.push_front((file_id, Arc::clone(file)));
+        }))
     }
 }

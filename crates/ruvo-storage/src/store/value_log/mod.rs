@@ -43,6 +43,7 @@ enum Collection {
 struct ValueLog {
     engine: Arc<dyn Store>,
     state: Arc<DiskState>,
+    reader: Arc<ValueReader>,
     /// The length from which a value goes to a file.
     min_value_bytes: usize,
     /// Held from the first value of a commit until its references are committed. A failure leaves `None`.
@@ -55,6 +56,7 @@ struct ValueLog {
 struct ValueLogView {
     engine: Arc<dyn StoreView>,
     state: Arc<DiskState>,
+    reader: Arc<ValueReader>,
     _token: Arc<()>,
 }
 
@@ -69,6 +71,7 @@ impl ValueLogStore {
         let writer = ValueWriter::open(Arc::clone(&state.data_directory), options.value_file_bytes)?;
         let log = Arc::new(ValueLog {
             engine,
+            reader: Arc::new(ValueReader::new(Arc::clone(&state.data_directory))),
             state,
             min_value_bytes: if is_enabled { options.large_value_bytes.max(1) } else { usize::MAX },
             writer: FairMutex::new(Some(writer)),
@@ -127,7 +130,8 @@ impl ValueLog {
     fn create_view(&self) -> ValueLogView {
         // The token comes first: a view with a newer token must not see a reference to a file retired before it.
         let token = Arc::clone(&self.view_token.lock());
-        ValueLogView { engine: self.engine.snapshot(), state: Arc::clone(&self.state), _token: token }
+        let (state, reader) = (Arc::clone(&self.state), Arc::clone(&self.reader));
+        ValueLogView { engine: self.engine.snapshot(), state, reader, _token: token }
     }
 
     /// Calls `write` while no other commit runs. After an error, every later call fails.
@@ -162,14 +166,14 @@ impl ValueLog {
 
 impl StoreView for ValueLogView {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let resolve = |stored_bytes| ValueReader::new(&*self.state.data_directory).resolve_value(stored_bytes);
+        let resolve = |stored_bytes| self.reader.resolve_value(stored_bytes);
         self.engine.get(key)?.map(resolve).transpose().inspect_err(|error| self.state.record_failure(error))
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
-        let mut reader = ValueReader::new(&*self.state.data_directory);
         try_scan(&*self.engine, start, end, |key, stored_bytes| {
-            let value = reader.resolve_value(stored_bytes).inspect_err(|error| self.state.record_failure(error))?;
+            let value =
+                self.reader.resolve_value(stored_bytes).inspect_err(|error| self.state.record_failure(error))?;
             Ok(visit(key, value))
         })
     }
