@@ -16,6 +16,9 @@ use crate::keys::{self, Table};
 const MAX_VISIT_COUNT: usize = 2_048;
 /// The expired chunks that one checkpoint reads.
 const MAX_READ_BYTES: usize = 32 << 20;
+/// The visits to a mailbox per retention period. Each costs a seek, rewrites the list of senders and reads one retained
+/// chunk. In exchange, expired chunks stay for up to the time between two visits.
+const MAX_VISITS_PER_RETENTION: u64 = 5;
 
 /// Reclaims a bounded amount, and returns whether more remains.
 pub fn reclaim_expired(
@@ -38,7 +41,7 @@ pub fn reclaim_expired(
     for entry in &mailbox_entries {
         let device = keys::parse_mailbox_expiry_key(entry);
         writer.delete(entry);
-        reclaim_mailbox(state, writer, device, retention.expired_period, &mut read_bytes)?;
+        reclaim_mailbox(state, writer, device, retention, &mut read_bytes)?;
         if read_bytes >= MAX_READ_BYTES {
             return Ok(true);
         }
@@ -60,15 +63,19 @@ fn reclaim_mailbox(
     state: &StateReader,
     writer: &mut StateWriter,
     device: DeviceAddress,
-    expired_period: u64,
+    retention: &RetentionRecord,
     read_bytes: &mut usize,
 ) -> Result<(), StorageError> {
+    let expired_period = retention.expired_period;
+    // It is below the current period, which expires only after it has had an envelope.
+    let next_visit_period = expired_period + retention.period.saturating_sub(expired_period) / MAX_VISITS_PER_RETENTION;
     let mut senders = ExpiredSenders::default();
     let mut expired_sequence = None;
     scan_chunks(state, device, 0, |last_sequence, chunk, size| {
         if let Some(&period) = chunk.periods.last()
             && (period > expired_period || *read_bytes >= MAX_READ_BYTES)
         {
+            let period = if period > expired_period { period.max(next_visit_period) } else { period };
             writer.put(&keys::build_mailbox_expiry_key(period, device), Bytes::new());
             return ControlFlow::Break(());
         }
