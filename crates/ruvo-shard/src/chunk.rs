@@ -17,6 +17,8 @@ use crate::keys::{build_chunk_key, build_mailbox_expiry_key, decode_value, parse
 pub const CHUNK_BYTES: u64 = 64 << 10;
 /// The senders that `ResyncRequired` lists.
 const MAX_EXPIRED_SENDER_COUNT: usize = 10_000;
+/// The mailboxes whose envelopes a checkpoint looks up together.
+const CONCURRENT_WALK_COUNT: usize = 32;
 
 const CHUNK_ENVELOPES_TAG: u32 = 1;
 const CHUNK_PERIODS_TAG: u32 = 2;
@@ -109,12 +111,16 @@ pub fn write_chunk_changes(
     log: &Arc<EnvelopeLog>,
     changes: Vec<(DeviceAddress, ChunkChanges)>,
 ) -> Result<(), StorageError> {
-    let mut addresses = Vec::new();
-    for (device, mut changes) in changes {
-        if let Some(ends) = changes.trimmed_ends {
+    let address_lists = changes.chunks(CONCURRENT_WALK_COUNT).flat_map(|group| {
+        log.walk_back_together(
+            group.iter().map(|(_, changes)| (changes.last_address, changes.envelope_count)).collect(),
+        )
+    });
+    for (&(device, ref changes), mut addresses) in changes.iter().zip(address_lists) {
+        if let Some(ends) = changes.trimmed_ends.clone() {
             delete_chunks(state, writer, device, ends)?;
         }
-        addresses.extend(log.walk_back(changes.last_address, changes.envelope_count));
+        let mut needs_expiry_entry = changes.needs_expiry_entry;
         let (mut chunk_addresses, mut chunk_credit_bytes) = (Vec::with_capacity(addresses.len()), 0);
         while let Some(address) = addresses.pop() {
             let (envelope, period) = log.read_envelope(address);
@@ -129,7 +135,7 @@ pub fn write_chunk_changes(
             writer.put_deferred(&key, chunk_credit_bytes as usize, move |chunk| {
                 encode_chunk(&log, &chunk_addresses, chunk)
             });
-            if std::mem::take(&mut changes.needs_expiry_entry) {
+            if std::mem::take(&mut needs_expiry_entry) {
                 writer.put(&build_mailbox_expiry_key(period, device), Bytes::new());
             }
             chunk_credit_bytes = 0;
@@ -139,6 +145,7 @@ pub fn write_chunk_changes(
 }
 
 fn encode_chunk(log: &EnvelopeLog, addresses: &[LogAddress], chunk: &mut Vec<u8>) {
+    log.prefetch_envelopes(addresses);
     let mut periods = Vec::with_capacity(addresses.len());
     for &address in addresses {
         let (envelope, period) = log.read_envelope(address);

@@ -10,9 +10,13 @@ use bytes::{Buf, BufMut};
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len};
 use ruvo_protocol::limits::compute_credit_bytes;
 use ruvo_protocol::wire::Envelope;
+use ruvo_storage::prefetch;
 
 /// The capacity of a block, unless one record needs more.
 const BLOCK_BYTES: usize = 256 << 10;
+/// The fixed fields of each kind of record.
+const OPERATION_PREFIX_BYTES: usize = 8 + 3 * 4;
+const ENVELOPE_PREFIX_BYTES: usize = 2 * 8 + 4;
 
 /// Blocks of two kinds of records: operations, and envelopes that each link to their operation and to their predecessor
 /// in the mailbox.
@@ -40,7 +44,7 @@ pub struct EnvelopeView<'a> {
 impl EnvelopeLog {
     /// Appends what the envelopes of one operation share. Its `header` is ignored.
     pub fn append_operation(&mut self, operation: EnvelopeView<'_>, period: u64) -> LogAddress {
-        let address = self.reserve(8 + 3 * 4 + operation.sender_account_id.len() + operation.body.len());
+        let address = self.reserve(OPERATION_PREFIX_BYTES + operation.sender_account_id.len() + operation.body.len());
         self.open_block.put_u64_le(period);
         self.open_block.put_u32_le(operation.sender_device_index);
         self.put_slice(operation.sender_account_id);
@@ -49,7 +53,7 @@ impl EnvelopeLog {
     }
 
     pub fn append_envelope(&mut self, previous: LogAddress, operation: LogAddress, header: &[u8]) -> LogAddress {
-        let address = self.reserve(2 * 8 + 4 + header.len());
+        let address = self.reserve(ENVELOPE_PREFIX_BYTES + header.len());
         self.open_block.put_u64_le(previous.0);
         self.open_block.put_u64_le(operation.0);
         self.put_slice(header);
@@ -71,6 +75,37 @@ impl EnvelopeLog {
             let previous = LogAddress(self.locate(*address).get_u64_le());
             Some(std::mem::replace(address, previous))
         })
+    }
+
+    /// Like [`Self::walk_back`] for several mailboxes, each given as `(last, count)`. The walks take turns, so that
+    /// their cache misses overlap.
+    pub fn walk_back_together(&self, mut walks: Vec<(LogAddress, u64)>) -> Vec<Vec<LogAddress>> {
+        let mut lists: Vec<_> = walks.iter().map(|&(_, count)| Vec::with_capacity(count as usize)).collect();
+        let mut active_indexes: Vec<_> = (0..walks.len()).filter(|&index| walks[index].1 > 0).collect();
+        while !active_indexes.is_empty() {
+            active_indexes.iter().for_each(|&index| prefetch(&self.locate(walks[index].0)[..ENVELOPE_PREFIX_BYTES]));
+            active_indexes.retain(|&index| {
+                let (address, count) = &mut walks[index];
+                lists[index].push(*address);
+                let mut envelope = self.locate(*address);
+                (*address, *count) = (LogAddress(envelope.get_u64_le()), *count - 1);
+                prefetch(&self.locate(LogAddress(envelope.get_u64_le()))[..OPERATION_PREFIX_BYTES]);
+                *count > 0
+            });
+        }
+        lists
+    }
+
+    /// Starts to load the envelopes at `addresses` and the beginnings of their operations into the CPU's caches.
+    pub fn prefetch_envelopes(&self, addresses: &[LogAddress]) {
+        let prefetch_record = |address, length: usize| {
+            let record = self.locate(address);
+            prefetch(&record[..length.min(record.len())]);
+        };
+        addresses.iter().for_each(|&address| prefetch_record(address, ENVELOPE_PREFIX_BYTES + 48));
+        for &address in addresses {
+            prefetch_record(LogAddress((&self.locate(address)[8..]).get_u64_le()), 256);
+        }
     }
 
     /// The memory of the blocks after the first `skipped_block_count`.
