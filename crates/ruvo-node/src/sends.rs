@@ -8,7 +8,7 @@ use ruvo_protocol::limits::SEND_WINDOW;
 use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, server_message};
 use ruvo_protocol::{DeviceAddress, ShardId};
 use ruvo_shard::format::command;
-use ruvo_shard::prepare_send;
+use ruvo_shard::{Recipients, prepare_send};
 use ruvo_storage::StorageError;
 
 use crate::admission::{MIN_RETRY_DELAY, SendLoad};
@@ -93,7 +93,7 @@ impl Node {
 
         let unaccepted_count = tracker.unaccepted_sizes.len();
         let command = prepare_send(origin, send);
-        let admission = self.admit_send(shard_id, command.send.as_ref(), unaccepted_count);
+        let admission = self.admit_send(shard_id, Recipients::new(&command.recipients), unaccepted_count);
         let tracker = &mut self.connections.get_session(connection_id).expect("the session was found above").sends;
         if let Err(refusal) = admission {
             let message = tracker.request_retransmission(Some(refusal));
@@ -196,11 +196,15 @@ impl Node {
     }
 
     /// Refuses a send for now, before it costs a log entry. Its connection already has `unaccepted_count` sends.
-    fn admit_send(&mut self, shard_id: ShardId, send: Option<&Send>, unaccepted_count: usize) -> Result<(), Error> {
+    fn admit_send(
+        &mut self,
+        shard_id: ShardId,
+        mut recipients: Recipients<'_>,
+        unaccepted_count: usize,
+    ) -> Result<(), Error> {
         let disk_level = self.get_shard_disk_level(shard_id);
         let replica = self.replicas.get_mut(&shard_id).expect("a session's shard is local");
         let (load, outbox) = (&mut replica.send_load, replica.shard.outbox());
-        let mut recipients = send.iter().flat_map(|send| &send.recipients);
         if disk_level != DiskLevel::Normal {
             let error = Error::new(ErrorCode::DiskFull, format!("a disk of shard {shard_id} is almost full"));
             Err(error.with_retry_delay(DISK_RETRY_DELAY))
@@ -212,7 +216,7 @@ impl Node {
         {
             Err(build_overload_error("too many sends wait for the shard's log"))
         } else if outbox.total_bytes() >= MAX_DESTINATION_BYTES
-            && recipients.any(|recipient| outbox.get_queued_bytes(&recipient.account_id) >= MAX_DESTINATION_BYTES)
+            && recipients.any(|recipient| outbox.get_queued_bytes(recipient.account_id) >= MAX_DESTINATION_BYTES)
         {
             Err(build_overload_error("too many sends wait for a recipient's shard"))
         } else {

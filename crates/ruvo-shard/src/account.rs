@@ -1,7 +1,7 @@
 //! The in-memory state of an account and its devices.
 
 use bytes::Bytes;
-use ruvo_protocol::wire::{Recipient, RecipientResult, SendAck, SendResult};
+use ruvo_protocol::wire::{RecipientResult, SendAck, SendResult};
 use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_storage::StorageError;
 use smallvec::SmallVec;
@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use crate::envelope_log::EnvelopeLog;
 use crate::format::{AccountRecord, DeviceRecord, MailboxRecord, SendState};
 use crate::mailbox::{LoggedOperation, Mailbox, Tail};
+use crate::recipients::RecipientView;
 
 /// What sends and deliveries need to know of an account.
 #[derive(Default)]
@@ -63,14 +64,14 @@ impl Account {
         &mut self,
         log: &mut EnvelopeLog,
         operation: LoggedOperation,
-        recipient: &Recipient,
+        recipient: &RecipientView<'_>,
         sender_device_index: Option<u32>,
     ) -> bool {
         let mut is_extended = false;
         for device in self.devices.iter_mut().filter(|device| Some(device.index.0) != sender_device_index) {
-            let header = recipient.headers.iter().find(|header| header.device_index == device.index.0);
+            let header = recipient.find_header(device.index.0);
             if header.is_some() || !recipient.explicit_devices {
-                device.mailbox.append(log, operation, header.map_or(&[], |header| &header.header));
+                device.mailbox.append(log, operation, header.unwrap_or_default());
                 is_extended = true;
             }
         }

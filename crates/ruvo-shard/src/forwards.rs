@@ -2,7 +2,7 @@
 
 use prost::Message;
 use ruvo_protocol::wire::RecipientResult;
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId};
+use ruvo_protocol::{DeviceAddress, DeviceIndex, NodeId};
 use ruvo_storage::StorageError;
 
 use crate::account::copy_recipient_result;
@@ -10,6 +10,7 @@ use crate::envelope_log::EnvelopeView;
 use crate::format::{BatchHeader, ForwardAck, ForwardBatch, ForwardItem, ItemResult};
 use crate::outbox::PendingOperation;
 use crate::partition::parse_shard_hash;
+use crate::recipients::Recipients;
 use crate::sends::{check_recipient, find_sends};
 use crate::shard::{Shard, ShardEvent};
 
@@ -66,7 +67,7 @@ impl Shard {
                     body: &item.body,
                     header: &[],
                 };
-                self.append_operation(operation, &item.recipients)?
+                self.append_operation(operation, Recipients::new(&item.recipients))?
             };
             if !recipients.is_empty() {
                 results.push(ItemResult { position: item.position, recipients });
@@ -94,10 +95,8 @@ impl Shard {
 
     fn recompute_results(&mut self, item: &ForwardItem) -> Result<Vec<RecipientResult>, StorageError> {
         let mut results = Vec::new();
-        for recipient in &item.recipients {
-            if let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) {
-                results.extend(check_recipient(recipient, self.accounts.get(account_id)?));
-            }
+        for recipient in Recipients::new(&item.recipients) {
+            results.extend(check_recipient(&recipient, self.accounts.get(recipient.account_id)?));
         }
         Ok(results)
     }

@@ -16,6 +16,7 @@ mod mailbox;
 mod mailbox_reader;
 mod outbox;
 mod partition;
+mod recipients;
 mod reclamation;
 mod record_overlay;
 mod retention;
@@ -30,6 +31,7 @@ pub use identity::{build_revoked_error, build_superseded_error, build_unknown_ac
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
 pub use outbox::Outbox;
+pub use recipients::{RecipientView, Recipients};
 pub use sends::{check_limit, prepare_send};
 pub use shard::{Shard, ShardEvent, ShardOptions};
 

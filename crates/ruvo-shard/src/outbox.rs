@@ -1,16 +1,17 @@
 //! Accepted operations that other shards have yet to commit.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::HashRange;
-use ruvo_protocol::wire::Recipient;
+use ruvo_protocol::{AccountId, HashRange};
 use ruvo_storage::StorageError;
 
 use crate::format::{ForwardItem, OutboxRecord, ProgressRecord};
 use crate::keys::Table;
-use crate::partition::{Partition, parse_shard_hash};
+use crate::partition::Partition;
+use crate::recipients::{RecipientView, Recipients};
 use crate::record_overlay::RecordChanges;
 
 /// Operations by position, with one queue per destination range.
@@ -40,11 +41,17 @@ pub struct PendingOperation {
 #[derive(Default)]
 struct Queue {
     progress: u64,
-    /// The positions above `progress` that have a recipient in the range.
-    positions: VecDeque<u64>,
+    /// The operations above `progress` that have a recipient in the range.
+    items: VecDeque<QueueItem>,
     /// The sum of their operations' sizes.
     bytes: u64,
     is_extended: bool,
+}
+
+struct QueueItem {
+    position: u64,
+    /// The part of the operation's recipients that is in the queue's range.
+    span: Range<usize>,
 }
 
 impl Outbox {
@@ -67,11 +74,11 @@ impl Outbox {
             let item = record.item.unwrap_or_default();
             let position = item.position;
             let is_pending =
-                |recipient: &Recipient| outbox.get_progress(parse_shard_hash(&recipient.account_id)).0 < position;
+                |recipient: RecipientView<'_>| outbox.get_progress(recipient.account_id.shard_hash()).0 < position;
             if outbox.operations.range(position..).next().is_some() {
                 return Err(StorageError::corrupt(format!("the operation at position {position} is out of order")));
             }
-            if !item.recipients.iter().any(is_pending) {
+            if !Recipients::new(&item.recipients).is_valid() || !Recipients::new(&item.recipients).any(is_pending) {
                 return Err(StorageError::corrupt(format!(
                     "the operation at position {position} has no pending destination"
                 )));
@@ -97,19 +104,19 @@ impl Outbox {
     }
 
     /// Returns the size of the operations that wait for the shard of `account_id`.
-    pub fn get_queued_bytes(&self, account_id: &[u8]) -> u64 {
-        self.queues.get(parse_shard_hash(account_id)).bytes
+    pub fn get_queued_bytes(&self, account_id: AccountId) -> u64 {
+        self.queues.get(account_id.shard_hash()).bytes
     }
 
     /// Returns the highest position that is durable in the destination of `hash`, and whether later ones are queued.
     pub fn get_progress(&self, hash: u64) -> (u64, bool) {
         let queue = self.queues.get(hash);
-        (queue.progress, !queue.positions.is_empty())
+        (queue.progress, !queue.items.is_empty())
     }
 
     /// Returns the first hash of every queue that is not empty.
     pub fn list_waiting_queues(&self) -> Vec<u64> {
-        self.queues.iter().filter(|(_, queue)| !queue.positions.is_empty()).map(|(range, _)| range.first).collect()
+        self.queues.iter().filter(|(_, queue)| !queue.items.is_empty()).map(|(range, _)| range.first).collect()
     }
 
     /// Appends the first hash of each queue that received an operation since the last call.
@@ -125,12 +132,15 @@ impl Outbox {
         self.queues.align(range, |lower_queue, lower_range, upper_range| {
             let mut upper_queue = Queue { progress: lower_queue.progress, ..Queue::default() };
             lower_queue.bytes = 0;
-            for position in std::mem::take(&mut lower_queue.positions) {
+            for QueueItem { position, .. } in std::mem::take(&mut lower_queue.items) {
                 let operation = self.operations.get_mut(&position).expect("a queued operation exists");
                 operation.queue_count -= 1;
                 for (queue, range) in [(&mut *lower_queue, lower_range), (&mut upper_queue, upper_range)] {
-                    if !select_recipients(&operation.item, range).is_empty() {
-                        queue.push(position, operation);
+                    let span = Recipients::new(&operation.item.recipients).find_span(range);
+                    if !span.is_empty() {
+                        queue.items.push_back(QueueItem { position, span });
+                        queue.bytes += operation.size;
+                        operation.queue_count += 1;
                     }
                 }
             }
@@ -145,14 +155,14 @@ impl Outbox {
         position: u64,
     ) -> (HashRange, impl Iterator<Item = ForwardItem>) {
         let (range, queue) = self.queues.get_mut(first_hash);
-        let positions = queue.positions.range(queue.positions.partition_point(|&queued| queued <= position)..);
+        let queued_items = queue.items.range(queue.items.partition_point(|queued| queued.position <= position)..);
         let operations = &self.operations;
-        let items = positions.map(move |position| {
+        let items = queued_items.map(move |QueueItem { position, span }| {
             let item = &operations[position].item;
             ForwardItem {
                 sender_account_id: item.sender_account_id.clone(),
                 body: item.body.clone(),
-                recipients: select_recipients(item, range).to_vec(),
+                recipients: item.recipients.slice(span.clone()),
                 ..*item
             }
         });
@@ -186,7 +196,8 @@ impl Outbox {
         let indexes = self.align_queues(range);
         for queue in self.queues.values_mut()[indexes].iter_mut().filter(|queue| previous_position <= queue.progress) {
             queue.progress = queue.progress.max(last_position);
-            while let Some(position) = queue.positions.pop_front_if(|position| *position <= last_position) {
+            while let Some(QueueItem { position, .. }) = queue.items.pop_front_if(|item| item.position <= last_position)
+            {
                 let operation = self.operations.get_mut(&position).expect("a queued operation exists");
                 queue.bytes -= operation.size;
                 operation.queue_count -= 1;
@@ -225,37 +236,23 @@ impl Outbox {
 
     fn insert(&mut self, item: ForwardItem, incarnation: u64, send_sequence: u64) -> u64 {
         let (position, size) = (item.position, item.encoded_len() as u64);
-        let mut operation = PendingOperation { item, incarnation, send_sequence, size, queue_count: 0 };
-        for index in 0..operation.item.recipients.len() {
-            let (range, queue) = self.queues.get_mut(parse_shard_hash(&operation.item.recipients[index].account_id));
-            if queue.progress < position && queue.positions.back() != Some(&position) {
-                queue.push(position, &mut operation);
+        let mut queue_count = 0;
+        for RecipientView { account_id, span, .. } in Recipients::new(&item.recipients) {
+            let (range, queue) = self.queues.get_mut(account_id.shard_hash());
+            if let Some(queued) = queue.items.back_mut().filter(|queued| queued.position == position) {
+                queued.span.end = span.end;
+            } else if queue.progress < position {
+                queue.items.push_back(QueueItem { position, span });
+                queue.bytes += size;
+                queue_count += 1;
                 if !std::mem::replace(&mut queue.is_extended, true) {
                     self.extended_queues.push(range.first);
                 }
             }
         }
-        assert!(operation.queue_count > 0, "the operation at position {position} has no pending destination");
+        assert!(queue_count > 0, "the operation at position {position} has no pending destination");
         self.total_bytes += size;
-        self.operations.insert(position, operation);
+        self.operations.insert(position, PendingOperation { item, incarnation, send_sequence, size, queue_count });
         size
     }
-}
-
-impl Queue {
-    fn push(&mut self, position: u64, operation: &mut PendingOperation) {
-        self.positions.push_back(position);
-        self.bytes += operation.size;
-        operation.queue_count += 1;
-    }
-}
-
-fn select_recipients(item: &ForwardItem, range: HashRange) -> &[Recipient] {
-    &item.recipients[find_recipients(&item.recipients, range)]
-}
-
-/// Returns the indexes of the sorted `recipients` that are in `range`.
-pub fn find_recipients(recipients: &[Recipient], range: HashRange) -> std::ops::Range<usize> {
-    let start = recipients.partition_point(|recipient| parse_shard_hash(&recipient.account_id) < range.first);
-    start..recipients.partition_point(|recipient| parse_shard_hash(&recipient.account_id) <= range.last)
 }

@@ -1,17 +1,19 @@
 //! Validates and accepts a device's sends, and appends operations to local mailboxes.
 
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
 use prost::Message;
 use ruvo_protocol::limits::{MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES};
-use ruvo_protocol::wire::{Error, ErrorCode, Recipient, RecipientResult, Send};
+use ruvo_protocol::wire::{Error, ErrorCode, RecipientResult, Send};
 use ruvo_protocol::{AccountId, DeviceAddress};
 use ruvo_storage::StorageError;
 
-use crate::account::{Account, copy_recipient_result};
+use crate::account::Account;
 use crate::envelope_log::EnvelopeView;
 use crate::format::{AcceptSend, ForwardItem, Origin, SendState, Trim};
 use crate::mailbox::LoggedOperation;
-use crate::outbox::find_recipients;
-use crate::partition::parse_shard_hash;
+use crate::recipients::{RecipientView, Recipients, encode_recipients};
 use crate::shard::{Shard, ShardEvent};
 
 // These limits decide what a log entry does, so all replicas must have the same values.
@@ -28,10 +30,11 @@ const MIN_BULK_RECIPIENT_COUNT: usize = 48;
 /// Builds the command for `send`. A send that breaks a limit becomes a permanent refusal without content.
 pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
     let refusal = normalize_send(&mut send).err();
-    if refusal.is_some() {
-        send = Send { recipients: Vec::new(), body: bytes::Bytes::new(), ..send };
-    }
-    AcceptSend { origin: Some(origin), send: Some(send), refusal }
+    let Send { send_sequence, send_id, previous_send_id, confirmed_sequence, recipients, body } = send;
+    let (recipients, body) =
+        if refusal.is_none() { (encode_recipients(&recipients), body) } else { Default::default() };
+    let origin = Some(origin);
+    AcceptSend { origin, send_sequence, send_id, previous_send_id, confirmed_sequence, body, recipients, refusal }
 }
 
 fn normalize_send(send: &mut Send) -> Result<(), Error> {
@@ -65,12 +68,12 @@ pub fn check_limit(name: &str, value: usize, limit: usize) -> Result<(), Error> 
 }
 
 impl Shard {
-    pub(crate) fn accept_send(&mut self, command: AcceptSend) -> Result<(), StorageError> {
-        let AcceptSend { origin: Some(origin), send: Some(mut send), refusal } = command else { return Ok(()) };
+    pub(crate) fn accept_send(&mut self, send: AcceptSend) -> Result<(), StorageError> {
+        let Some(origin) = send.origin else { return Ok(()) };
         let Some(device) = origin.parse_device() else { return Ok(()) };
         // `prepare_send` sorts them. In any other order, the outbox would lose track of the operation's destinations.
-        if !send.recipients.is_sorted_by_key(|recipient| parse_shard_hash(&recipient.account_id)) {
-            tracing::error!(?device, "ignoring a send with unsorted recipients");
+        if !Recipients::new(&send.recipients).is_valid() {
+            tracing::error!(?device, "ignoring a send with malformed or unsorted recipients");
             return Ok(());
         }
         let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
@@ -86,8 +89,8 @@ impl Shard {
         }
 
         sends.results.retain(|result| result.send_sequence > send.confirmed_sequence);
-        let local_indexes = find_recipients(&send.recipients, self.range);
-        let is_forwarded = local_indexes.len() < send.recipients.len();
+        let local_span = Recipients::new(&send.recipients).find_span(self.range);
+        let is_forwarded = local_span.len() < send.recipients.len();
         let result_count: usize = sends.results.iter().map(|result| result.recipients.len()).sum();
         let overload_reason = if result_count >= MAX_UNCONFIRMED_RESULT_COUNT {
             Some("the device has too many unconfirmed results")
@@ -110,16 +113,15 @@ impl Shard {
             body: &send.body,
             header: &[],
         };
-        let results = self.append_operation(operation, &send.recipients[local_indexes.clone()])?;
+        let results = self.append_operation(operation, Recipients::new(&send.recipients[local_span.clone()]))?;
         let mut outbox_bytes = 0;
         if is_forwarded {
-            send.recipients.drain(local_indexes);
             let item = ForwardItem {
                 position: 0,
                 sender_account_id: origin.account_id,
                 sender_device_index: origin.device_index,
                 body: send.body,
-                recipients: send.recipients,
+                recipients: remove_span(send.recipients, local_span),
             };
             outbox_bytes = self.outbox.push(item, origin.incarnation, send.send_sequence);
         }
@@ -127,10 +129,10 @@ impl Shard {
         let account = self.accounts.modify(device.account_id)?.expect("the sender's account was found above");
         account.outbox_bytes += outbox_bytes;
         let sends = find_sends(account, device, origin.incarnation).expect("the sender was found above");
-        let has_result = refusal.is_some() || !results.is_empty();
+        let has_result = send.refusal.is_some() || !results.is_empty();
         if has_result {
             let result = sends.ensure_result(send.send_sequence);
-            (result.refusal, result.recipients) = (refusal, results.iter().map(copy_recipient_result).collect());
+            (result.refusal, result.recipients) = (send.refusal, results);
         }
         self.events.push(ShardEvent::SendAccepted { device, send_sequence: send.send_sequence });
         if is_forwarded {
@@ -145,23 +147,24 @@ impl Shard {
     pub(crate) fn append_operation(
         &mut self,
         operation: EnvelopeView<'_>,
-        recipients: &[Recipient],
+        recipients: Recipients<'_>,
     ) -> Result<Vec<RecipientResult>, StorageError> {
         let mut results = Vec::new();
-        if recipients.is_empty() {
+        let recipient_count = recipients.clone().take(MIN_BULK_RECIPIENT_COUNT).count();
+        if recipient_count == 0 {
             return Ok(results);
         }
-        let is_bulk = recipients.len() >= MIN_BULK_RECIPIENT_COUNT;
+        let is_bulk = recipient_count >= MIN_BULK_RECIPIENT_COUNT;
         let period = self.retention.assign_period();
         let address = self.envelope_log.append_operation(operation, period);
         let logged = LoggedOperation { address, period, credit_bytes: operation.credit_bytes() };
         for recipient in recipients {
-            let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) else { continue };
+            let account_id = recipient.account_id;
             let account = self.accounts.modify(account_id)?;
-            results.extend(check_recipient(recipient, account.as_deref()));
+            results.extend(check_recipient(&recipient, account.as_deref()));
             let sender_index = (account_id.0 == operation.sender_account_id).then_some(operation.sender_device_index);
             let log = &mut self.envelope_log;
-            if account.is_some_and(|account| account.append_operation(log, logged, recipient, sender_index)) {
+            if account.is_some_and(|account| account.append_operation(log, logged, &recipient, sender_index)) {
                 self.events.push(ShardEvent::MailboxesExtended { account_id, is_bulk });
             }
         }
@@ -183,11 +186,22 @@ impl Shard {
     }
 }
 
+fn remove_span(mut bytes: Bytes, span: Range<usize>) -> Bytes {
+    if span.start == 0 {
+        bytes.advance(span.end);
+    } else if span.end == bytes.len() {
+        bytes.truncate(span.start);
+    } else if !span.is_empty() {
+        bytes = [&bytes[..span.start], &bytes[span.end..]].concat().into();
+    }
+    bytes
+}
+
 /// Returns a result if the recipient's account does not exist or has a newer device list than the sender named.
-pub fn check_recipient(recipient: &Recipient, account: Option<&Account>) -> Option<RecipientResult> {
+pub fn check_recipient(recipient: &RecipientView<'_>, account: Option<&Account>) -> Option<RecipientResult> {
     let device_list_version = account.map_or(0, Account::device_list_version);
     (account.is_none() || device_list_version > recipient.device_list_version)
-        .then(|| RecipientResult { account_id: recipient.account_id.clone(), device_list_version })
+        .then(|| RecipientResult { account_id: recipient.account_id.to_bytes(), device_list_version })
 }
 
 /// Returns the send state of `device`, if it is active and `incarnation` is its current one.

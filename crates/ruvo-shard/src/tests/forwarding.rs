@@ -88,7 +88,7 @@ fn a_send_completes_after_every_destination_and_reports_unknown_accounts_once() 
     for (range, expected_pending) in ranges.into_iter().zip([vec![1], vec![]]) {
         fixture.source.shard.outbox_mut().align_queues(range);
         let batch = fixture.source.shard.build_forward_batch(range.first, 0, 1, NodeId(0)).unwrap();
-        assert_eq!(batch.items[0].recipients.len(), 1);
+        assert_eq!(crate::Recipients::new(&batch.items[0].recipients).count(), 1);
         fixture.destination = TestShard::new(range, &[]);
         let ack = fixture.apply_batch(&batch);
         fixture.record_progress(ack.clone());
@@ -138,7 +138,8 @@ fn send_with_unsorted_recipients_is_ignored() {
     let command::Kind::AcceptSend(mut command) = sender.build_send(1, &[&sender, &recipient], "body") else {
         panic!("expected AcceptSend")
     };
-    command.send.as_mut().unwrap().recipients.reverse();
+    let (first, second) = command.recipients.split_at(command.recipients.len() / 2);
+    command.recipients = [second, first].concat().into();
     let events = source.apply(command::Kind::AcceptSend(command));
     source.shard.outbox_mut().align_queues(DESTINATION_RANGE);
     source.write_checkpoint();

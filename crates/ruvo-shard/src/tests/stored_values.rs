@@ -5,6 +5,7 @@ use ruvo_storage::StorageError;
 use super::*;
 use crate::format::{AccountRecord, Chunk, ForwardItem, OutboxRecord, ProgressRecord, ShardRecord};
 use crate::keys::{Table, build_chunk_key};
+use crate::recipients::encode_recipients;
 
 const RANGE: HashRange = HashRange { first: 0, last: u64::MAX };
 
@@ -49,7 +50,8 @@ fn inconsistent_values_are_errors() {
 
 #[test]
 fn repeated_outbox_position_is_an_error() {
-    let item = ForwardItem { position: 1, recipients: vec![Recipient::default()], ..ForwardItem::default() };
+    let recipients = encode_recipients(&[Recipient { account_id: vec![0; 16].into(), ..Recipient::default() }]);
+    let item = ForwardItem { position: 1, recipients, ..ForwardItem::default() };
     let record = OutboxRecord { item: Some(item), ..OutboxRecord::default() };
     assert!(crate::Outbox::load(1, &[], vec![record.clone()]).is_ok());
     assert!(crate::Outbox::load(1, &[], vec![record; 2]).is_err());
