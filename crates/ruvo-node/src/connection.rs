@@ -11,7 +11,7 @@ use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, Redirect, server_message};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, PROTOCOL_VERSION, ShardId};
 use ruvo_shard::format::Origin;
-use ruvo_storage::StorageError;
+use ruvo_storage::{StorageError, prefetch};
 
 use crate::delivery::Delivery;
 use crate::effect::{ConnectionId, Effect};
@@ -114,6 +114,10 @@ impl Connections {
         }
     }
 
+    pub fn prefetch(&self, connection_ids: impl Iterator<Item = ConnectionId>) {
+        connection_ids.filter_map(|id| self.by_id.get(&id)).for_each(|connection| prefetch(&**connection));
+    }
+
     /// Makes the next flush write whatever the connection has to send.
     pub fn schedule_write(&mut self, connection_id: ConnectionId) -> Option<&mut Connection> {
         let connection = self.by_id.get_mut(&connection_id)?;
@@ -184,6 +188,11 @@ impl Node {
             max_protocol_version: PROTOCOL_VERSION,
         };
         self.connections.queue_message(connection_id, server_message::Kind::Challenge(challenge));
+    }
+
+    /// Starts to load the connections into the CPU's caches, which speeds up the handling of a round's frames.
+    pub fn prefetch_connections(&self, connection_ids: impl Iterator<Item = ConnectionId>) {
+        self.connections.prefetch(connection_ids);
     }
 
     /// Handles one binary WebSocket message. Invalid input closes only this connection, with an `Error`.

@@ -160,6 +160,7 @@ impl Node {
         if !is_leader && replica.devices.is_empty() {
             events.clear();
         }
+        self.prefetch_event_connections(shard_id, &events);
         for event in events.drain(..) {
             match event {
                 ShardEvent::MailboxesExtended { account_id, is_bulk } => {
@@ -192,6 +193,20 @@ impl Node {
         }
         self.shard_events = events;
         Ok(())
+    }
+
+    /// Each pass makes one step from an account to its connections, so that the cache misses of a step overlap.
+    fn prefetch_event_connections(&self, shard_id: ShardId, events: &[ShardEvent]) {
+        let devices = &self.replicas[&shard_id].devices;
+        let accounts = events.iter().filter_map(|event| match event {
+            ShardEvent::MailboxesExtended { account_id, .. } => devices.get(account_id),
+            ShardEvent::SendAccepted { device, .. } | ShardEvent::SendCompleted { device, .. } => {
+                devices.get(&device.account_id)
+            }
+            _ => None,
+        });
+        let accounts: SmallVec<[_; 128]> = accounts.collect();
+        self.connections.prefetch(accounts.into_iter().flatten().map(|&(_, connection_id)| connection_id));
     }
 
     /// Closes the connections of revoked and superseded devices, and tells the others of a new device list.

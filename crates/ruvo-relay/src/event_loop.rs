@@ -67,6 +67,7 @@ impl EventLoop {
                 PeerEvent::Disconnected => self.node.handle_peer_disconnected(node_id, now),
             }
         }
+        self.node.prefetch_connections(events.devices.iter().map(|&(connection_id, _)| connection_id));
         for (connection_id, event) in events.devices.drain(..) {
             match event {
                 DeviceEvent::Connected => self.node.handle_device_connected(connection_id, now),

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use ruvo_protocol::AccountId;
+use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_replication::StateReader;
-use ruvo_storage::StorageError;
+use ruvo_storage::{StorageError, prefetch};
+use smallvec::SmallVec;
 
 use crate::account::{Account, AccountCapture};
 use crate::keys::{Table, decode_value};
@@ -63,6 +64,21 @@ impl AccountCache {
             }
             &mut slot.account
         }))
+    }
+
+    /// Starts to load the cached ones of `accounts` into the CPU's caches, each with the send state of the given device.
+    pub fn prefetch(&self, accounts: &[(AccountId, Option<DeviceIndex>)]) {
+        let slots = accounts.iter().filter_map(|(id, device_index)| Some((self.slots.get(id)?, *device_index)));
+        let slots: SmallVec<[_; 128]> = slots.inspect(|&(slot, _)| prefetch(slot)).collect();
+        // The second pass follows the pointers that the first one loaded.
+        for (Slot { account, .. }, device_index) in slots {
+            if account.devices.spilled() {
+                prefetch(&account.devices[..]);
+            }
+            if let Some(device) = device_index.and_then(|index| account.find_device(index)) {
+                prefetch(&*device.sends);
+            }
+        }
     }
 
     /// Adds an account that does not exist yet.

@@ -4,6 +4,7 @@ use prost::Message;
 use ruvo_protocol::wire::RecipientResult;
 use ruvo_protocol::{DeviceAddress, DeviceIndex, NodeId};
 use ruvo_storage::StorageError;
+use smallvec::SmallVec;
 
 use crate::account::copy_recipient_result;
 use crate::envelope_log::EnvelopeView;
@@ -90,6 +91,8 @@ impl Shard {
         let mut completed = Vec::new();
         let positions = (header.previous_position, header.last_position);
         self.outbox.advance_progress(destination_range, positions, &mut completed);
+        let senders = completed.iter().map(parse_sender).map(|device| (device.account_id, Some(device.device_index)));
+        self.accounts.prefetch(&senders.collect::<SmallVec<[_; 32]>>());
         completed.iter().try_for_each(|operation| self.complete_send(operation))
     }
 

@@ -8,6 +8,7 @@ use ruvo_protocol::wire::Response;
 use ruvo_protocol::{AccountId, DeviceAddress, HashRange, NodeId};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
+use smallvec::SmallVec;
 
 use crate::FORMAT_VERSION;
 use crate::account::Account;
@@ -15,10 +16,11 @@ use crate::account_cache::AccountCache;
 use crate::checkpoint::CheckpointProgress;
 use crate::envelope_log::EnvelopeLog;
 use crate::format::command::Kind;
-use crate::format::{ForwardAck, LogEntry, RetentionRecord, ShardRecord};
+use crate::format::{ForwardAck, LogEntry, Origin, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
 use crate::mailbox::Mailbox;
 use crate::outbox::Outbox;
+use crate::recipients::Recipients;
 use crate::record_overlay::RecordOverlay;
 use crate::watermarks::Watermarks;
 
@@ -124,6 +126,7 @@ impl Shard {
             tracing::error!(%error, "ignoring a malformed log entry");
             LogEntry::default()
         });
+        self.prefetch_accounts(&entry);
         for command in entry.commands {
             match command.kind {
                 Some(Kind::AcceptSend(command)) => self.accept_send(command)?,
@@ -140,6 +143,30 @@ impl Shard {
             }
         }
         Ok(())
+    }
+
+    fn prefetch_accounts(&self, entry: &LogEntry) {
+        let mut accounts = SmallVec::<[_; 128]>::new();
+        let parse_origin = |origin: &Option<Origin>| {
+            let device = origin.as_ref()?.parse_device()?;
+            Some((device.account_id, Some(device.device_index)))
+        };
+        let list_recipients = |encoded| Recipients::new(encoded).map(|recipient| (recipient.account_id, None));
+        for command in &entry.commands {
+            match &command.kind {
+                Some(Kind::AcceptSend(send)) => {
+                    accounts.extend(parse_origin(&send.origin));
+                    let recipients = list_recipients(&send.recipients);
+                    accounts.extend(recipients.filter(|(account_id, _)| self.range.contains(account_id.shard_hash())));
+                }
+                Some(Kind::Trim(trim)) => accounts.extend(parse_origin(&trim.origin)),
+                Some(Kind::ApplyForward(batch)) => {
+                    accounts.extend(batch.items.iter().flat_map(|item| list_recipients(&item.recipients)));
+                }
+                _ => {}
+            }
+        }
+        self.accounts.prefetch(&accounts);
     }
 
     /// Starts a new epoch, because the shard may have lost committed entries.
