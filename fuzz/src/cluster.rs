@@ -33,23 +33,17 @@ pub fn build_operator_key() -> SigningKey {
 }
 
 pub fn build_config(node_id: NodeId, node_count: u32) -> NodeConfig {
-    let build_node = |index| NodeInfo {
-        node_id: NodeId(index),
-        zone: format!("zone-{index}"),
-        device_address: format!("device-{index}"),
-        peer_address: format!("peer-{index}"),
+    let build_node = |index| {
+        NodeInfo::new(NodeId(index), format!("zone-{index}"), [1, 2, 3].map(|port| format!("node-{index}:{port}")))
     };
-    let build_shard = |(index, range): (u32, HashRange)| ShardInfo {
-        shard_id: ShardId(index),
-        first_hash: range.first,
-        replicas: (0..node_count).map(|offset| NodeId((index + offset) % node_count)).collect(),
+    let build_shard = |(index, range): (u32, HashRange)| {
+        let replicas = (0..node_count).map(|offset| NodeId((index + offset) % node_count));
+        ShardInfo::new(ShardId(index), range.first, replicas.collect())
     };
+    let (nodes, token_public_key) = ((0..node_count).map(build_node).collect(), build_operator_key().verifying_key());
     let cluster_map = ClusterMap {
-        cluster_id: CLUSTER_ID,
-        retention: Duration::from_secs(2),
-        token_public_key: build_operator_key().verifying_key().to_bytes(),
-        nodes: (0..node_count).map(build_node).collect(),
         shards: (0..).zip(SHARD_RANGES).map(build_shard).collect(),
+        ..ClusterMap::new(CLUSTER_ID, Duration::from_secs(2), token_public_key.to_bytes(), nodes, Default::default())
     };
     let options = NodeOptions {
         account_cache_capacity: 2,

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ruvo_controller::{ClusterMap, NodeInfo, REPLICA_COUNT, plan_shards};
+use ruvo_controller::{ClusterMap, NodeInfo, Policy, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
 use ruvo_relay::admin::{AdminConfig, AdminNode};
 use ruvo_relay::{
@@ -28,7 +28,6 @@ pub(crate) const RELAY_CONFIG_NAME: &str = "relay.toml";
 const CA_CERTIFICATE_NAME: &str = "ca.pem";
 const CA_KEY_NAME: &str = "ca.key";
 const TOKEN_KEY_NAME: &str = "token.key";
-const MAX_SHARDS_PER_NODE: usize = 256;
 /// Any node redirects a device, so a few addresses suffice.
 const MAX_CLIENT_ADDRESS_COUNT: usize = 16;
 
@@ -41,8 +40,8 @@ pub struct ClusterSpec {
     /// How long an unacknowledged envelope is kept.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
-    /// The shards that each node prefers to lead.
-    pub shards_per_node: usize,
+    /// The controller's settings.
+    pub policy: Policy,
     /// A directory on tmpfs. Node N keeps its sync counter in the subdirectory `node-N`.
     pub runtime_directory: PathBuf,
     /// If set, `client.toml` includes a reusable sign-up token with this lifetime.
@@ -80,7 +79,7 @@ impl Default for ClusterSpec {
         Self {
             server_name: "relay.ruvo.internal".to_owned(),
             retention: DEFAULT_RETENTION,
-            shards_per_node: 2,
+            policy: Policy::default(),
             runtime_directory: "/dev/shm/ruvo".into(),
             reusable_token_lifetime: None,
             transport: TransportOptions::default(),
@@ -97,9 +96,7 @@ impl ClusterSpec {
         if self.nodes.len() < REPLICA_COUNT {
             return reject("the node count", format!("at least {REPLICA_COUNT}"), self.nodes.len().to_string());
         }
-        if !(1..=MAX_SHARDS_PER_NODE).contains(&self.shards_per_node) {
-            return reject("shards_per_node", format!("1 to {MAX_SHARDS_PER_NODE}"), self.shards_per_node.to_string());
-        }
+        self.policy.validate()?;
         let mut addresses = BTreeSet::new();
         for node in &self.nodes {
             if node.host.is_empty() || (node.host.contains(':') && node.host.parse::<Ipv6Addr>().is_err()) {
@@ -115,14 +112,8 @@ impl ClusterSpec {
     }
 
     fn build_cluster_map(&self, cluster_id: ClusterId) -> Result<ClusterMap> {
-        let describe_node = |(node_id, node): (NodeId, &NodeSpec)| {
-            let [device_address, peer_address, _] = node.format_addresses();
-            NodeInfo { node_id, zone: node.zone.clone(), device_address, peer_address }
-        };
-        let nodes: Vec<_> = self.enumerate_nodes().map(describe_node).collect();
-        let shards = plan_shards(&nodes, self.shards_per_node);
-        let cluster_map =
-            ClusterMap { cluster_id, retention: self.retention, token_public_key: [0; 32], nodes, shards };
+        let nodes = self.enumerate_nodes().map(|(node_id, node)| node.describe(node_id)).collect();
+        let cluster_map = ClusterMap::new(cluster_id, self.retention, [0; 32], nodes, self.policy.clone());
         cluster_map.validate()?;
         Ok(cluster_map)
     }
@@ -133,6 +124,10 @@ impl ClusterSpec {
 }
 
 impl NodeSpec {
+    fn describe(&self, node_id: NodeId) -> NodeInfo {
+        NodeInfo::new(node_id, self.zone.clone(), self.format_addresses())
+    }
+
     fn format_addresses(&self) -> [String; 3] {
         self.ports.map(|port| match self.host.parse::<IpAddr>() {
             Ok(address) => SocketAddr::new(address, port).to_string(),

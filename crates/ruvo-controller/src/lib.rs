@@ -1,7 +1,33 @@
-//! The cluster's node list and shard map, and the placement of replicas.
+//! The cluster map, and the controller that changes it. Nothing here performs I/O.
+//!
+//! The map is the desired state: it says which nodes should hold each shard and where each shard should end. The
+//! shards carry that out by themselves, so the cluster keeps serving while the controller is down.
+//!
+//! 1. Each node's [`Reporter`] tells the controller's leader about the shards that it leads and its silent peers.
+//! 2. The leader's [`Controller`] turns reports and operators' commands into a [`MapDelta`], which its Raft group commits.
+//! 3. [`MapGossip`] carries committed deltas to every node.
 
 mod cluster_map;
+mod command;
+mod controller;
+mod delta;
+mod gossip;
+mod liveness;
+mod message;
 mod placement;
+mod planner;
+mod policy;
+mod progress;
+mod report;
+#[cfg(test)]
+mod tests;
 
-pub use cluster_map::{ClusterMap, ClusterMapError, NodeInfo, ShardInfo};
-pub use placement::{REPLICA_COUNT, plan_shards};
+pub use cluster_map::{CONTROLLER_SHARD_ID, ClusterMap, ClusterMapError, NodeInfo, NodeState, ShardInfo};
+pub use command::{Command, CommandError};
+pub use controller::Controller;
+pub use delta::MapDelta;
+pub use gossip::MapGossip;
+pub use message::{Message, Outbox, decode_json, encode_json};
+pub use placement::REPLICA_COUNT;
+pub use policy::Policy;
+pub use report::{ConfigurationReport, NodeReport, Reporter, ShardReport};

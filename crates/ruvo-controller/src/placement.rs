@@ -4,119 +4,84 @@ use std::collections::BTreeMap;
 
 use ruvo_protocol::{NodeId, ShardId};
 
-use crate::{NodeInfo, ShardInfo};
+use crate::{CONTROLLER_SHARD_ID, NodeInfo, ShardInfo};
 
 /// The replicas of each shard.
 pub const REPLICA_COUNT: usize = 3;
 
 /// Divides the hash space into `shards_per_node` equal shards per node, each with that node as its preferred leader.
 ///
-/// Nodes are arranged in a ring that alternates zones. A shard's replicas are its leader and the next or the previous
-/// nodes in other zones, so a node replicates with a few neighbors only, whatever the size of the cluster.
+/// Nodes are arranged in a ring that spreads each zone evenly. A shard's replicas are its leader and the nearest nodes
+/// in other zones and on other machines, so a node replicates with a few neighbors only, whatever the size of the cluster.
 pub fn plan_shards(nodes: &[NodeInfo], shards_per_node: usize) -> Vec<ShardInfo> {
-    let ring = interleave_zones(nodes);
+    let ring = build_ring(nodes);
+    let reversed_ring: Vec<_> = ring.iter().rev().copied().collect();
     let shard_count = ring.len() * shards_per_node;
     (0..shard_count)
         .map(|index| {
-            let (turn, leader_index) = (index / ring.len(), index % ring.len());
-            // Alternating the direction spreads a failed node's devices over all four of its peers, and its
-            // leaderships over two of them. Both directions give the same copysets.
-            let mut replicas = select_replicas(&ring, leader_index, turn % 2 == 1);
-            if turn / 2 % 2 == 1 {
+            let (round, leader_index) = (index / ring.len(), index % ring.len());
+            // Alternating the direction gives the same copysets, and spreads a failed node's shards over four nodes.
+            let mut replicas = match round % 2 {
+                0 => select_replicas(&ring, leader_index, REPLICA_COUNT),
+                _ => select_replicas(&reversed_ring, ring.len() - 1 - leader_index, REPLICA_COUNT),
+            };
+            if round % 4 >= 2 {
                 replicas[1..].reverse();
             }
             let first_hash = (((index as u128) << 64) / shard_count as u128) as u64;
-            ShardInfo { shard_id: ShardId(index as u32), first_hash, replicas }
+            ShardInfo::new(ShardId(index as u32), first_hash, replicas)
         })
         .collect()
 }
 
-fn interleave_zones(nodes: &[NodeInfo]) -> Vec<&NodeInfo> {
-    let mut zone_sizes = BTreeMap::<&str, usize>::new();
-    let mut ranked_nodes: Vec<_> = nodes
-        .iter()
-        .map(|node| {
-            let zone_size = zone_sizes.entry(&node.zone).or_default();
-            *zone_size += 1;
-            (*zone_size, node)
-        })
-        .collect();
-    ranked_nodes.sort_by_key(|&(rank, node)| (rank, &node.zone));
-    ranked_nodes.into_iter().map(|(_, node)| node).collect()
+/// Places the controller on the first nodes of the ring.
+pub fn plan_controller(nodes: &[NodeInfo], replica_count: usize) -> ShardInfo {
+    ShardInfo::new(CONTROLLER_SHARD_ID, 0, select_replicas(&build_ring(nodes), 0, replica_count))
 }
 
-fn select_replicas(ring: &[&NodeInfo], leader_index: usize, is_reversed: bool) -> Vec<NodeId> {
-    let mut candidates: Vec<_> = ring[leader_index..].iter().chain(&ring[..leader_index]).collect();
-    if is_reversed {
-        candidates[1..].reverse();
+/// Returns how many of `replicas` are on the machine of `node`, and how many are in its zone. Fewer is safer.
+pub fn count_conflicts<'a>(node: &NodeInfo, replicas: impl IntoIterator<Item = &'a NodeInfo>) -> (usize, usize) {
+    replicas.into_iter().fold((0, 0), |(machine_count, zone_count), replica| {
+        let is_same_machine = replica.get_machine() == node.get_machine();
+        (machine_count + usize::from(is_same_machine), zone_count + usize::from(replica.zone == node.zone))
+    })
+}
+
+/// Orders `nodes` so that each zone, and each machine within its zone, recurs at regular intervals.
+fn build_ring(nodes: &[NodeInfo]) -> Vec<&NodeInfo> {
+    let by_machine = spread_evenly(nodes.iter().collect(), NodeInfo::get_machine);
+    spread_evenly(by_machine, |node| &node.zone)
+}
+
+fn spread_evenly<'a>(nodes: Vec<&'a NodeInfo>, get_key: fn(&'a NodeInfo) -> &'a str) -> Vec<&'a NodeInfo> {
+    let mut group_indexes = BTreeMap::<&str, usize>::new();
+    let mut groups: Vec<Vec<&NodeInfo>> = Vec::new();
+    for node in nodes {
+        let group_index = *group_indexes.entry(get_key(node)).or_insert(groups.len());
+        groups.resize(group_indexes.len(), Vec::new());
+        groups[group_index].push(node);
     }
+    let mut positioned_nodes = Vec::new();
+    for (group_index, group) in groups.iter().enumerate() {
+        let offset = group_index as f64 / groups.len() as f64;
+        let get_position = |rank: usize| (rank as f64 + offset) / group.len() as f64;
+        positioned_nodes.extend(group.iter().enumerate().map(|(rank, &node)| (get_position(rank), node)));
+    }
+    positioned_nodes.sort_by(|(left, _), (right, _)| left.total_cmp(right));
+    positioned_nodes.into_iter().map(|(_, node)| node).collect()
+}
+
+fn select_replicas(ring: &[&NodeInfo], leader_index: usize, replica_count: usize) -> Vec<NodeId> {
+    /// The ring repeats each failure domain at regular intervals, so a longer search rarely finds a better node.
+    const MAX_CANDIDATE_COUNT: usize = 64;
+    let successors = ring[leader_index..].iter().chain(&ring[..leader_index]);
+    let mut candidates: Vec<&NodeInfo> = successors.copied().take(MAX_CANDIDATE_COUNT).collect();
     let mut replicas: Vec<&NodeInfo> = Vec::new();
-    while replicas.len() < REPLICA_COUNT && !candidates.is_empty() {
-        let is_in_new_zone = |node: &&&NodeInfo| replicas.iter().all(|replica| replica.zone != node.zone);
-        let index = candidates.iter().position(is_in_new_zone).unwrap_or(0);
+    while replicas.len() < replica_count
+        && let Some(index) =
+            (0..candidates.len()).min_by_key(|&index| count_conflicts(candidates[index], replicas.clone()))
+    {
         replicas.push(candidates.remove(index));
     }
     replicas.iter().map(|node| node.node_id).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-    use std::time::Duration;
-
-    use ruvo_protocol::{ClusterId, HashRange};
-
-    use super::*;
-    use crate::ClusterMap;
-
-    fn plan_cluster(node_count: u32, zone_count: u32) -> ClusterMap {
-        let build_node = |index| NodeInfo {
-            node_id: NodeId(index),
-            zone: format!("zone-{}", index % zone_count),
-            device_address: String::new(),
-            peer_address: String::new(),
-        };
-        let nodes: Vec<_> = (0..node_count).map(build_node).collect();
-        let shards = plan_shards(&nodes, 2);
-        let retention = Duration::from_secs(60);
-        ClusterMap { cluster_id: ClusterId([0; 16]), retention, token_public_key: [0; 32], nodes, shards }
-    }
-
-    #[test]
-    fn replicas_use_distinct_zones_and_leaders_are_balanced() {
-        for (node_count, zone_count) in [(3, 3), (4, 3), (6, 3), (7, 3), (5, 1), (6, 2), (30, 5)] {
-            let map = plan_cluster(node_count, zone_count);
-            assert_eq!(map.validate(), Ok(()));
-            for shard in &map.shards {
-                let zones: BTreeSet<_> = shard.replicas.iter().map(|id| id.0 % zone_count).collect();
-                assert_eq!((shard.replicas.len(), zones.len()), (3, zone_count.min(3) as usize));
-            }
-            for node in &map.nodes {
-                assert_eq!(map.shards.iter().filter(|shard| shard.replicas[0] == node.node_id).count(), 2);
-            }
-        }
-    }
-
-    #[test]
-    fn shards_of_one_leader_use_all_of_its_peers_as_followers() {
-        let map = plan_cluster(30, 3);
-        let list_peers = |is_selected: fn(&ShardInfo) -> bool| -> BTreeSet<u32> {
-            map.shards
-                .iter()
-                .filter(|shard| is_selected(shard))
-                .flat_map(|shard| &shard.replicas)
-                .map(|id| id.0)
-                .collect()
-        };
-        assert_eq!(list_peers(|shard| shard.replicas[0] == NodeId(9)), (7..=11).collect());
-        assert_eq!(list_peers(|shard| shard.replicas.contains(&NodeId(9))), (7..=11).collect());
-    }
-
-    #[test]
-    fn ranges_cover_the_hash_space() {
-        let map = plan_cluster(4, 3);
-        assert_eq!(map.find_range(0), HashRange { first: 0, last: (1 << 61) - 1 });
-        assert_eq!(map.find_range(1 << 61).first, 1 << 61);
-        assert_eq!(map.find_range(u64::MAX), HashRange { first: 7 << 61, last: u64::MAX });
-    }
 }

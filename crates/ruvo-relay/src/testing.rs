@@ -55,19 +55,11 @@ pub struct TestCluster {
 impl TestCluster {
     pub fn new(node_count: u32) -> Self {
         let (peer_listeners, addresses): (Vec<_>, Vec<_>) = (0..node_count).map(|_| bind_loopback_listener()).unzip();
-        let nodes = (0..).zip(addresses).map(|(index, address)| NodeInfo {
-            node_id: NodeId(index),
-            zone: String::new(),
-            device_address: String::new(),
-            peer_address: address.to_string(),
+        let nodes = (0..).zip(addresses).map(|(index, address)| {
+            NodeInfo::new(NodeId(index), String::new(), [String::new(), address.to_string(), String::new()])
         });
-        let cluster_map = ClusterMap {
-            cluster_id: ClusterId([1; 16]),
-            retention: Duration::ZERO,
-            token_public_key: [0; 32],
-            nodes: nodes.collect(),
-            shards: Vec::new(),
-        };
+        let cluster_map =
+            ClusterMap::new(ClusterId([1; 16]), Duration::ZERO, [0; 32], nodes.collect(), Default::default());
         let authority = CertificateAuthority::generate().unwrap();
         Self { authority, cluster_map, peer_listeners, directory: tempfile::tempdir().unwrap() }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use ruvo_checker::payload::MIN_BODY_BYTES;
-use ruvo_controller::{ClusterMap, NodeInfo, plan_shards};
+use ruvo_controller::{ClusterMap, NodeInfo, Policy};
 use ruvo_node::{NodeConfig, NodeOptions};
 use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
@@ -110,13 +110,13 @@ impl Scenario {
             addresses: nodes.iter().map(|node| node.device_address.clone()).collect(),
             options: draw_session_options(random),
         };
-        let cluster_map = ClusterMap {
-            cluster_id: CLUSTER_ID,
-            retention: if random.draw_bool(0.4) { random.draw_millis(1_000..=4_000) } else { LONG_RETENTION },
-            token_public_key: operator_key.verifying_key().to_bytes(),
-            shards: plan_shards(&nodes, shards_per_node),
+        let cluster_map = ClusterMap::new(
+            CLUSTER_ID,
+            if random.draw_bool(0.4) { random.draw_millis(1_000..=4_000) } else { LONG_RETENTION },
+            operator_key.verifying_key().to_bytes(),
             nodes,
-        };
+            Policy { shards_per_node, ..Policy::default() },
+        );
         let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
         let mut activity_weights = draw_weights(&ACTIVITY_WEIGHTS, 0.2, random);
         let mut fault_weights = draw_weights(&FAULT_WEIGHTS, 0.4, random);
@@ -207,13 +207,7 @@ impl Scenario {
 }
 
 fn build_node_info(index: u32) -> NodeInfo {
-    let address = format!("node-{index}:1");
-    NodeInfo {
-        node_id: NodeId(index),
-        zone: format!("zone-{}", index % 3),
-        device_address: address.clone(),
-        peer_address: address,
-    }
+    NodeInfo::new(NodeId(index), format!("zone-{}", index % 3), [1, 2, 3].map(|port| format!("node-{index}:{port}")))
 }
 
 fn draw_session_options(random: &mut Random) -> SessionOptions {

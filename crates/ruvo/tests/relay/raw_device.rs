@@ -22,7 +22,7 @@ pub type TlsStream = rustls::StreamOwned<rustls::ClientConnection, TcpStream>;
 /// Returns the options of three nodes with one shard each.
 pub fn build_cluster_options() -> ClusterOptions {
     let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_ruvo"));
-    options.spec.shards_per_node = 1;
+    options.spec.policy.shards_per_node = 1;
     options.spec.transport.io_thread_count = Some(0);
     options
 }

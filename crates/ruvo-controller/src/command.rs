@@ -1,0 +1,134 @@
+//! The changes that an operator requests. Each is idempotent, so a client repeats it until the map shows it.
+
+use std::collections::BTreeSet;
+
+use ruvo_protocol::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterMap, ClusterMapError, MapDelta, NodeInfo, NodeState, Policy, REPLICA_COUNT};
+
+/// One change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Command {
+    /// The nodes get replicas once they run.
+    AddNodes {
+        nodes: Vec<NodeInfo>,
+    },
+    /// Only an empty node can be removed, and a removed node cannot return.
+    SetNodeState {
+        node_ids: Vec<NodeId>,
+        state: NodeState,
+    },
+    /// Halves the shard, if it still ends at `last_hash`.
+    SplitShard {
+        shard_id: ShardId,
+        last_hash: u64,
+    },
+    SetPolicy {
+        policy: Policy,
+    },
+}
+
+/// Why a command is refused.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CommandError {
+    #[error("the cluster has no node {node_id}")]
+    UnknownNode { node_id: NodeId },
+    #[error("the cluster has no shard {shard_id}")]
+    UnknownShard { shard_id: ShardId },
+    #[error("node_id {node_id} belongs to another node")]
+    NodeIdInUse { node_id: NodeId },
+    #[error("the address {address:?} belongs to another node")]
+    AddressInUse { address: String },
+    #[error("node {node_id} was removed, and can only be added again as a new node")]
+    RemovedNode { node_id: NodeId },
+    #[error("node {node_id} still has replicas of shards {shard_ids:?}; drain it first")]
+    NodeNotEmpty { node_id: NodeId, shard_ids: Vec<u32> },
+    #[error("only {active_count} active nodes would remain, but a shard needs {REPLICA_COUNT}; add a node first")]
+    TooFewNodes { active_count: usize },
+    #[error("shard {shard_id} is moving or splitting; try again when it has finished")]
+    ShardBusy { shard_id: ShardId },
+    #[error("shard {shard_id} owns a single hash, and cannot be split")]
+    ShardTooNarrow { shard_id: ShardId },
+    #[error(transparent)]
+    InvalidPolicy(#[from] ClusterMapError),
+}
+
+impl Command {
+    /// Returns the change to `map`, or `None` if `map` already shows the command's result.
+    pub fn build_delta(&self, map: &ClusterMap) -> Result<Option<MapDelta>, CommandError> {
+        let mut delta = MapDelta::start(map);
+        match self {
+            Self::AddNodes { nodes } => add_nodes(map, nodes, &mut delta)?,
+            Self::SetNodeState { node_ids, state } => set_node_state(map, node_ids, *state, &mut delta)?,
+            &Self::SplitShard { shard_id, last_hash } => split_shard(map, shard_id, last_hash, &mut delta)?,
+            Self::SetPolicy { policy } => {
+                policy.validate()?;
+                delta.policy = policy.clone();
+            }
+        }
+        Ok((delta.has_rows() || delta.policy != map.policy).then_some(delta))
+    }
+}
+
+fn add_nodes(map: &ClusterMap, nodes: &[NodeInfo], delta: &mut MapDelta) -> Result<(), CommandError> {
+    fn list_addresses(node: &NodeInfo) -> [&String; 3] {
+        [&node.device_address, &node.peer_address, &node.admin_address]
+    }
+    let mut addresses: BTreeSet<_> = map.list_members().flat_map(list_addresses).collect();
+    for node @ &NodeInfo { node_id, .. } in nodes {
+        match map.find_node(node_id).or(delta.nodes.iter().find(|added| added.node_id == node_id)) {
+            Some(listed) if (list_addresses(listed), &listed.zone) == (list_addresses(node), &node.zone) => continue,
+            Some(_) => return Err(CommandError::NodeIdInUse { node_id }),
+            None => {}
+        }
+        if let Some(address) = list_addresses(node).into_iter().find(|address| !addresses.insert(address)) {
+            return Err(CommandError::AddressInUse { address: address.clone() });
+        }
+        delta.add_node(node.clone());
+    }
+    Ok(())
+}
+
+fn set_node_state(
+    map: &ClusterMap,
+    node_ids: &[NodeId],
+    state: NodeState,
+    delta: &mut MapDelta,
+) -> Result<(), CommandError> {
+    for &node_id in node_ids {
+        let node = map.find_node(node_id).ok_or(CommandError::UnknownNode { node_id })?;
+        if node.state == state {
+            continue;
+        } else if node.state == NodeState::Removed {
+            return Err(CommandError::RemovedNode { node_id });
+        }
+        let shard_ids: Vec<_> = map.list_node_groups(node_id).map(|group| group.shard_id.0).collect();
+        if state == NodeState::Removed && !shard_ids.is_empty() {
+            return Err(CommandError::NodeNotEmpty { node_id, shard_ids });
+        }
+        delta.add_node(NodeInfo { state, ..node.clone() });
+    }
+    let active_count = map.nodes.iter().filter(|node| node.is_active() && !node_ids.contains(&node.node_id)).count();
+    if state == NodeState::Draining && delta.has_rows() && active_count < REPLICA_COUNT {
+        return Err(CommandError::TooFewNodes { active_count });
+    }
+    Ok(())
+}
+
+fn split_shard(map: &ClusterMap, shard_id: ShardId, last_hash: u64, delta: &mut MapDelta) -> Result<(), CommandError> {
+    let shard = map.shards.iter().find(|shard| shard.shard_id == shard_id);
+    let shard = shard.ok_or(CommandError::UnknownShard { shard_id })?;
+    if map.find_range(shard.first_hash).last != last_hash {
+        Ok(())
+    } else if !shard.is_settled() {
+        Err(CommandError::ShardBusy { shard_id })
+    } else if delta.split_shard(map, shard) {
+        Ok(())
+    } else {
+        Err(CommandError::ShardTooNarrow { shard_id })
+    }
+}

@@ -1,0 +1,132 @@
+//! The controller's leader: turns reports and commands into changes of the map.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::{NodeId, Now, ShardId};
+
+use crate::liveness::Liveness;
+use crate::report::compute_report_period;
+use crate::{
+    ClusterMap, Command, CommandError, MapDelta, Message, NodeInfo, NodeReport, Outbox, ShardReport, planner, progress,
+};
+
+/// The least time between two plans.
+const PLAN_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The volatile state of one term of leadership.
+///
+/// Create it once the leader has applied every earlier entry. Propose each result of [`Self::poll_delta`] in order, and
+/// drop the controller if a proposal fails or the term ends.
+pub struct Controller {
+    /// The map with all of this term's changes, committed or not.
+    map: ClusterMap,
+    /// The version through which the changes were polled.
+    polled_version: u64,
+    liveness: Liveness,
+    shard_reports: BTreeMap<ShardId, ShardReport>,
+    /// Whether a report or the map changed since the last plan.
+    needs_plan: bool,
+    next_plan_at: Instant,
+}
+
+impl Controller {
+    /// Takes over as the leader `node_id`. `epoch` is that of the controller's Raft group.
+    pub fn new(node_id: NodeId, map: ClusterMap, epoch: u64, now: Now) -> Self {
+        let mut controller = Self {
+            polled_version: map.version,
+            liveness: Liveness::default(),
+            shard_reports: BTreeMap::new(),
+            needs_plan: true,
+            next_plan_at: now.instant + compute_report_period(&map),
+            map,
+        };
+        let mut delta = MapDelta { controller_epoch: epoch & (u64::MAX >> 1), ..MapDelta::start(&controller.map) };
+        if delta.controller_epoch != controller.map.controller_epoch {
+            // The group lost entries, and some nodes may have them. Every row gets a version above those.
+            delta.version = delta.version.max(now.wall_time_ms);
+            controller.map.nodes.iter().for_each(|node| delta.add_node(node.clone()));
+            controller
+                .map
+                .list_groups()
+                .for_each(|group| delta.set_target(group, group.get_desired_replicas().clone()));
+            controller.polled_version = 0;
+        }
+        (delta.controller_leader, delta.controller_term) = (Some(node_id), delta.version);
+        controller.apply_delta(delta);
+        controller
+    }
+
+    /// Handles [`Message::Report`].
+    pub fn handle_report(&mut self, source: NodeId, sequence: u64, mut report: NodeReport, outbox: &mut Outbox) {
+        outbox.push((source, Message::ReportReceived { sequence, map_version: self.map.version }));
+        for shard in std::mem::take(&mut report.shards) {
+            let known = self.shard_reports.get(&shard.shard_id);
+            if known.is_none_or(|known| known.configuration.version <= shard.configuration.version) {
+                self.shard_reports.insert(shard.shard_id, shard);
+            }
+        }
+        self.liveness.record_report(source, report);
+        self.needs_plan = true;
+    }
+
+    /// Makes the change that `command` requests, unless the map already has it.
+    pub fn handle_command(&mut self, command: &Command) -> Result<(), CommandError> {
+        if let Some(delta) = command.build_delta(&self.map)? {
+            self.apply_delta(delta);
+        }
+        Ok(())
+    }
+
+    /// Probes silent nodes, and plans if anything changed. Call it a few times per second.
+    pub fn handle_timeout(&mut self, now: Instant, outbox: &mut Outbox) {
+        if now < self.next_plan_at {
+            return;
+        }
+        self.next_plan_at = now + PLAN_INTERVAL;
+        if self.needs_plan {
+            self.liveness.select_suspects(&self.map, now);
+        }
+        let dead_nodes = self.liveness.probe_suspects(self.map.policy.dead_node_timeout, now, outbox);
+        if std::mem::take(&mut self.needs_plan) || !dead_nodes.is_empty() {
+            self.record_observations(&dead_nodes);
+            let delta = planner::plan_changes(&self.map, &self.liveness, &self.shard_reports);
+            if delta.has_rows() {
+                self.apply_delta(delta);
+            }
+        }
+    }
+
+    /// Returns the changes since the last call, as one log entry.
+    pub fn poll_delta(&mut self) -> Option<MapDelta> {
+        let base_version = std::mem::replace(&mut self.polled_version, self.map.version);
+        (base_version < self.map.version).then(|| self.map.build_delta(base_version))
+    }
+
+    /// Writes to the map which nodes died or returned, and how far the moves and splits are.
+    fn record_observations(&mut self, dead_nodes: &[NodeId]) {
+        let mut delta = MapDelta::start(&self.map);
+        dead_nodes.iter().for_each(|&node_id| self.liveness.forget_node(node_id));
+        for node in self.map.list_members() {
+            let is_dead =
+                (node.is_dead || dead_nodes.contains(&node.node_id)) && !self.liveness.has_reported(node.node_id);
+            if is_dead != node.is_dead {
+                tracing::warn!(node_id = %node.node_id, is_dead, "a node stopped answering or returned");
+                delta.add_node(NodeInfo { is_dead, ..node.clone() });
+            }
+        }
+        for group in self.map.list_groups() {
+            if let Some(report) = self.shard_reports.get(&group.shard_id) {
+                progress::record_progress(&self.map, group, report, &mut delta);
+            }
+        }
+        if delta.has_rows() {
+            self.apply_delta(delta);
+        }
+    }
+
+    fn apply_delta(&mut self, delta: MapDelta) {
+        assert!(self.map.apply_delta(delta), "a delta of the controller follows its map");
+        self.needs_plan = true;
+    }
+}

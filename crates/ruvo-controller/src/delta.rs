@@ -1,0 +1,123 @@
+//! The difference between two versions of the map: the controller's log entry, and what nodes exchange and store.
+
+use ruvo_protocol::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, Policy, ShardInfo};
+
+/// Everything that changed after `base_version`, through `version`. The other fields are those of [`ClusterMap`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct MapDelta {
+    pub base_version: u64,
+    pub version: u64,
+    pub controller_leader: Option<NodeId>,
+    pub controller_term: u64,
+    pub controller_epoch: u64,
+    pub policy: Policy,
+    pub nodes: Vec<NodeInfo>,
+    /// The changed shards, and the controller if it changed.
+    pub groups: Vec<ShardInfo>,
+}
+
+impl ClusterMap {
+    /// Returns the changes after `base_version`. With 0, they apply to every earlier map of the cluster.
+    pub fn build_delta(&self, base_version: u64) -> MapDelta {
+        MapDelta {
+            base_version,
+            version: self.version,
+            controller_leader: self.controller_leader,
+            controller_term: self.controller_term,
+            controller_epoch: self.controller_epoch,
+            policy: self.policy.clone(),
+            nodes: self.nodes.iter().filter(|node| node.version > base_version).cloned().collect(),
+            groups: self.list_groups().filter(|group| group.version > base_version).cloned().collect(),
+        }
+    }
+
+    /// Applies `delta` and returns true, unless the map already has it or lacks its base.
+    pub fn apply_delta(&mut self, delta: MapDelta) -> bool {
+        if !(delta.base_version..delta.version).contains(&self.version) {
+            return false;
+        }
+        self.version = delta.version;
+        self.controller_leader = delta.controller_leader;
+        self.controller_term = delta.controller_term;
+        self.controller_epoch = delta.controller_epoch;
+        self.policy = delta.policy;
+        delta.nodes.into_iter().for_each(|node| self.put_node(node));
+        delta.groups.into_iter().for_each(|group| self.put_group(group));
+        true
+    }
+
+    pub(crate) fn put_node(&mut self, node: NodeInfo) {
+        match self.nodes.binary_search_by_key(&node.node_id, |listed| listed.node_id) {
+            Ok(index) => self.nodes[index] = node,
+            Err(index) => self.nodes.insert(index, node),
+        }
+    }
+
+    pub(crate) fn put_group(&mut self, group: ShardInfo) {
+        match self.shards.binary_search_by_key(&group.first_hash, |listed| listed.first_hash) {
+            _ if group.shard_id == CONTROLLER_SHARD_ID => self.controller = group,
+            Ok(index) => self.shards[index] = group,
+            Err(index) => self.shards.insert(index, group),
+        }
+    }
+}
+
+impl MapDelta {
+    /// Returns the next version of `map`, without changes so far.
+    pub(crate) fn start(map: &ClusterMap) -> Self {
+        Self { version: map.version + 1, ..map.build_delta(map.version) }
+    }
+
+    pub(crate) fn add_node(&mut self, node: NodeInfo) {
+        self.nodes.push(NodeInfo { version: self.version, ..node });
+    }
+
+    pub(crate) fn add_group(&mut self, group: ShardInfo) {
+        self.groups.push(ShardInfo { version: self.version, ..group });
+    }
+
+    /// Asks `group` to have the voters `desired`, in that order of preference.
+    pub(crate) fn set_target(&mut self, group: &ShardInfo, desired: Vec<NodeId>) {
+        let mut changed_group = ShardInfo { target_version: self.version, ..group.clone() };
+        changed_group.set_replicas(group.replicas.clone(), desired);
+        self.add_group(changed_group);
+    }
+
+    /// Asks the settled shard `parent` of `map` to give the upper half of its range to a new shard. Returns false if it
+    /// has only one hash.
+    pub(crate) fn split_shard(&mut self, map: &ClusterMap, parent: &ShardInfo) -> bool {
+        let range = map.find_range(parent.first_hash);
+        if range.first == range.last {
+            return false;
+        }
+        self.add_child(map, parent, range.first.midpoint(range.last) + 1, Vec::new());
+        self.add_group(ShardInfo { is_splitting: true, ..parent.clone() });
+        true
+    }
+
+    /// Adds a row with a new ID, which `parent` creates in its present configuration.
+    pub(crate) fn add_child(
+        &mut self,
+        map: &ClusterMap,
+        parent: &ShardInfo,
+        first_hash: u64,
+        retired_ids: Vec<ShardId>,
+    ) {
+        let shard_ids = map.shards.iter().chain(&self.groups).map(|shard| shard.shard_id);
+        let last_id = shard_ids.filter(|&id| id != CONTROLLER_SHARD_ID).max().expect("a map has a shard");
+        self.add_group(ShardInfo {
+            is_splitting: true,
+            parent_version: Some(parent.configuration_version),
+            retired_ids,
+            ..ShardInfo::new(ShardId(last_id.0 + 1), first_hash, parent.list_nodes().collect())
+        });
+    }
+
+    pub(crate) fn has_rows(&self) -> bool {
+        !self.nodes.is_empty() || !self.groups.is_empty()
+    }
+}

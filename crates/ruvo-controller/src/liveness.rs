@@ -1,0 +1,83 @@
+//! Which nodes answer, as the controller's leader sees it.
+//!
+//! Replication peers watch each other anyway, so the leader probes only the nodes that a peer reports as silent, and
+//! those that have not reported yet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::NodeId;
+
+use crate::{ClusterMap, Message, NodeReport, Outbox};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The latest report of each node, without its shards, and the probes.
+#[derive(Default)]
+pub struct Liveness {
+    reports: BTreeMap<NodeId, NodeReport>,
+    probes: BTreeMap<NodeId, Probe>,
+}
+
+struct Probe {
+    unanswered_since: Option<Instant>,
+    next_at: Instant,
+}
+
+impl Liveness {
+    pub fn record_report(&mut self, node_id: NodeId, report: NodeReport) {
+        self.reports.insert(node_id, report);
+        if let Some(probe) = self.probes.get_mut(&node_id) {
+            probe.unanswered_since = None;
+        }
+    }
+
+    /// Forgets the report of a node that was declared dead, so that its next one shows that it is back.
+    pub fn forget_node(&mut self, node_id: NodeId) {
+        self.reports.remove(&node_id);
+        self.probes.remove(&node_id);
+    }
+
+    /// Chooses the nodes to probe, after the reports or `map` changed.
+    pub fn select_suspects(&mut self, map: &ClusterMap, now: Instant) {
+        let live_nodes = || map.list_members().filter(|node| !node.is_dead).map(|node| node.node_id);
+        let silent_nodes: BTreeSet<NodeId> = live_nodes()
+            .filter_map(|id| self.reports.get(&id))
+            .flat_map(|report| &report.silent_peers)
+            .copied()
+            .collect();
+        let mut previous_probes = std::mem::take(&mut self.probes);
+        for node_id in live_nodes().filter(|id| silent_nodes.contains(id) || !self.reports.contains_key(id)) {
+            let probe = previous_probes.remove(&node_id).unwrap_or(Probe { unanswered_since: None, next_at: now });
+            self.probes.insert(node_id, probe);
+        }
+    }
+
+    /// Sends the probes that are due, and returns the nodes that have not answered for `timeout`.
+    pub fn probe_suspects(&mut self, timeout: Duration, now: Instant, outbox: &mut Outbox) -> Vec<NodeId> {
+        let mut dead_nodes = Vec::new();
+        for (&node_id, probe) in &mut self.probes {
+            if probe.unanswered_since.is_some_and(|since| now.duration_since(since) >= timeout) {
+                dead_nodes.push(node_id);
+            } else if now >= probe.next_at {
+                probe.next_at = now + PROBE_INTERVAL;
+                probe.unanswered_since.get_or_insert(now);
+                outbox.push((node_id, Message::Probe));
+            }
+        }
+        dead_nodes
+    }
+
+    pub fn has_reported(&self, node_id: NodeId) -> bool {
+        self.reports.contains_key(&node_id)
+    }
+
+    /// Whether the node has reported, and no peer misses it.
+    pub fn is_available(&self, node_id: NodeId) -> bool {
+        self.has_reported(node_id) && !self.probes.contains_key(&node_id)
+    }
+
+    pub fn is_disk_low(&self, node_id: NodeId) -> bool {
+        self.reports.get(&node_id).is_some_and(|report| report.is_disk_low)
+    }
+}

@@ -1,0 +1,47 @@
+//! The messages between nodes about the map. Any of them may be lost.
+
+use ruvo_protocol::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{MapDelta, NodeReport};
+
+/// The messages to send, each with its destination.
+pub type Outbox = Vec<(NodeId, Message)>;
+
+/// One message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Message {
+    /// The sender has this version, and wants the changes of the next few seconds. It is always answered.
+    Subscribe {
+        version: u64,
+    },
+    /// The sender has this version. The node with the older map gets the difference.
+    Version {
+        version: u64,
+    },
+    Delta(MapDelta),
+    /// To the controller's leader.
+    Report {
+        sequence: u64,
+        report: NodeReport,
+    },
+    ReportReceived {
+        sequence: u64,
+        map_version: u64,
+    },
+    /// The controller's leader wants a report, as a sign of life.
+    Probe,
+}
+
+/// Encodes a [`Message`] or a [`MapDelta`]. They are rare, so they share the JSON of the admin API.
+pub fn encode_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("every controller type has a JSON representation")
+}
+
+/// Decodes the result of [`encode_json`].
+pub fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_slice(bytes)
+}

@@ -1,0 +1,242 @@
+//! The placement as it will be once the current moves have finished, and the load that it puts on each node.
+
+use std::collections::BTreeMap;
+
+use ruvo_protocol::{NodeId, ShardId};
+
+use crate::liveness::Liveness;
+use crate::placement::count_conflicts;
+use crate::{CONTROLLER_SHARD_ID, ClusterMap, MapDelta, NodeInfo, ShardInfo, ShardReport};
+
+/// Moves avoid giving a node more replication peers than this. Each peer costs heartbeats and makes batches smaller, and
+/// each further copyset makes it likelier that several failures at once stop some shard.
+pub const MAX_PEER_COUNT: usize = 10;
+/// The replicas that one node receives at a time.
+const MAX_INCOMING_COUNT: usize = 2;
+/// The cluster moves one replica at a time for this many nodes, and at least `MIN_MOVE_COUNT`.
+const NODES_PER_MOVE: usize = 8;
+const MIN_MOVE_COUNT: usize = 4;
+/// Bounds the time that one plan takes from its node's other work.
+const MAX_PLANNED_COUNT: usize = 64;
+/// Below this many events per second in the average shard, load is noise, and only the ranges count.
+const MIN_MEAN_LOAD: f64 = 100.0;
+
+pub struct Layout<'a> {
+    pub map: &'a ClusterMap,
+    /// In the order of `map.nodes`.
+    pub nodes: Vec<NodeLoad<'a>>,
+    /// In the order of `map.list_groups()`.
+    pub groups: Vec<Group<'a>>,
+    /// The events per second of the average shard.
+    pub mean_load: f64,
+    pub delta: MapDelta,
+    move_count: usize,
+}
+
+pub struct NodeLoad<'a> {
+    pub info: &'a NodeInfo,
+    pub is_available: bool,
+    is_disk_low: bool,
+    /// The sum of the weights of its replicas, and of those that it leads.
+    pub weight: f64,
+    pub leader_weight: f64,
+    pub group_indexes: Vec<usize>,
+    /// The number of groups that it shares with each other node, by node index.
+    peers: BTreeMap<usize, usize>,
+    incoming_count: usize,
+}
+
+pub struct Group<'a> {
+    pub info: &'a ShardInfo,
+    /// The node indexes of the desired replicas.
+    pub members: Vec<usize>,
+    /// Its share of the hash space.
+    pub range_share: f64,
+    /// Its share of the cluster's work: the mean of its shares of the hash space and of the load.
+    pub weight: f64,
+    /// The report of its leader, if that covers the group's range.
+    pub report: Option<&'a ShardReport>,
+    /// Whether this plan has changed it.
+    pub is_planned: bool,
+}
+
+impl<'a> Layout<'a> {
+    pub fn new(map: &'a ClusterMap, liveness: &Liveness, reports: &'a BTreeMap<ShardId, ShardReport>) -> Self {
+        let build_node = |info: &'a NodeInfo| NodeLoad {
+            info,
+            is_available: liveness.is_available(info.node_id),
+            is_disk_low: liveness.is_disk_low(info.node_id),
+            weight: 0.0,
+            leader_weight: 0.0,
+            group_indexes: Vec::new(),
+            peers: BTreeMap::new(),
+            incoming_count: 0,
+        };
+        let build_group = |info: &'a ShardInfo| {
+            let range = map.find_group_range(info);
+            let is_shard = info.shard_id != CONTROLLER_SHARD_ID;
+            let range_share = if is_shard { (range.last - range.first) as f64 / u64::MAX as f64 } else { 0.0 };
+            Group {
+                info,
+                members: info.get_desired_replicas().iter().map(|&node_id| find_node_index(map, node_id)).collect(),
+                range_share,
+                weight: range_share,
+                report: reports
+                    .get(&info.shard_id)
+                    .filter(|report| is_shard && report.configuration.last_hash == range.last),
+                is_planned: false,
+            }
+        };
+        let mut layout = Self {
+            map,
+            nodes: map.nodes.iter().map(build_node).collect(),
+            groups: map.list_groups().map(build_group).collect(),
+            mean_load: 0.0,
+            delta: MapDelta::start(map),
+            move_count: 0,
+        };
+        layout.weigh_groups();
+        for group_index in 0..layout.groups.len() {
+            layout.add_to_nodes(group_index);
+            let info = layout.groups[group_index].info;
+            // A move without a quorum makes no progress, and must not keep others from starting.
+            if info.target.is_some() && layout.has_quorum(group_index) {
+                layout.move_count += 1;
+                for node_id in info.list_nodes().skip(info.replicas.len()) {
+                    layout.nodes[find_node_index(map, node_id)].incoming_count += 1;
+                }
+            }
+        }
+        layout
+    }
+
+    /// Whether the plan may change another group.
+    pub fn can_plan(&self) -> bool {
+        self.delta.groups.len() < MAX_PLANNED_COUNT
+    }
+
+    /// Whether the plan may start another move.
+    pub fn can_move(&self) -> bool {
+        self.can_plan() && self.move_count < MIN_MOVE_COUNT.max(self.nodes.len() / NODES_PER_MOVE)
+    }
+
+    pub fn has_quorum(&self, group_index: usize) -> bool {
+        let replicas = &self.groups[group_index].info.replicas;
+        let available_count = replicas.iter().filter(|&&node_id| self.get_node(node_id).is_available).count();
+        2 * available_count > replicas.len()
+    }
+
+    /// Whether the group may be changed for the sake of balance alone.
+    pub fn is_healthy(&self, group_index: usize) -> bool {
+        let group = &self.groups[group_index];
+        group.info.is_settled()
+            && !group.is_planned
+            && group.members.iter().all(|&index| self.nodes[index].is_available && self.nodes[index].info.is_active())
+    }
+
+    pub fn get_node(&self, node_id: NodeId) -> &NodeLoad<'a> {
+        &self.nodes[find_node_index(self.map, node_id)]
+    }
+
+    /// Returns how many of `members` share the machine and the zone of `node_index`.
+    pub fn count_conflicts(&self, node_index: usize, members: &[usize]) -> (usize, usize) {
+        count_conflicts(self.nodes[node_index].info, members.iter().map(|&index| self.nodes[index].info))
+    }
+
+    /// Returns how many of `members` would be new peers of `node_index`, and whether a node would then have too many.
+    pub fn count_new_peers(&self, node_index: usize, members: &[usize]) -> (usize, bool) {
+        let is_new_peer = |index: usize, peer: usize| index != peer && !self.nodes[index].peers.contains_key(&peer);
+        let all_members = || members.iter().copied().chain([node_index]);
+        let count_new = |index: usize| all_members().filter(|&peer| is_new_peer(index, peer)).count();
+        let exceeds_limit = |index: usize| self.nodes[index].peers.len() + count_new(index) > MAX_PEER_COUNT;
+        (count_new(node_index), all_members().any(|index| count_new(index) > 0 && exceeds_limit(index)))
+    }
+
+    /// Plans that the group has `members`, in that order of preference.
+    pub fn set_members(&mut self, group_index: usize, members: Vec<usize>) {
+        self.remove_from_nodes(group_index);
+        let group = &mut self.groups[group_index];
+        let joining_nodes = || members.iter().filter(|index| !group.members.contains(index));
+        joining_nodes().for_each(|&index| self.nodes[index].incoming_count += 1);
+        self.move_count += joining_nodes().count();
+        let desired: Vec<NodeId> = members.iter().map(|&index| self.nodes[index].info.node_id).collect();
+        tracing::info!(shard_id = %group.info.shard_id, from = ?group.info.replicas, to = ?desired, "placing a shard");
+        self.delta.set_target(group.info, desired);
+        (group.members, group.is_planned) = (members, true);
+        self.add_to_nodes(group_index);
+    }
+
+    /// Runs `evaluate` on the layout without the group, so that the peers that only it causes do not count.
+    pub fn evaluate_without<T>(&mut self, group_index: usize, evaluate: impl FnOnce(&Self) -> T) -> T {
+        self.remove_from_nodes(group_index);
+        let result = evaluate(self);
+        self.add_to_nodes(group_index);
+        result
+    }
+
+    fn weigh_groups(&mut self) {
+        let list_loads =
+            || self.groups.iter().filter_map(|group| Some((group.report?.load? as f64, group.range_share)));
+        let (known_load, known_share) =
+            list_loads().fold((0.0, f64::MIN_POSITIVE), |sum, (load, share)| (sum.0 + load, sum.1 + share));
+        let total_load = known_load / known_share;
+        self.mean_load = total_load / self.map.shards.len() as f64;
+        for group in self.groups.iter_mut().filter(|_| self.mean_load >= MIN_MEAN_LOAD) {
+            if let Some(load) = group.report.and_then(|report| report.load) {
+                group.weight = group.range_share.midpoint(load as f64 / total_load);
+            }
+        }
+    }
+
+    fn add_to_nodes(&mut self, group_index: usize) {
+        let Group { members, weight, .. } = &self.groups[group_index];
+        self.nodes[members[0]].leader_weight += weight;
+        for &member in members {
+            let node = &mut self.nodes[member];
+            node.weight += weight;
+            node.group_indexes.push(group_index);
+            members.iter().filter(|&&peer| peer != member).for_each(|&peer| *node.peers.entry(peer).or_default() += 1);
+        }
+    }
+
+    fn remove_from_nodes(&mut self, group_index: usize) {
+        let Group { members, weight, .. } = &self.groups[group_index];
+        self.nodes[members[0]].leader_weight -= weight;
+        for &member in members {
+            let node = &mut self.nodes[member];
+            node.weight -= weight;
+            node.group_indexes.retain(|&index| index != group_index);
+            node.peers.retain(|peer, shared_count| {
+                *shared_count -= usize::from(members.contains(peer));
+                *shared_count > 0
+            });
+        }
+    }
+}
+
+impl NodeLoad<'_> {
+    /// Whether the node can hold more replicas, now or after its current moves.
+    pub fn accepts_replicas(&self) -> bool {
+        self.info.is_active() && self.is_available && !self.is_disk_low
+    }
+
+    pub fn can_receive_now(&self) -> bool {
+        self.accepts_replicas() && self.incoming_count < MAX_INCOMING_COUNT
+    }
+}
+
+impl Group<'_> {
+    /// Returns the members other than `node_index`.
+    pub fn list_other_members(&self, node_index: usize) -> Vec<usize> {
+        self.members.iter().copied().filter(|&member| member != node_index).collect()
+    }
+
+    /// Returns the members with `receiver` in the position of `source`.
+    pub fn replace_member(&self, source: usize, receiver: usize) -> Vec<usize> {
+        self.members.iter().map(|&member| if member == source { receiver } else { member }).collect()
+    }
+}
+
+pub fn find_node_index(map: &ClusterMap, node_id: NodeId) -> usize {
+    map.nodes.binary_search_by_key(&node_id, |node| node.node_id).expect("a valid map lists each replica's node")
+}

@@ -1,0 +1,29 @@
+//! Decides the next moves and splits, most urgent first. A plan changes each shard at most once.
+
+mod balance;
+mod layout;
+mod repair;
+mod split;
+
+use std::collections::BTreeMap;
+
+use ruvo_protocol::ShardId;
+
+use self::layout::Layout;
+use crate::liveness::Liveness;
+use crate::{ClusterMap, MapDelta, ShardReport};
+
+/// Returns the changes to start now. It has no rows if the cluster is as good as the limits on moves allow.
+pub fn plan_changes(map: &ClusterMap, liveness: &Liveness, reports: &BTreeMap<ShardId, ShardReport>) -> MapDelta {
+    let mut layout = Layout::new(map, liveness, reports);
+    repair::replace_unwanted_replicas(&mut layout);
+    if map.policy.is_balancing_enabled {
+        repair::separate_replicas(&mut layout);
+        // Splitting first keeps the moves small.
+        if !split::split_shards(&mut layout) {
+            balance::balance_replicas(&mut layout);
+        }
+        balance::balance_leaders(&mut layout);
+    }
+    layout.delta
+}

@@ -1,0 +1,126 @@
+//! Moves that safety or the operator requires: off dead and draining nodes, and into distinct failure domains.
+
+use super::layout::{Layout, find_node_index};
+use crate::{CONTROLLER_SHARD_ID, NodeState, REPLICA_COUNT};
+
+/// If more than one in this many nodes is dead, the likely cause is a partition or the outage of a zone. Rebuilding so
+/// much would overload the rest, so only the operator starts it, by draining those nodes.
+const NODES_PER_DEAD_NODE: usize = 5;
+/// A new replication peer counts like this fraction of the group's weight, which favors existing copysets.
+const NEW_PEER_COST: f64 = 0.5;
+
+/// Replaces one dead or draining member of each group that has one, and resizes the controller's group.
+pub fn replace_unwanted_replicas(layout: &mut Layout) {
+    let dead_count = layout.map.list_members().filter(|node| node.is_dead && node.state == NodeState::Active).count();
+    let replaces_dead_nodes = dead_count <= (layout.map.list_members().count() / NODES_PER_DEAD_NODE).max(1);
+    // The controller goes first, since it performs the other repairs.
+    for group_index in (0..layout.groups.len()).rev() {
+        let group = &layout.groups[group_index];
+        if !layout.can_plan() || group.info.is_splitting || !layout.has_quorum(group_index) {
+            continue;
+        }
+        let is_joining = |member: usize| !group.info.replicas.contains(&layout.nodes[member].info.node_id);
+        let is_unwanted = |&member: &usize| {
+            let node = layout.nodes[member].info;
+            node.state != NodeState::Active || (node.is_dead && (replaces_dead_nodes || is_joining(member)))
+        };
+        let unwanted_members = group.members.iter().copied().filter(is_unwanted);
+        match unwanted_members.min_by_key(|&member| (!is_joining(member), !layout.nodes[member].info.is_dead)) {
+            Some(member) if is_joining(member) => cancel_move(layout, group_index, member),
+            Some(member) if group.info.target.is_none() || layout.nodes[member].info.is_dead => {
+                let other_members = group.list_other_members(member);
+                if let Some(receiver) = select_receiver(layout, group_index, &other_members) {
+                    layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
+                }
+            }
+            None if group.info.target.is_none() => resize_group(layout, group_index),
+            _ => {}
+        }
+    }
+}
+
+/// Moves a replica that shares a machine or a zone with another one of its group, if some node shares fewer.
+pub fn separate_replicas(layout: &mut Layout) {
+    let min_conflicts = find_min_conflicts(layout);
+    for group_index in 0..layout.groups.len() {
+        if !layout.can_move() || !layout.is_healthy(group_index) {
+            continue;
+        }
+        let group = &layout.groups[group_index];
+        let count_conflicts = |member| (layout.count_conflicts(member, &group.list_other_members(member)), member);
+        let (conflicts, member) =
+            group.members.iter().copied().map(count_conflicts).max().expect("a group has members");
+        let other_members = group.list_other_members(member);
+        if conflicts > min_conflicts
+            && let Some(receiver) = select_receiver(layout, group_index, &other_members)
+            && layout.count_conflicts(receiver, &other_members) < conflicts
+        {
+            layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
+        }
+    }
+}
+
+/// Gives the position of the joining `member` back to a voter that was to leave. The next plan chooses again.
+fn cancel_move(layout: &mut Layout, group_index: usize, member: usize) {
+    let group = &layout.groups[group_index];
+    let mut voters = group.info.replicas.iter().map(|&node_id| find_node_index(layout.map, node_id));
+    let members = match voters.find(|voter| !group.members.contains(voter)) {
+        Some(leaving_voter) => group.replace_member(member, leaving_voter),
+        None => group.list_other_members(member),
+    };
+    layout.set_members(group_index, members);
+}
+
+/// Adds or removes one member if the group has the wrong number.
+fn resize_group(layout: &mut Layout, group_index: usize) {
+    let group = &layout.groups[group_index];
+    let is_controller = group.info.shard_id == CONTROLLER_SHARD_ID;
+    let replica_count = if is_controller { layout.map.policy.controller_replica_count } else { REPLICA_COUNT };
+    let mut members = group.members.clone();
+    if members.len() > replica_count {
+        members.pop();
+        layout.set_members(group_index, members);
+    } else if members.len() < replica_count
+        && let Some(receiver) = select_receiver(layout, group_index, &members)
+    {
+        members.push(receiver);
+        layout.set_members(group_index, members);
+    }
+}
+
+/// Returns the best node to join `other_members`: the safest, then one within the peer limit, then the least loaded.
+///
+/// Returns `None` while all of the safest nodes are busy, since a move to another one would have to be repeated.
+fn select_receiver(layout: &mut Layout, group_index: usize, other_members: &[usize]) -> Option<usize> {
+    if !layout.can_move() {
+        return None;
+    }
+    layout.evaluate_without(group_index, |layout| {
+        let group = &layout.groups[group_index];
+        let rank_node = |index: usize| {
+            let node = &layout.nodes[index];
+            let (new_peer_count, exceeds_peer_limit) = layout.count_new_peers(index, other_members);
+            let cost = node.weight + new_peer_count as f64 * NEW_PEER_COST * group.weight;
+            ((layout.count_conflicts(index, other_members), !node.can_receive_now(), exceeds_peer_limit), cost, index)
+        };
+        let candidates = (0..layout.nodes.len())
+            .filter(|index| layout.nodes[*index].accepts_replicas() && !group.members.contains(index));
+        let best =
+            candidates.map(rank_node).min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+        best.map(|(_, _, index)| index).filter(|&index| layout.nodes[index].can_receive_now())
+    })
+}
+
+/// Returns the conflicts of the last replica in the safest placement of a shard that the topology permits.
+fn find_min_conflicts(layout: &Layout) -> (usize, usize) {
+    let mut members = Vec::new();
+    let mut conflicts = (0, 0);
+    while members.len() < REPLICA_COUNT {
+        let candidates =
+            (0..layout.nodes.len()).filter(|index| layout.nodes[*index].accepts_replicas() && !members.contains(index));
+        let Some(best) = candidates.map(|index| (layout.count_conflicts(index, &members), index)).min() else { break };
+        conflicts = best.0;
+        members.push(best.1);
+    }
+    conflicts
+}

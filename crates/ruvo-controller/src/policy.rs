@@ -1,0 +1,62 @@
+//! The operator's settings for the controller.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterMapError;
+
+const MAX_SHARDS_PER_NODE: usize = 256;
+
+/// When the controller replaces nodes, splits shards and moves replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// The widest shards are split until there are this many for each active node.
+    pub shards_per_node: usize,
+    /// The replicas of the controller's own Raft group: 3 or 5.
+    pub controller_replica_count: usize,
+    /// How long a node must be silent before its replicas are rebuilt on other nodes.
+    #[serde(with = "humantime_serde")]
+    pub dead_node_timeout: Duration,
+    /// A shard whose estimated size exceeds this is split.
+    pub max_shard_bytes: u64,
+    /// A shard with this many events per second, and twice the load of the average shard, is split. An event is an
+    /// accepted or completed send, or an operation for one account.
+    pub hot_shard_load: u64,
+    /// The time over which a shard's load is averaged.
+    #[serde(with = "humantime_serde")]
+    pub load_interval: Duration,
+    /// Without it, the controller only empties dead and draining nodes.
+    pub is_balancing_enabled: bool,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            shards_per_node: 2,
+            controller_replica_count: 3,
+            dead_node_timeout: Duration::from_secs(5 * 60),
+            max_shard_bytes: 16 << 30,
+            hot_shard_load: 8_000,
+            load_interval: Duration::from_secs(5 * 60),
+            is_balancing_enabled: true,
+        }
+    }
+}
+
+impl Policy {
+    /// Checks that each setting is in its range.
+    pub fn validate(&self) -> Result<(), ClusterMapError> {
+        let check = |key, is_valid: bool, expectation| match is_valid {
+            true => Ok(()),
+            false => Err(ClusterMapError::InvalidPolicy { key, expectation }),
+        };
+        check("shards_per_node", (1..=MAX_SHARDS_PER_NODE).contains(&self.shards_per_node), "1 to 256")?;
+        check("controller_replica_count", [3, 5].contains(&self.controller_replica_count), "3 or 5")?;
+        check("dead_node_timeout", self.dead_node_timeout >= Duration::from_secs(1), "at least 1s")?;
+        check("max_shard_bytes", self.max_shard_bytes >= 1 << 20, "at least 1048576")?;
+        check("hot_shard_load", self.hot_shard_load >= 1, "at least 1")?;
+        check("load_interval", self.load_interval >= Duration::from_secs(1), "at least 1s")
+    }
+}

@@ -1,0 +1,48 @@
+//! Writes a Raft group's reported configuration to the map, which completes its moves and splits.
+
+use crate::{CONTROLLER_SHARD_ID, ClusterMap, ConfigurationReport, MapDelta, ShardInfo, ShardReport};
+
+/// Adds to `delta` what follows from `report`, if it is newer than the row `group`.
+pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport, delta: &mut MapDelta) {
+    let Some(updated_group) = update_row(map, group, &report.configuration) else { return };
+    if group.shard_id != CONTROLLER_SHARD_ID {
+        for (child_id, configuration) in &report.children {
+            let row = map.find_shard(configuration.first_hash);
+            // The row is missing only if the controller has lost data.
+            let missing_row = ShardInfo::new(*child_id, configuration.first_hash, configuration.voters.clone());
+            let row = if row.first_hash == configuration.first_hash { row } else { &missing_row };
+            if row.shard_id == *child_id
+                && let Some(child) = update_row(map, row, configuration)
+            {
+                delta.add_group(child);
+            }
+        }
+        // The shard has changed and still owns these rows, so it will never create them under their present IDs: their
+        // splits lost a race with a move, or were lost in a recovery. One ID must never be created twice.
+        let covered_indexes =
+            map.find_shard_index(group.first_hash) + 1..=map.find_shard_index(report.configuration.last_hash);
+        for index in covered_indexes {
+            let row = &map.shards[index];
+            delta.add_child(map, &updated_group, row.first_hash, [&row.retired_ids[..], &[row.shard_id]].concat());
+        }
+    }
+    delta.add_group(updated_group);
+}
+
+fn update_row(map: &ClusterMap, row: &ShardInfo, configuration: &ConfigurationReport) -> Option<ShardInfo> {
+    let is_newer = row.parent_version.is_some() || configuration.version > row.configuration_version;
+    if !is_newer || !configuration.voters.iter().all(|&node_id| map.find_node(node_id).is_some()) {
+        return None;
+    }
+    let mut updated_row = ShardInfo {
+        configuration_version: configuration.version,
+        configuration: configuration.encoded.clone(),
+        is_splitting: configuration.last_hash > map.find_group_range(row).last,
+        parent_version: None,
+        ..row.clone()
+    };
+    // A new shard starts with the voters of its parent, whichever they were at the split.
+    let desired = if row.parent_version.is_some() { &configuration.voters } else { row.get_desired_replicas() };
+    updated_row.set_replicas(configuration.voters.clone(), desired.clone());
+    Some(updated_row)
+}

@@ -1,0 +1,89 @@
+use super::*;
+
+/// The gossip of every node, over a network that delivers at once.
+struct Network {
+    nodes: Vec<(MapGossip, ClusterMap)>,
+    now: Instant,
+    stopped_nodes: BTreeSet<NodeId>,
+    received_counts: Vec<usize>,
+}
+
+impl Network {
+    fn new(node_count: u32) -> Self {
+        let (map, now) = (build_map(node_count, 3, 1), Instant::now());
+        let nodes = (0..node_count).map(|index| (MapGossip::new(NodeId(index), now), map.clone())).collect();
+        Self { nodes, now, stopped_nodes: BTreeSet::new(), received_counts: vec![0; node_count as usize] }
+    }
+
+    fn run_seconds(&mut self, second_count: usize) {
+        for _ in 0..second_count {
+            self.now += Duration::from_secs(1);
+            for index in 0..self.nodes.len() {
+                let ((gossip, map), mut outbox) = (&mut self.nodes[index], Vec::new());
+                gossip.handle_timeout(map, self.now, &mut outbox);
+                self.deliver(NodeId(index as u32), outbox);
+            }
+        }
+    }
+
+    fn change_map(&mut self, index: usize) {
+        let ((gossip, map), mut outbox) = (&mut self.nodes[index], Vec::new());
+        let command = Command::AddNodes { nodes: vec![build_node(map.nodes.len() as u32, 3, 1)] };
+        map.apply_delta(command.build_delta(map).unwrap().unwrap());
+        gossip.publish(map, &mut outbox);
+        self.deliver(NodeId(index as u32), outbox);
+    }
+
+    fn deliver(&mut self, source: NodeId, messages: Outbox) {
+        for (destination, message) in messages {
+            if !self.stopped_nodes.contains(&source) && !self.stopped_nodes.contains(&destination) {
+                self.received_counts[destination.0 as usize] += 1;
+                let ((gossip, map), mut outbox) = (&mut self.nodes[destination.0 as usize], Vec::new());
+                let message = decode_json(&encode_json(&message)).unwrap();
+                if gossip.handle_message(source, message, map, self.now, &mut outbox) {
+                    gossip.publish(map, &mut outbox);
+                }
+                self.deliver(destination, outbox);
+            }
+        }
+    }
+
+    fn count_stale_nodes(&self, index: usize) -> usize {
+        let running_nodes = (0..).map(NodeId).zip(&self.nodes).filter(|(id, _)| !self.stopped_nodes.contains(id));
+        running_nodes.filter(|(_, (_, map))| *map != self.nodes[index].1).count()
+    }
+}
+
+#[test]
+fn change_on_any_node_reaches_all_without_a_timeout() {
+    let mut network = Network::new(300);
+    network.run_seconds(3);
+    for index in [0, 1, 2, 299] {
+        network.change_map(index);
+        assert_eq!(network.count_stale_nodes(index), 0);
+    }
+}
+
+#[test]
+fn idle_traffic_of_a_node_is_bounded() {
+    let mut network = Network::new(600);
+    network.run_seconds(20);
+    assert!(
+        network.received_counts.iter().all(|&count| count <= 10 * 13),
+        "{:?}",
+        network.received_counts.iter().max()
+    );
+}
+
+#[test]
+fn change_passes_a_lost_zone_and_reaches_it_on_return() {
+    let mut network = Network::new(300);
+    network.run_seconds(3);
+    network.stopped_nodes = (0..300).step_by(3).map(NodeId).collect();
+    network.change_map(1);
+    network.run_seconds(10);
+    assert_eq!(network.count_stale_nodes(1), 0);
+    network.stopped_nodes.clear();
+    network.run_seconds(4);
+    assert_eq!(network.count_stale_nodes(1), 0);
+}

@@ -1,0 +1,105 @@
+//! Runs the controller against a model of the nodes, in which every move and split takes one round.
+
+mod gossip;
+mod planning;
+mod progress;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::{ClusterId, NodeId, Now};
+
+use crate::*;
+
+const ROUND_DURATION: Duration = Duration::from_secs(1);
+
+fn build_node(index: u32, zone_count: u32, nodes_per_machine: u32) -> NodeInfo {
+    let machine = index / nodes_per_machine;
+    let addresses = [0, 1, 2].map(|port| format!("machine-{machine}:{}", 3 * index + port));
+    NodeInfo::new(NodeId(index), format!("zone-{}", machine % zone_count), addresses)
+}
+
+fn build_map(node_count: u32, zone_count: u32, nodes_per_machine: u32) -> ClusterMap {
+    let nodes = (0..node_count).map(|index| build_node(index, zone_count, nodes_per_machine)).collect();
+    let policy = Policy { dead_node_timeout: Duration::from_secs(10), ..Policy::default() };
+    ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(60), [0; 32], nodes, policy)
+}
+
+struct Model {
+    map: ClusterMap,
+    controller: Controller,
+    now: Instant,
+    stopped_nodes: BTreeSet<NodeId>,
+    /// The events per second at single hashes.
+    loads: Vec<(u64, u64)>,
+    /// The bytes of the whole hash space.
+    stored_bytes: u64,
+    moved_replica_count: usize,
+}
+
+impl Model {
+    fn new(map: ClusterMap) -> Self {
+        let now = Instant::now();
+        let controller = Controller::new(NodeId(0), map.clone(), 0, Now { instant: now, wall_time_ms: 0 });
+        let (stopped_nodes, loads) = Default::default();
+        Self { map, controller, now, stopped_nodes, loads, stored_bytes: 0, moved_replica_count: 0 }
+    }
+
+    fn run_command(&mut self, command: Command) -> Result<(), CommandError> {
+        self.controller.handle_command(&command)?;
+        self.commit_changes();
+        Ok(())
+    }
+
+    /// Runs until the map has been unchanged for longer than the timeouts.
+    fn run_until_settled(&mut self) {
+        let mut idle_round_count = 0;
+        for _ in 0..5_000 {
+            idle_round_count = if self.run_round() { 0 } else { idle_round_count + 1 };
+            if idle_round_count > 20 {
+                return;
+            }
+        }
+        panic!("the controller keeps changing the map");
+    }
+
+    fn run_round(&mut self) -> bool {
+        self.now += ROUND_DURATION;
+        let running_nodes =
+            self.map.list_members().map(|node| node.node_id).filter(|id| !self.stopped_nodes.contains(id));
+        let mut reports: BTreeMap<_, _> = running_nodes.map(|node_id| (node_id, NodeReport::default())).collect();
+        for group in self.map.list_groups() {
+            let is_running = |node_id: &NodeId| !self.stopped_nodes.contains(node_id);
+            let Some(leader) = group.replicas.iter().copied().find(is_running) else { continue };
+            let report = reports.get_mut(&leader).unwrap();
+            report.silent_peers.extend(group.list_nodes().filter(|node_id| !is_running(node_id)));
+            let has_moved =
+                group.target.is_some() && group.list_nodes().skip(group.replicas.len()).all(|id| is_running(&id));
+            self.moved_replica_count += usize::from(has_moved);
+            let range = self.map.find_group_range(group);
+            report.shards.push(ShardReport {
+                shard_id: group.shard_id,
+                configuration: ConfigurationReport {
+                    version: group.configuration_version + u64::from(has_moved || group.is_splitting),
+                    first_hash: range.first,
+                    last_hash: range.last,
+                    voters: if has_moved { group.get_desired_replicas() } else { &group.replicas }.clone(),
+                    encoded: Vec::new(),
+                },
+                children: Vec::new(),
+                load: Some(self.loads.iter().filter(|(hash, _)| range.contains(*hash)).map(|(_, load)| load).sum()),
+                stored_bytes: ((u128::from(range.last - range.first) * u128::from(self.stored_bytes)) >> 64) as u64,
+            });
+        }
+        reports.into_iter().for_each(|(id, report)| self.controller.handle_report(id, 0, report, &mut Vec::new()));
+        self.controller.handle_timeout(self.now, &mut Vec::new());
+        self.commit_changes()
+    }
+
+    fn commit_changes(&mut self) -> bool {
+        let Some(delta) = self.controller.poll_delta() else { return false };
+        assert!(self.map.apply_delta(delta));
+        assert_eq!(self.map.validate(), Ok(()));
+        true
+    }
+}

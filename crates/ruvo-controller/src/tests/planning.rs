@@ -1,0 +1,230 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use ruvo_protocol::{HashRange, ShardId};
+
+use super::*;
+
+impl Model {
+    fn add_nodes(&mut self, node_count: u32, nodes_per_machine: u32) {
+        let first_index = self.map.nodes.len() as u32;
+        let nodes = (first_index..node_count).map(|index| build_node(index, 3, nodes_per_machine)).collect();
+        self.run_command(Command::AddNodes { nodes }).unwrap();
+        self.run_until_settled();
+    }
+
+    fn set_state(&mut self, index: u32, state: NodeState) -> Result<(), CommandError> {
+        self.run_command(Command::SetNodeState { node_ids: vec![NodeId(index)], state })
+    }
+
+    fn count_replicas(&self, index: u32) -> usize {
+        self.map.list_node_groups(NodeId(index)).count()
+    }
+
+    /// Returns the heaviest node's share of the hash space relative to the mean, counting `replica_count` of each shard.
+    fn measure_imbalance(&self, replica_count: usize) -> f64 {
+        let mut shares = BTreeMap::<NodeId, f64>::new();
+        for shard in &self.map.shards {
+            let HashRange { first, last } = self.map.find_range(shard.first_hash);
+            for &node_id in &shard.replicas[..replica_count] {
+                *shares.entry(node_id).or_default() += (last - first) as f64 / u64::MAX as f64;
+            }
+        }
+        let active_count = self.map.nodes.iter().filter(|node| node.is_active()).count();
+        shares.into_values().fold(0.0, f64::max) * active_count as f64 / replica_count as f64
+    }
+
+    fn find_max_peer_count(&self) -> usize {
+        let pairs = self.map.list_groups().flat_map(|group| group.replicas.iter().permutations(2));
+        BTreeSet::from_iter(pairs).into_iter().map(|pair| pair[0]).counts().into_values().max().unwrap()
+    }
+
+    fn assert_separated(&self, zone_count: usize) {
+        for group in self.map.list_groups() {
+            let nodes = || group.replicas.iter().map(|&node_id| self.map.find_node(node_id).unwrap());
+            assert!(group.is_settled() && nodes().all(NodeInfo::is_active), "{group:?}");
+            assert_eq!(nodes().map(|node| &node.zone).unique().count(), zone_count, "{group:?}");
+            assert!(nodes().map(NodeInfo::get_machine).all_unique(), "{group:?}");
+        }
+    }
+}
+
+#[test]
+fn new_cluster_is_separated_and_needs_no_change() {
+    for (node_count, zone_count, nodes_per_machine) in
+        [(3, 3, 1), (6, 3, 1), (5, 1, 1), (6, 2, 1), (30, 5, 1), (90, 3, 10), (12, 1, 3)]
+    {
+        let mut model = Model::new(build_map(node_count, zone_count, nodes_per_machine));
+        let initial_shards = model.map.shards.clone();
+        model.run_until_settled();
+        model.assert_separated(zone_count.min(3) as usize);
+        assert_eq!(model.map.shards, initial_shards, "{node_count} nodes in {zone_count} zones");
+        assert!((model.measure_imbalance(1) - 1.0).abs() < 1e-6);
+    }
+}
+
+#[test]
+fn ranges_cover_the_hash_space() {
+    let map = build_map(4, 3, 1);
+    assert_eq!(map.find_range(0), HashRange { first: 0, last: (1 << 61) - 1 });
+    assert_eq!(map.find_range(1 << 61).first, 1 << 61);
+    assert_eq!(map.find_range(u64::MAX), HashRange { first: 7 << 61, last: u64::MAX });
+}
+
+#[test]
+fn cluster_grows_from_3_to_3000_nodes_in_balance() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    for node_count in [6, 9, 30, 33, 300, 3000] {
+        model.moved_replica_count = 0;
+        model.add_nodes(node_count, 1);
+        model.assert_separated(3);
+        let (replica_imbalance, leader_imbalance) = (model.measure_imbalance(3), model.measure_imbalance(1));
+        let (peer_count, moved_count) = (model.find_max_peer_count(), model.moved_replica_count);
+        println!(
+            "{node_count} nodes: {replica_imbalance:.2} {leader_imbalance:.2} {peer_count} peers, {moved_count} moves"
+        );
+        assert_eq!(model.map.shards.len(), 2 * node_count as usize);
+        assert!(replica_imbalance < 1.4 && leader_imbalance < 2.1 && peer_count <= 14);
+    }
+}
+
+#[test]
+fn drained_node_can_be_removed_and_never_returns() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    assert_eq!(model.set_state(0, NodeState::Draining), Err(CommandError::TooFewNodes { active_count: 2 }));
+    model.add_nodes(4, 1);
+    assert!(matches!(model.set_state(0, NodeState::Removed), Err(CommandError::NodeNotEmpty { .. })));
+    model.set_state(0, NodeState::Draining).unwrap();
+    model.run_until_settled();
+    model.set_state(0, NodeState::Removed).unwrap();
+    model.assert_separated(3);
+    assert_eq!(model.set_state(0, NodeState::Active), Err(CommandError::RemovedNode { node_id: NodeId(0) }));
+}
+
+#[test]
+fn added_node_must_have_its_own_id_and_addresses() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    let mut add_node = |node| model.run_command(Command::AddNodes { nodes: vec![node] });
+    assert_eq!(add_node(build_node(2, 3, 1)), Ok(()));
+    let (node_id, address) = (NodeId(2), "machine-2:6".to_owned());
+    assert_eq!(add_node(NodeInfo { node_id, ..build_node(3, 3, 1) }), Err(CommandError::NodeIdInUse { node_id }));
+    let copy = NodeInfo { node_id: NodeId(3), ..build_node(2, 3, 1) };
+    assert_eq!(add_node(copy), Err(CommandError::AddressInUse { address }));
+}
+
+#[test]
+fn dead_node_is_replaced_after_the_timeout_and_refilled_on_return() {
+    let mut model = Model::new(build_map(9, 3, 1));
+    model.run_until_settled();
+    model.stopped_nodes.insert(NodeId(1));
+    assert!(!(0..9).any(|_| model.run_round()), "the map changed before dead_node_timeout");
+    model.run_until_settled();
+    assert_eq!(model.count_replicas(1), 0);
+    model.assert_separated(3);
+
+    model.stopped_nodes.clear();
+    model.run_until_settled();
+    assert!(model.count_replicas(1) >= 5);
+    model.assert_separated(3);
+}
+
+#[test]
+fn lost_zone_is_rebuilt_only_on_request_and_separated_again_later() {
+    let mut model = Model::new(build_map(12, 3, 1));
+    let zone: Vec<_> = [2, 5, 8, 11].map(NodeId).into();
+    model.stopped_nodes.extend(&zone);
+    model.run_until_settled();
+    assert_eq!(model.moved_replica_count, 0);
+
+    model.run_command(Command::SetNodeState { node_ids: zone.clone(), state: NodeState::Draining }).unwrap();
+    model.run_until_settled();
+    model.assert_separated(2);
+
+    model.stopped_nodes.clear();
+    model.run_command(Command::SetNodeState { node_ids: zone, state: NodeState::Active }).unwrap();
+    model.run_until_settled();
+    model.assert_separated(3);
+}
+
+#[test]
+fn move_to_a_node_that_dies_goes_elsewhere() {
+    let mut model = Model::new(build_map(9, 3, 1));
+    model.run_until_settled();
+    model.set_state(0, NodeState::Draining).unwrap();
+    model.run_round();
+    let moving_group = model.map.list_groups().find(|group| group.target.is_some()).unwrap();
+    model.stopped_nodes.extend(moving_group.list_nodes().last());
+    model.run_until_settled();
+    assert_eq!(model.count_replicas(0), 0);
+    model.assert_separated(3);
+}
+
+#[test]
+fn node_that_never_starts_gets_no_replica() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    model.stopped_nodes.insert(NodeId(3));
+    model.add_nodes(4, 1);
+    assert_eq!((model.count_replicas(3), model.map.nodes[3].is_dead), (0, true));
+}
+
+#[test]
+fn large_shards_are_split() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    model.stored_bytes = 6 * 3 * model.map.policy.max_shard_bytes;
+    model.run_until_settled();
+    assert_eq!(model.map.shards.len(), 6 * 4);
+}
+
+#[test]
+fn hot_accounts_are_separated_and_splitting_ends() {
+    let mut model = Model::new(build_map(9, 3, 1));
+    let hot_hashes = [1, u64::MAX / 30];
+    model.loads =
+        (0..900).map(|index| (index * (u64::MAX / 900), 20)).chain(hot_hashes.map(|hash| (hash, 20_000))).collect();
+    model.run_until_settled();
+    let [first, second] = hot_hashes.map(|hash| model.map.find_shard(hash));
+    assert_ne!(first.replicas[0], second.replicas[0]);
+    assert!((19..=18 + 8).contains(&model.map.shards.len()), "{} shards", model.map.shards.len());
+}
+
+#[test]
+fn split_command_takes_effect_once() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    let command = Command::SplitShard { shard_id: ShardId(0), last_hash: model.map.find_range(0).last };
+    for _ in 0..2 {
+        model.run_command(command.clone()).unwrap();
+        model.run_until_settled();
+    }
+    assert_eq!(model.map.shards.iter().map(|shard| shard.shard_id.0).collect_vec(), [0, 6, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn controller_group_grows_to_five() {
+    let mut model = Model::new(build_map(9, 3, 1));
+    let policy = Policy { controller_replica_count: 5, ..model.map.policy.clone() };
+    model.run_command(Command::SetPolicy { policy }).unwrap();
+    model.run_until_settled();
+    let zone_sizes = model.map.controller.replicas.iter().map(|node_id| node_id.0 % 3).counts();
+    assert_eq!(zone_sizes.into_values().sorted().collect_vec(), [1, 2, 2]);
+}
+
+#[test]
+fn controller_that_lost_entries_overrides_them() {
+    let mut model = Model::new(build_map(6, 3, 1));
+    let restored_map = model.map.clone();
+    model.set_state(0, NodeState::Draining).unwrap();
+    let now = Now { instant: model.now, wall_time_ms: 1_000_000 };
+    let delta = Controller::new(NodeId(1), restored_map, u64::MAX, now).poll_delta().unwrap();
+    assert!(model.map.apply_delta(delta));
+    assert_eq!(model.map.nodes[0].state, NodeState::Active);
+}
+
+#[test]
+fn shards_of_one_leader_use_all_of_its_peers_as_followers() {
+    let map = build_map(30, 3, 1);
+    let list_peers = |is_selected: fn(&&ShardInfo) -> bool| -> BTreeSet<u32> {
+        map.shards.iter().filter(is_selected).flat_map(|shard| &shard.replicas).map(|id| id.0).collect()
+    };
+    assert_eq!(list_peers(|shard| shard.replicas[0] == NodeId(9)), (7..=11).collect());
+    assert_eq!(list_peers(|shard| shard.replicas.contains(&NodeId(9))), (7..=11).collect());
+}

@@ -1,0 +1,53 @@
+use ruvo_protocol::ShardId;
+
+use super::*;
+use crate::progress::record_progress;
+
+const MIDDLE: u64 = u64::MAX / 12;
+
+/// Returns a map in which shard 0 should give its upper half to shard 6, and the end of that half.
+fn plan_split() -> (ClusterMap, u64) {
+    let mut map = build_map(3, 3, 1);
+    let last_hash = map.find_range(0).last;
+    map.apply_delta(Command::SplitShard { shard_id: ShardId(0), last_hash }.build_delta(&map).unwrap().unwrap());
+    assert_eq!((map.shards[1].shard_id, map.shards[1].first_hash), (ShardId(6), MIDDLE));
+    (map, last_hash)
+}
+
+fn build_configuration(version: u64, first_hash: u64, last_hash: u64) -> ConfigurationReport {
+    ConfigurationReport { version, first_hash, last_hash, voters: [0, 1, 2].map(NodeId).into(), encoded: vec![1] }
+}
+
+fn report_parent(map: &mut ClusterMap, version: u64, last_hash: u64, children: Vec<(ShardId, ConfigurationReport)>) {
+    let configuration = build_configuration(version, 0, last_hash);
+    let report = ShardReport { shard_id: ShardId(0), configuration, children, load: None, stored_bytes: 0 };
+    let mut delta = MapDelta::start(map);
+    record_progress(map, &map.shards[0], &report, &mut delta);
+    map.apply_delta(delta);
+}
+
+#[test]
+fn report_from_before_the_split_changes_nothing() {
+    let (mut map, last_hash) = plan_split();
+    let expected_shards = map.shards.clone();
+    report_parent(&mut map, 1, last_hash, Vec::new());
+    assert_eq!(map.shards, expected_shards);
+}
+
+#[test]
+fn report_of_the_parent_completes_both_rows_even_if_the_controller_lost_them() {
+    let (planned_map, last_hash) = plan_split();
+    for mut map in [planned_map, build_map(3, 3, 1)] {
+        report_parent(&mut map, 2, MIDDLE - 1, vec![(ShardId(6), build_configuration(2, MIDDLE, last_hash))]);
+        assert_eq!(map.find_shard(MIDDLE).shard_id, ShardId(6));
+        assert!(map.shards.iter().all(|shard| shard.is_settled() && shard.parent_version.is_none()));
+    }
+}
+
+#[test]
+fn split_that_cannot_happen_gets_a_new_id() {
+    let (mut map, last_hash) = plan_split();
+    report_parent(&mut map, 2, last_hash, Vec::new());
+    let child = &map.shards[1];
+    assert_eq!((child.shard_id, child.parent_version, &child.retired_ids), (ShardId(7), Some(2), &vec![ShardId(6)]));
+}
