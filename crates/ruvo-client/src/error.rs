@@ -115,6 +115,7 @@ fn classify_history_error(error: &HistoryError) -> &'static str {
         HistoryError::NotAuthor { .. } => "not_author",
         HistoryError::NotMember { .. } => "not_member",
         HistoryError::NotAdmin { .. } => "not_admin",
+        HistoryError::SeniorAdmin { .. } => "senior_admin",
         HistoryError::NotGroup { .. } => "not_group",
         HistoryError::MissingMembership { .. } => "missing_membership",
         HistoryError::LimitExceeded { .. } => "limit_exceeded",

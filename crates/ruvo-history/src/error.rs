@@ -81,6 +81,10 @@ pub enum HistoryError {
     NotMember { conversation_id: ConversationId, account_id: AccountId },
     #[error("account {account_id} is not an admin of conversation {conversation_id}")]
     NotAdmin { conversation_id: ConversationId, account_id: AccountId },
+    #[error(
+        "only an admin that was promoted before account {account_id} can remove it from conversation {conversation_id}"
+    )]
+    SeniorAdmin { conversation_id: ConversationId, account_id: AccountId },
     #[error("conversation {conversation_id} is a direct conversation, whose members cannot change")]
     NotGroup { conversation_id: ConversationId },
     #[error("this device lacks membership operations of conversation {conversation_id}; sync first")]

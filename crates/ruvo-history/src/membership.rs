@@ -1,25 +1,26 @@
 //! A group's members and admins, as a pure function of its membership operations.
 //!
-//! The operations form a directed acyclic graph. Each grants roles, and ends grants that it names. An operation is
-//! *valid* if the operations that it names as its authorization are valid and grant the roles that it needs. A valid
-//! operation always ends the grants that it names. Its own grants count only while it is *effective*, that is, while no
-//! removal's cutoff voids it. Removals never depend on being effective, so one pass in topological order decides both.
+//! The operations form a directed acyclic graph, which `graph` builds. Each grants roles, and ends grants that it names.
+//! `evaluation` decides which of them count. Both read only payloads, so a view has the same members on every device,
+//! whichever copies of a reissued operation it stores.
 
 mod cache;
+mod evaluation;
+mod graph;
 mod rescan;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock};
 
 pub use cache::MembershipCache;
-use foldhash::{HashMap, HashMapExt};
+use evaluation::Evaluation;
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+pub(crate) use graph::{list_new_roles, list_required_roles};
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
-use crate::{Action, Dot, Header, Lane, MembershipId, Payload, Role, View};
-
-/// The views besides the current one whose evaluation is kept.
-const MAX_CACHED_VIEW_COUNT: usize = 8;
+use crate::{Action, Header, Lane, MembershipId, Payload, Removal, Role, View};
 
 /// The evaluated membership operations of one group. It is empty for a direct conversation.
 #[derive(Debug, Default)]
@@ -31,6 +32,8 @@ pub(crate) struct Membership {
     current: Arc<Evaluation>,
     heads: View,
     members: Arc<[AccountId]>,
+    /// The admin grants, with their holders, that are not active but would still put a removal in force.
+    stale_admin_grants: Vec<(AccountId, usize)>,
     cached_views: Mutex<Vec<(View, Arc<Evaluation>)>>,
 }
 
@@ -41,22 +44,19 @@ struct Node {
     copies: Vec<Arc<Header>>,
     /// The indexes of the operations in its view and its authorization.
     parents: Vec<usize>,
+    /// The indexes of the operations in its authorization that made its author an admin, if it needs that role.
+    admin_grant_indexes: Vec<usize>,
     is_valid: bool,
+    /// Computed on first use, which only removals and admin grants have.
+    ancestors: OnceLock<FixedBitSet>,
 }
 
 #[derive(Debug)]
 struct Grant {
     node_index: usize,
     role: Role,
-    /// The valid operations that end the grant.
+    /// The valid operations that end the grant while they are in force.
     removal_indexes: Vec<usize>,
-}
-
-/// The state of each node within one view.
-#[derive(Debug, Default)]
-struct Evaluation {
-    is_included: Vec<bool>,
-    is_effective: Vec<bool>,
 }
 
 /// Whether an operation's author was allowed to create it.
@@ -73,13 +73,11 @@ impl Membership {
     /// Evaluates a group's membership operations.
     pub fn build<'a>(headers: impl IntoIterator<Item = &'a Arc<Header>>) -> Self {
         let mut membership = Self::default();
-        for (id, copies) in sort_topologically(headers) {
-            membership.push_node(id, copies);
-        }
-        membership.link_removals();
-        membership.current = Arc::new(membership.evaluate(vec![true; membership.nodes.len()]));
+        membership.build_graph(headers);
+        membership.current = Arc::new(membership.evaluate(0..membership.nodes.len()));
         membership.heads = membership.find_heads();
         membership.members = membership.collect_members(std::slice::from_ref(&membership.current));
+        membership.stale_admin_grants = membership.find_stale_admin_grants();
         membership
     }
 
@@ -108,16 +106,47 @@ impl Membership {
         self.list_grants(account_id, Role::Member).next().is_some()
     }
 
-    /// The operations through which `account_id` currently has `role`.
-    pub fn list_authorization(&self, account_id: AccountId, role: Role) -> Vec<MembershipId> {
-        self.list_live_grants(account_id, role, &self.current).map(|grant| self.get_id(grant)).collect()
+    /// The operations through which `account_id` is currently a member.
+    pub fn list_authorization(&self, account_id: AccountId) -> Vec<MembershipId> {
+        self.list_live_grants(account_id, Role::Member, &self.current).map(|grant| self.get_id(grant)).collect()
+    }
+
+    /// The operations that authorize a change of members by the admin `account_id`. A grant that descends from another
+    /// is left out, because naming it would lower the author's rank.
+    pub fn list_admin_authorization(&self, account_id: AccountId) -> Vec<MembershipId> {
+        let indexes =
+            [Role::Member, Role::Admin].into_iter().flat_map(|role| self.list_eldest_grants(account_id, role));
+        indexes.map(|index| self.nodes[index].id).collect()
+    }
+
+    /// Whether the admin `author` may remove `account_id` or end its role as an admin.
+    pub fn may_remove(&self, author: AccountId, account_id: AccountId) -> bool {
+        let author_grants = self.list_eldest_grants(author, Role::Admin);
+        let is_in_view = |index| self.expand_view(&self.heads).is_some_and(|view| view.contains(index));
+        let grants = self.list_grants(account_id, Role::Admin);
+        let mut grants = grants.filter(|grant| !self.is_ended(grant, &self.current) && is_in_view(grant.node_index));
+        author == account_id || grants.all(|grant| self.outranks(&author_grants, grant.node_index))
     }
 
     /// The operations whose grant of `role` to `account_id` is not ended. It includes voided ones, which a later
-    /// cutoff may restore.
+    /// removal may restore.
     pub fn list_unended_grants(&self, account_id: AccountId, role: Role) -> Vec<MembershipId> {
-        let grants = self.list_grants(account_id, role).filter(|grant| grant.removal_indexes.is_empty());
+        let grants = self.list_grants(account_id, role).filter(|grant| !self.is_ended(grant, &self.current));
         grants.map(|grant| self.get_id(grant)).collect()
+    }
+
+    /// The removals with which the admin `author` confirms that former admins below it have lost that role. Until one
+    /// of them is applied, such an account can still remove members.
+    pub fn list_admin_confirmations(&self, author: AccountId) -> Vec<Removal> {
+        if self.stale_admin_grants.is_empty() || !self.is_admin(author) {
+            return Vec::new();
+        }
+        let author_grants = self.list_eldest_grants(author, Role::Admin);
+        let grants = self.stale_admin_grants.iter().copied();
+        grants
+            .filter(|&(account_id, index)| account_id != author && self.outranks(&author_grants, index))
+            .map(|(account_id, index)| Removal { account_id, role: Role::Admin, grants: vec![self.nodes[index].id] })
+            .collect()
     }
 
     /// The accounts that would be members if their add were not voided. Each comes with the latest timestamp of that
@@ -127,7 +156,7 @@ impl Membership {
             return Vec::new();
         }
         let find_voiding_timestamp = |account_id| {
-            let adds = self.list_grants(account_id, Role::Member).filter(|grant| grant.removal_indexes.is_empty());
+            let adds = self.list_grants(account_id, Role::Member).filter(|grant| !self.is_ended(grant, &self.current));
             let node_indexes = adds.flat_map(|add| {
                 let author_grants = self.grants.get(&self.nodes[add.node_index].payload().identity.author);
                 author_grants.into_iter().flatten().flat_map(|grant| &grant.removal_indexes).chain([&add.node_index])
@@ -160,7 +189,7 @@ impl Membership {
             Authority::Granted
         } else if !payload.authorization.iter().all(|id| self.contains(id)) {
             Authority::Unknown
-        } else if self.is_authorized(header, Role::Member, &self.current) {
+        } else if self.is_authorized(header) {
             Authority::Granted
         } else {
             Authority::Denied
@@ -194,41 +223,6 @@ impl Membership {
         }
     }
 
-    fn push_node(&mut self, id: MembershipId, copies: Vec<Arc<Header>>) {
-        let node_index = self.nodes.len();
-        let payload = &copies[0].payload;
-        let author = payload.identity.author;
-        let is_valid = list_required_roles(payload).iter().all(|&role| {
-            self.list_grants(author, role).any(|grant| payload.authorization.contains(&self.get_id(grant)))
-        });
-        if is_valid {
-            for (account_id, role) in list_new_roles(payload) {
-                let grants = self.grants.entry(account_id).or_default();
-                let is_repeated = grants.last().is_some_and(|last| last.node_index == node_index && last.role == role);
-                if !is_repeated {
-                    grants.push(Grant { node_index, role, removal_indexes: Vec::new() });
-                }
-            }
-        }
-        let parents = payload.list_membership_references().map(|id| self.node_indexes[id]).collect();
-        self.node_indexes.insert(id, node_index);
-        self.nodes.push(Node { id, copies, parents, is_valid });
-    }
-
-    fn link_removals(&mut self) {
-        for (node_index, node) in self.nodes.iter().enumerate().filter(|(_, node)| node.is_valid) {
-            let Action::ChangeMembers { removals, .. } = &node.payload().action else { continue };
-            for removal in removals {
-                for grant in self.grants.get_mut(&removal.account_id).into_iter().flatten() {
-                    let id = self.nodes[grant.node_index].id;
-                    if grant.role == removal.role && removal.grants.contains(&id) {
-                        grant.removal_indexes.push(node_index);
-                    }
-                }
-            }
-        }
-    }
-
     /// Returns the maximal operations among those that affect the members. Leaving out the others keeps a removed
     /// member's operations, which few devices store, from becoming dependencies.
     fn find_heads(&self) -> View {
@@ -237,7 +231,8 @@ impl Membership {
         for (index, node) in self.nodes.iter().enumerate().rev() {
             let is_removal =
                 matches!(&node.payload().action, Action::ChangeMembers { removals, .. } if !removals.is_empty());
-            let is_head = !is_ancestor[index] && (self.current.is_effective[index] || (node.is_valid && is_removal));
+            let is_head = !is_ancestor[index]
+                && (self.current.is_effective[index] || (self.current.is_in_force[index] && is_removal));
             if is_head {
                 heads.push(node.id);
             }
@@ -249,82 +244,26 @@ impl Membership {
         heads
     }
 
-    fn evaluate_view(&self, view: &[MembershipId]) -> Option<Arc<Evaluation>> {
-        if view == self.heads {
-            return Some(self.current.clone());
-        }
-        let mut cached_views = self.cached_views.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some((_, evaluation)) = cached_views.iter().find(|entry| entry.0 == view) {
-            return Some(evaluation.clone());
-        }
-        let mut is_included = vec![false; self.nodes.len()];
-        for head in view {
-            is_included[*self.node_indexes.get(head)?] = true;
-        }
-        for (index, node) in self.nodes.iter().enumerate().rev() {
-            if is_included[index] {
-                node.parents.iter().for_each(|&parent| is_included[parent] = true);
+    fn find_stale_admin_grants(&self) -> Vec<(AccountId, usize)> {
+        let mut stale_grants = Vec::new();
+        for &account_id in self.grants.keys() {
+            for grant in self.list_grants(account_id, Role::Admin) {
+                let is_active = self.is_live(grant, &self.current) && self.has_role(account_id, Role::Member);
+                let (_, other_removals) = self.split_removals(account_id, grant, &self.current);
+                if !is_active && self.current.is_in_force[grant.node_index] && other_removals.is_empty() {
+                    stale_grants.push((account_id, grant.node_index));
+                }
             }
         }
-        let evaluation = Arc::new(self.evaluate(is_included));
-        cached_views.insert(0, (view.to_vec(), evaluation.clone()));
-        cached_views.truncate(MAX_CACHED_VIEW_COUNT);
-        Some(evaluation)
+        stale_grants
     }
 
-    fn evaluate(&self, is_included: Vec<bool>) -> Evaluation {
-        let mut evaluation = Evaluation { is_included, is_effective: vec![false; self.nodes.len()] };
-        for (index, node) in self.nodes.iter().enumerate() {
-            let roles = list_required_roles(node.payload());
-            evaluation.is_effective[index] = evaluation.is_included[index]
-                && node.copies.iter().any(|copy| roles.iter().all(|&role| self.is_authorized(copy, role, &evaluation)));
-        }
-        evaluation
-    }
-
-    /// Whether an effective grant that `header` names gives its author `role`, and is not cut off before it.
-    fn is_authorized(&self, header: &Header, role: Role, evaluation: &Evaluation) -> bool {
-        let author = header.payload.identity.author;
-        self.list_grants(author, role).any(|grant| {
-            if !evaluation.is_effective[grant.node_index] || !header.payload.authorization.contains(&self.get_id(grant))
-            {
-                return false;
-            }
-            let removals =
-                self.list_deciding_removals(author, grant, evaluation, header.payload.is_membership_operation());
-            removals.is_empty() || removals.iter().any(|removal| self.is_spared(header, removal))
-        })
-    }
-
-    /// The removals whose cutoffs apply to `grant`. An account's own count only if no other account removed it, because
-    /// it could otherwise lift its removal by leaving with an unlimited cutoff.
-    ///
-    /// A pending removal of another account counts for membership operations, so that sealing it does not change the
-    /// recipients of the pending operations after it.
-    fn list_deciding_removals(
-        &self,
-        account_id: AccountId,
-        grant: &Grant,
-        evaluation: &Evaluation,
-        is_for_membership: bool,
-    ) -> Vec<&Header> {
-        let indexes = grant.removal_indexes.iter().filter(|&&index| evaluation.is_included[index]);
-        let removals = indexes.flat_map(|&index| &self.nodes[index].copies).map(Arc::as_ref);
-        let (mut own, mut others): (Vec<_>, Vec<_>) =
-            removals.partition(|removal| removal.payload.identity.author == account_id);
-        own.retain(|removal| !removal.is_pending());
-        others.retain(|removal| is_for_membership || !removal.is_pending());
-        if others.is_empty() { own } else { others }
-    }
-
-    /// Whether `removal` leaves `header` in effect. An admin cannot have applied messages from before it joined, so
-    /// its cutoff says nothing about them.
-    fn is_spared(&self, header: &Header, removal: &Header) -> bool {
-        let Dot { stream, counter } = header.dot();
-        removal.placement.cutoff.iter().any(|limit| limit.stream == stream && counter <= limit.counter)
-            || (stream.lane == Lane::Message
-                && header.position().timestamp < removal.placement.timestamp
-                && self.is_in_audience(&header.payload.audience, removal.payload.identity.author) == Some(false))
+    /// The indexes of the current grants of `role` to `account_id` that descend from none of the others.
+    fn list_eldest_grants(&self, account_id: AccountId, role: Role) -> Vec<usize> {
+        let indexes: Vec<_> =
+            self.list_live_grants(account_id, role, &self.current).map(|grant| grant.node_index).collect();
+        let is_eldest = |&index: &usize| !indexes.iter().any(|&other| self.is_ancestor(other, index));
+        indexes.iter().copied().filter(is_eldest).collect()
     }
 
     fn collect_members(&self, evaluations: &[Arc<Evaluation>]) -> Arc<[AccountId]> {
@@ -342,10 +281,7 @@ impl Membership {
         role: Role,
         evaluation: &Evaluation,
     ) -> impl Iterator<Item = &Grant> {
-        self.list_grants(account_id, role).filter(|grant| {
-            evaluation.is_effective[grant.node_index]
-                && !grant.removal_indexes.iter().any(|&index| evaluation.is_included[index])
-        })
+        self.list_grants(account_id, role).filter(|grant| self.is_live(grant, evaluation))
     }
 
     fn list_grants(&self, account_id: AccountId, role: Role) -> impl Iterator<Item = &Grant> {
@@ -365,62 +301,4 @@ impl Node {
     fn list_sealed_copies(&self) -> impl Iterator<Item = &Header> {
         self.copies.iter().map(Arc::as_ref).filter(|copy| !copy.is_pending())
     }
-}
-
-/// Returns the roles that the author of a membership operation needs.
-pub(crate) fn list_required_roles(payload: &Payload) -> &'static [Role] {
-    match &payload.action {
-        Action::CreateGroup { .. } => &[],
-        Action::ChangeMembers { add_members, add_admins, removals }
-            if !add_members.is_empty()
-                || !add_admins.is_empty()
-                || removals.iter().any(|removal| removal.account_id != payload.identity.author) =>
-        {
-            &[Role::Member, Role::Admin]
-        }
-        _ => &[Role::Member],
-    }
-}
-
-/// Returns the roles that an operation grants.
-pub(crate) fn list_new_roles(payload: &Payload) -> impl Iterator<Item = (AccountId, Role)> {
-    let author = std::slice::from_ref(&payload.identity.author);
-    let (creator, members, admins): (&[_], &[_], &[_]) = match &payload.action {
-        Action::CreateGroup { members } => (author, members, author),
-        Action::ChangeMembers { add_members, add_admins, .. } => (&[], add_members, add_admins),
-        _ => (&[], &[], &[]),
-    };
-    let members = creator.iter().chain(members).map(|&account_id| (account_id, Role::Member));
-    members.chain(admins.iter().map(|&account_id| (account_id, Role::Admin)))
-}
-
-/// Groups `headers` by membership ID, and returns the groups whose ancestors are all present, each after its parents.
-fn sort_topologically<'a>(headers: impl IntoIterator<Item = &'a Arc<Header>>) -> Vec<(MembershipId, Vec<Arc<Header>>)> {
-    let mut groups = BTreeMap::<MembershipId, (usize, Vec<Arc<Header>>)>::new();
-    for header in headers {
-        groups.entry(header.compute_membership_id()).or_default().1.push(header.clone());
-    }
-    let mut children = HashMap::<MembershipId, Vec<MembershipId>>::new();
-    let mut ready = Vec::new();
-    for (&id, (unsorted_parent_count, copies)) in &mut groups {
-        for &parent in copies[0].payload.list_membership_references() {
-            children.entry(parent).or_default().push(id);
-            *unsorted_parent_count += 1;
-        }
-        if *unsorted_parent_count == 0 {
-            ready.push(id);
-        }
-    }
-    let mut sorted = Vec::with_capacity(groups.len());
-    while let Some(id) = ready.pop() {
-        sorted.extend(groups.remove(&id).map(|group| (id, group.1)));
-        for child in children.remove(&id).unwrap_or_default() {
-            let (unsorted_parent_count, _) = groups.get_mut(&child).expect("a child is sorted after its parents");
-            *unsorted_parent_count -= 1;
-            if *unsorted_parent_count == 0 {
-                ready.push(child);
-            }
-        }
-    }
-    sorted
 }

@@ -204,7 +204,7 @@ impl History<'_> {
         })?;
         self.flush()?;
         for account_id in rescan.list_accounts() {
-            for (stream, _) in self.store.list_streams(conversation_id, account_id)? {
+            for (stream, _) in self.store.list_streams(conversation_id, Some(account_id))? {
                 let (mut counter, mut after) = (rescan.find_first_counter(stream), OperationHandle::default());
                 while stream.lane != Lane::Private && counter <= Dot::MAX_COUNTER {
                     let counters = counter..=Dot::MAX_COUNTER;

@@ -22,6 +22,8 @@ use crate::{
 const MAX_HEAD_COUNT: usize = 32;
 /// The heads that one no-op merges.
 const MAX_MERGED_HEAD_COUNT: usize = 1_000;
+/// The admin grants that one confirmation ends.
+const MAX_CONFIRMATION_COUNT: usize = 1_000;
 /// The edits that an edit supersedes. The timestamps decide against any others.
 const MAX_SUPERSEDED_COUNT: usize = 64;
 /// The ranges of one read marker. A larger marker is split.
@@ -44,7 +46,8 @@ pub enum Draft {
         /// The other members.
         members: Vec<AccountId>,
     },
-    /// Names a group's concurrent membership operations in a no-op for all members, who then sync those that they lack.
+    /// Names a group's concurrent membership operations for all members, who then sync those that they lack, and
+    /// confirms that admins who left have lost their role.
     MergeMembership {
         /// The group, for which [`History::must_merge_membership`] is true.
         conversation_id: ConversationId,
@@ -79,11 +82,11 @@ pub enum Change {
     MarkRead,
     /// Adds accounts, as an admin. Current members are ignored.
     AddMembers(Vec<AccountId>),
-    /// Removes members, as an admin. Any member may remove itself.
+    /// Removes members, as an admin. Any member may remove itself, and an admin only admins that were promoted later.
     RemoveMembers(Vec<AccountId>),
     /// Makes members admins, as an admin.
     AddAdmins(Vec<AccountId>),
-    /// Makes admins ordinary members, as an admin.
+    /// Makes admins ordinary members, as an admin that was promoted before them.
     RemoveAdmins(Vec<AccountId>),
     /// Writes a last-writer-wins register.
     SetState {
@@ -178,6 +181,14 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     fn merge_membership(&mut self) -> Result<(), HistoryError> {
+        let membership = self.history.load_membership(self.created.conversation_id)?;
+        let mut removals = membership.list_admin_confirmations(self.history.local_account_id());
+        removals.truncate(MAX_CONFIRMATION_COUNT);
+        if !removals.is_empty() {
+            let action = Action::ChangeMembers { add_members: Vec::new(), add_admins: Vec::new(), removals };
+            let payload = self.authorize(self.build_payload(Lane::Control, action))?;
+            return self.add_operation(payload, None, Vec::new());
+        }
         let payload = self.authorize(self.build_payload(Lane::Control, Action::NoOp))?;
         self.add_operation(payload, None, Vec::new())
     }
@@ -310,6 +321,11 @@ impl<R: Rng> Builder<'_, '_, R> {
     fn remove_roles(&mut self, roles: &[Role], account_ids: Vec<AccountId>) -> Result<(), HistoryError> {
         let account_ids: Vec<_> = BTreeSet::from_iter(account_ids).into_iter().collect();
         account_ids.iter().try_for_each(|&account_id| self.check_role(account_id, roles[0]))?;
+        let (conversation_id, author) = (self.created.conversation_id, self.history.local_account_id());
+        let membership = self.history.load_membership(conversation_id)?;
+        if let Some(&account_id) = account_ids.iter().find(|&&account_id| !membership.may_remove(author, account_id)) {
+            return Err(HistoryError::SeniorAdmin { conversation_id, account_id });
+        }
         let removals = self.build_removals(roles, &account_ids)?;
         if removals.is_empty() {
             return Ok(());
@@ -361,9 +377,12 @@ impl<R: Rng> Builder<'_, '_, R> {
         }
         let (conversation_id, author) = (payload.conversation_id, payload.identity.author);
         let mut membership = self.history.load_membership(conversation_id)?;
-        for &role in list_required_roles(&payload) {
-            self.check_role(author, role)?;
-            payload.authorization.extend(membership.list_authorization(author, role));
+        if list_required_roles(&payload).contains(&Role::Admin) {
+            self.check_role(author, Role::Admin)?;
+            payload.authorization = membership.list_admin_authorization(author);
+        } else {
+            self.check_role(author, Role::Member)?;
+            payload.authorization = membership.list_authorization(author);
         }
         payload.authorization.dedup();
         while membership.heads().len() > MAX_HEAD_COUNT {

@@ -87,7 +87,7 @@ impl History<'_> {
     }
 
     /// Whether the local account is an admin of a group with a member that was added concurrently with another
-    /// membership operation. That operation was not sent to the member, and no later one reveals it.
+    /// membership operation, which nothing else would reveal to it, or with a former admin whose role it must end.
     pub fn must_merge_membership(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
         if !conversation_id.is_group() {
             return Ok(false);
@@ -98,9 +98,9 @@ impl History<'_> {
                 membership.members().iter().any(|account_id| audience.binary_search(account_id).is_err())
             })
         };
-        Ok(membership.heads().len() > 1
-            && membership.is_admin(self.local_account_id())
-            && membership.heads().iter().any(omits_member))
+        let has_uninformed_member = || membership.heads().len() > 1 && membership.heads().iter().any(omits_member);
+        Ok(membership.is_admin(self.local_account_id())
+            && (has_uninformed_member() || !membership.list_admin_confirmations(self.local_account_id()).is_empty()))
     }
 
     /// If the local account is an admin, returns the accounts whose add to a group is voided, each with the relay's time

@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use ruvo_history::testing::Simulation;
-use ruvo_history::{Action, Lane, MemoryStore, SyncFilter, SyncRequest, VersionVector};
+use ruvo_history::{Lane, MemoryStore, SyncFilter, SyncRequest, VersionVector};
 
 use super::*;
 
@@ -88,12 +88,6 @@ fn sync_serves_messages_and_private_operations_only_to_their_recipients() {
     for seed in list_seeds() {
         let mut simulation = run_simulation(seed, false);
         let account_id = TestDevice::derive_account_id(seed as u32 % 4);
-        // A restored device may consider its own add void for lack of the copy that a cutoff covers.
-        let mut adds = simulation.uploads.iter().map(|upload| &upload.0.header).filter(|header| {
-  matches!(&header.payload.action, Action::ChangeMembers { add_members, .. } if add_members.contains(&account_id))
-});
-        let mut add_ids = std::collections::BTreeSet::new();
-        let is_add_reissued = !adds.all(|header| add_ids.insert(header.compute_membership_id()));
         for device in &mut simulation.devices {
             for conversation in device.open_history().list_conversations().unwrap() {
                 let known = &VersionVector::default();
@@ -101,9 +95,7 @@ fn sync_serves_messages_and_private_operations_only_to_their_recipients() {
                     SyncRequest { conversation_id: conversation.id, account_id, known, filter: SyncFilter::All };
                 for operation in device.read_missing(&request) {
                     let upload = simulation.uploads.iter().find(|upload| upload.0.header == operation.header).unwrap();
-                    let lane = operation.header.payload.lane;
-                    let is_exempt = lane == Lane::Control
-                        || (lane == Lane::Message && is_add_reissued && conversation.id.is_group());
+                    let is_exempt = operation.header.payload.lane == Lane::Control;
                     assert!(is_exempt || upload.1.contains(&account_id), "seed {seed}");
                 }
             }

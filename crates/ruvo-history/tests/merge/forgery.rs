@@ -92,6 +92,66 @@ fn member_cannot_undo_its_removal_by_replacing_an_ancestor_of_it() {
 }
 
 #[test]
+fn former_admin_cannot_backdate_a_removal_or_an_add() {
+    let ([mut creator, mut former, mut member, outsider], id) = create_group(3);
+    former.receive(&creator.publish(id, Change::AddAdmins(vec![former.account_id()]), 10));
+    let title =
+        Change::SetState { scope: ruvo_history::StateScope::Conversation, key: String::new(), value: "".into() };
+    let observed = former.publish(id, title, 20).remove(0);
+    creator.receive([&observed, &member.send_text(id, "from the member", 20)]);
+    creator.send_text(id, "from the creator", 30);
+    creator.publish(id, Change::RemoveMembers(vec![former.account_id()]), 40);
+    let expected_members = creator.open_history().list_members(id).unwrap();
+
+    // Each has the view from before the removal, and a dot and a timestamp that the removal covers.
+    let template = former.publish(id, Change::AddMembers(vec![outsider.account_id()]), 20).remove(0);
+    let backdate = |add_members: Vec<_>, removed_ids: &[_]| {
+        alter(&template, |payload, placement| {
+            let pairs = removed_ids.iter().flat_map(|&id| [(id, Role::Member), (id, Role::Admin)]);
+            let grants = &payload.authorization;
+            let removals =
+                pairs.map(|(account_id, role)| Removal { account_id, role, grants: grants.clone() }).collect();
+            payload.action = Action::ChangeMembers { add_admins: add_members.clone(), add_members, removals };
+            *placement = observed.header.placement.clone();
+        })
+    };
+    for forgery in [
+        backdate(vec![], &[creator.account_id()]),
+        backdate(vec![], &[member.account_id()]),
+        backdate(vec![former.account_id(), outsider.account_id()], &[]),
+    ] {
+        creator.receive([&forgery]);
+        assert_eq!(creator.open_history().list_members(id).unwrap(), expected_members);
+        assert_texts(&mut creator, id, &["from the member", "from the creator"]);
+    }
+}
+
+#[test]
+fn admin_cannot_lower_the_rank_of_an_earlier_admin_or_rejoin_after_leaving() {
+    let ([mut creator, mut later], id) = create_group(2);
+    later.receive(&creator.publish(id, Change::AddAdmins(vec![later.account_id()]), 10));
+    let template = later.publish(id, Change::AddMembers(vec![TestDevice::derive_account_id(5)]), 20).remove(0);
+    let grant_roles = |account_id| {
+        alter(&template, |payload, _| {
+            let (add_members, add_admins) = (vec![account_id], vec![account_id]);
+            payload.action = Action::ChangeMembers { add_members, add_admins, removals: Vec::new() };
+        })
+    };
+    let mut demoted = TestDevice::with_store(0, 2, creator.store.clone());
+    demoted.receive([&grant_roles(creator.account_id())]);
+    demoted.publish(id, Change::RemoveMembers(vec![later.account_id()]), 30);
+    assert_eq!(demoted.open_history().list_members(id).unwrap().len(), 1);
+
+    let second_grant = grant_roles(later.account_id());
+    let departure = later.publish(id, Change::RemoveMembers(vec![later.account_id()]), 30).remove(0);
+    let second_departure =
+        alter(&departure, |payload, _| payload.audience[0].push(second_grant.header.compute_membership_id()));
+    creator.receive([&template, &departure, &second_grant, &second_departure]);
+    let members = creator.open_history().list_members(id).unwrap();
+    assert!(members.iter().all(|member| member.account_id != later.account_id()));
+}
+
+#[test]
 fn only_a_third_account_must_supply_a_valid_signature() {
     let ([mut author, receiver, third], id) = create_group(3);
     let message = author.send_text(id, "m", 10);

@@ -48,22 +48,54 @@ fn removal_voids_what_it_did_not_observe_except_deletes() {
 }
 
 #[test]
-fn admins_that_remove_each_other_are_both_removed_and_their_concurrent_adds_are_void() {
-    let ([mut first, mut second, mut observer, mut added], id) = create_group(3);
+fn admin_cannot_remove_an_earlier_or_an_equal_admin() {
+    let ([mut creator, mut first, mut second, later], id) = create_group(4);
+    let promotion = creator.publish(id, Change::AddAdmins(derive_account_ids([1, 2])), 10);
+    deliver(&promotion, [&mut first, &mut second]);
+    second.receive(&first.publish(id, Change::AddAdmins(vec![later.account_id()]), 20));
+
+    for change in [Change::RemoveMembers, Change::RemoveAdmins] {
+        for account_number in [0, 1] {
+            let change = change(derive_account_ids([account_number]));
+            let result = second.create(Draft::Change { conversation_id: id, change }, 30);
+            assert!(matches!(result, Err(HistoryError::SeniorAdmin { .. })));
+        }
+    }
+    second.publish(id, Change::RemoveMembers(vec![later.account_id()]), 30);
+    assert_eq!(list_members(&mut second, id), [0, 1, 2]);
+}
+
+#[test]
+fn concurrent_adds_and_removals_of_a_removed_admin_are_void() {
+    let ([mut first, mut second, mut observer, mut expelled, mut added], id) = create_group(4);
     second.receive(&first.publish(id, Change::AddAdmins(vec![second.account_id()]), 10));
     first.publish(id, Change::RemoveMembers(vec![second.account_id()]), 20);
     second.publish(id, Change::AddMembers(vec![added.account_id()]), 20);
-    second.publish(id, Change::RemoveMembers(vec![first.account_id()]), 30);
+    second.publish(id, Change::RemoveMembers(vec![expelled.account_id()]), 30);
     added.sync_from(&mut second);
-    observer.receive([&added.send_text(id, "void", 40)]);
+    observer.receive([&added.send_text(id, "void", 40), &expelled.send_text(id, "kept", 40)]);
     observer.sync_from(&mut second);
     assert_texts(&mut observer, id, &["void"]);
     observer.sync_from(&mut first);
 
     check_every_order(2, &export_operations(&mut observer, id), |device| {
-        assert_eq!(list_members(device, id), [2]);
-        assert_texts(device, id, &[]);
+        assert_eq!(list_members(device, id), [0, 2, 3]);
+        assert_texts(device, id, &["kept"]);
     });
+}
+
+#[test]
+fn admin_that_left_cannot_remove_members_once_an_earlier_admin_has_confirmed_it() {
+    let ([mut creator, mut former, member], id) = create_group(3);
+    former.receive(&creator.publish(id, Change::AddAdmins(vec![former.account_id()]), 10));
+    let mut backup = TestDevice::with_store(1, 2, former.store.clone());
+    creator.receive(&former.publish(id, Change::RemoveMembers(vec![former.account_id()]), 20));
+    assert!(creator.open_history().must_merge_membership(id).unwrap());
+    creator.publish_draft(Draft::MergeMembership { conversation_id: id }, 30);
+    assert!(!creator.open_history().must_merge_membership(id).unwrap());
+
+    creator.receive(&backup.publish(id, Change::RemoveMembers(vec![member.account_id()]), 15));
+    assert_eq!(list_members(&mut creator, id), [0, 2]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{Action, Header, Lane, MembershipId, Role};
+use ruvo_history::{Action, Header, Lane, MembershipId, Removal, Role};
 use ruvo_protocol::AccountId;
 
 /// A set of membership operations, with all of their copies, that contains its members' parents.
@@ -28,18 +28,15 @@ impl<'a> Membership<'a> {
         self.0.iter().any(|(id, header)| {
             is_granting(header, account_id, role)
                 && self.list_removals(*id, account_id, role).is_empty()
-                && self.is_authorized(header)
+                && self.is_effective(header)
         })
     }
 
     /// Whether each role that `header` requires comes from an effective grant that is not cut off for it.
     pub fn is_authorized(&self, header: &Header) -> bool {
-        let author = header.payload.identity.author;
         list_required_roles(header).iter().all(|&role| {
-            header.payload.authorization.iter().any(|&id| {
-                self.list_copies(id).any(|grant| is_granting(grant, author, role) && self.is_authorized(grant))
-                    && !self.is_cut_off(id, role, header)
-            })
+            let mut grants = self.list_named_grants(header, role).into_iter();
+            grants.any(|(id, grant)| self.is_effective(grant) && !self.is_cut_off(id, role, header))
         })
     }
 
@@ -65,24 +62,74 @@ impl<'a> Membership<'a> {
         Self(self.0.iter().copied().filter(|(id, _)| ids.contains(id)).collect())
     }
 
-    /// Like [`Self::is_authorized`], as if there were no removals.
-    fn is_valid(&self, header: &Header) -> bool {
-        let author = header.payload.identity.author;
-        list_required_roles(header).iter().all(|&role| {
-            let mut grants = header.payload.authorization.iter().flat_map(|&id| self.list_copies(id));
-            grants.any(|grant| is_granting(grant, author, role) && self.is_valid(grant))
-        })
+    fn is_ancestor(&self, id: MembershipId, header: &Header) -> bool {
+        self.select_view(&list_parents(header).copied().collect::<Vec<_>>()).contains_all([&id])
     }
 
-    /// Returns the valid operations that end a grant.
-    fn list_removals(&self, grant_id: MembershipId, account_id: AccountId, role: Role) -> Vec<&'a Header> {
-        let is_ending = |header: &&Header| match &header.payload.action {
-            Action::ChangeMembers { removals, .. } => removals.iter().any(|removal| {
-                removal.account_id == account_id && removal.role == role && removal.grants.contains(&grant_id)
-            }),
-            _ => false,
+    /// Returns the valid operations that the authorization of `header` names, and that grant `role` to its author.
+    fn list_named_grants(&self, header: &Header, role: Role) -> Vec<(MembershipId, &'a Header)> {
+        let mut grants = self.list_grants(header.payload.identity.author, role);
+        grants.retain(|(id, grant)| header.payload.authorization.contains(id) && self.is_valid(grant));
+        grants
+    }
+
+    fn list_grants(&self, account_id: AccountId, role: Role) -> Vec<(MembershipId, &'a Header)> {
+        self.0.iter().copied().filter(|(_, header)| is_granting(header, account_id, role)).collect()
+    }
+
+    fn outranks(&self, header: &Header, grant_id: MembershipId) -> bool {
+        let is_senior = |(id, _): &(_, _)| self.list_copies(grant_id).any(|grant| self.is_ancestor(*id, grant));
+        self.list_named_grants(header, Role::Admin).iter().all(is_senior)
+    }
+
+    fn is_valid(&self, header: &Header) -> bool {
+        let removes_senior_admin = |removal: &Removal| {
+            let ancestors = self.select_view(&list_parents(header).copied().collect::<Vec<_>>());
+            ancestors.list_grants(removal.account_id, Role::Admin).into_iter().any(|(id, grant)| {
+                !self.outranks(header, id)
+                    && self.is_valid(grant)
+                    && ancestors.list_valid_removals(id, removal.account_id, Role::Admin).is_empty()
+            })
         };
-        self.0.iter().map(|(_, header)| *header).filter(is_ending).filter(|header| self.is_valid(header)).collect()
+        let is_expulsion =
+            |removal: &&Removal| removal.role == Role::Member && removal.account_id != header.payload.identity.author;
+        list_required_roles(header).iter().all(|&role| !self.list_named_grants(header, role).is_empty())
+            && !list_removal_entries(header).iter().filter(is_expulsion).any(removes_senior_admin)
+    }
+
+    fn is_effective(&self, header: &Header) -> bool {
+        self.is_valid(header) && self.is_authorized(header)
+    }
+
+    /// Whether the removals of the valid operation `header` count.
+    fn is_in_force(&self, header: &Header) -> bool {
+        let author = header.payload.identity.author;
+        !list_required_roles(header).contains(&Role::Admin)
+            || self.list_named_grants(header, Role::Admin).into_iter().any(|(id, grant)| {
+                let mut removals = self.list_valid_removals(id, author, Role::Admin);
+                removals.retain(|removal| removal.payload.identity.author != author && self.is_in_force(removal));
+                let is_known = |removal: &&Header| self.is_ancestor(header.compute_membership_id(), removal);
+                self.is_in_force(grant) && (removals.is_empty() || removals.iter().any(is_known))
+            })
+    }
+
+    /// Returns the valid operations that list a grant, and that may end it.
+    fn list_valid_removals(&self, grant_id: MembershipId, account_id: AccountId, role: Role) -> Vec<&'a Header> {
+        let is_ending = |header: &&Header| {
+            list_removal_entries(header).iter().any(|removal| {
+                removal.account_id == account_id && removal.role == role && removal.grants.contains(&grant_id)
+            }) && self.is_valid(header)
+                && (role == Role::Member
+                    || header.payload.identity.author == account_id
+                    || self.outranks(header, grant_id))
+        };
+        self.0.iter().map(|(_, header)| *header).filter(is_ending).collect()
+    }
+
+    /// Returns the operations that end a grant.
+    fn list_removals(&self, grant_id: MembershipId, account_id: AccountId, role: Role) -> Vec<&'a Header> {
+        let removals = self.list_valid_removals(grant_id, account_id, role);
+        removals.into_iter().filter(|header| self.is_in_force(header)).collect()
     }
 
     fn is_cut_off(&self, grant_id: MembershipId, role: Role, header: &Header) -> bool {
@@ -90,11 +137,17 @@ impl<'a> Membership<'a> {
         let removals = self.list_removals(grant_id, author, role);
         let (own, others): (Vec<_>, Vec<_>) =
             removals.into_iter().partition(|removal| removal.payload.identity.author == author);
+        if others.is_empty() && is_membership_operation(header) {
+            return !own.iter().all(|removal| self.is_spared(header, removal));
+        }
         let deciding = if others.is_empty() { own } else { others };
         !deciding.is_empty() && !deciding.iter().any(|removal| self.is_spared(header, removal))
     }
 
     fn is_spared(&self, header: &Header, removal: &Header) -> bool {
+        if is_membership_operation(header) {
+            return self.is_ancestor(header.compute_membership_id(), removal);
+        }
         let dot = header.dot();
         let is_observed =
             removal.placement.cutoff.iter().any(|last| last.stream == dot.stream && last.counter >= dot.counter);
@@ -116,6 +169,13 @@ pub fn is_membership_operation(header: &Header) -> bool {
 /// Returns the membership operations that `header` names in its views and its authorization.
 pub fn list_parents(header: &Header) -> impl Iterator<Item = &MembershipId> {
     header.payload.audience.iter().flatten().chain(&header.payload.authorization)
+}
+
+fn list_removal_entries(header: &Header) -> &[Removal] {
+    match &header.payload.action {
+        Action::ChangeMembers { removals, .. } => removals,
+        _ => &[],
+    }
 }
 
 fn list_required_roles(header: &Header) -> &'static [Role] {

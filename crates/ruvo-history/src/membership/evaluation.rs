@@ -1,0 +1,140 @@
+//! Decides which operations count within a view.
+//!
+//! - The removals of a valid operation are *in force* unless a higher admin has removed its author without knowing it.
+//!   Ranks have no cycles, so one pass from the highest rank decides that.
+//! - Its grants count while it is *effective*: while no removal that is in force, not even its author's own, voids it.
+//!
+//! A removal spares exactly the membership operations that are its ancestors. Those are named by hash, so a removed
+//! account cannot add one, whatever dot and timestamp it claims.
+
+use std::sync::{Arc, PoisonError};
+
+use fixedbitset::FixedBitSet;
+use ruvo_protocol::AccountId;
+
+use super::{Grant, Membership, list_required_roles};
+use crate::{Dot, Header, Lane, MembershipId, Role};
+
+/// The views besides the current one whose evaluation is kept.
+const MAX_CACHED_VIEW_COUNT: usize = 8;
+
+/// The state of each node within one view. Both values are false for a node outside it.
+#[derive(Debug, Default)]
+pub(super) struct Evaluation {
+    pub is_in_force: Vec<bool>,
+    pub is_effective: Vec<bool>,
+}
+
+impl Membership {
+    /// Returns `None` if `view` is incomplete.
+    pub(super) fn evaluate_view(&self, view: &[MembershipId]) -> Option<Arc<Evaluation>> {
+        if view == self.heads {
+            return Some(self.current.clone());
+        }
+        let mut cached_views = self.cached_views.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, evaluation)) = cached_views.iter().find(|entry| entry.0 == view) {
+            return Some(evaluation.clone());
+        }
+        let evaluation = Arc::new(self.evaluate(self.expand_view(view)?.ones()));
+        cached_views.insert(0, (view.to_vec(), evaluation.clone()));
+        cached_views.truncate(MAX_CACHED_VIEW_COUNT);
+        Some(evaluation)
+    }
+
+    /// Returns the indexes of the operations in `view`, or `None` if it is incomplete.
+    pub(super) fn expand_view(&self, view: &[MembershipId]) -> Option<FixedBitSet> {
+        let indexes: Vec<_> = view.iter().map(|id| self.node_indexes.get(id).copied()).collect::<Option<_>>()?;
+        Some(self.close_over_parents(indexes))
+    }
+
+    /// Evaluates the operations at `indexes`, which ascend and include all of their parents.
+    pub(super) fn evaluate(&self, indexes: impl Iterator<Item = usize>) -> Evaluation {
+        let indexes: Vec<_> = indexes.filter(|&index| self.nodes[index].is_valid).collect();
+        let initial_values = vec![false; self.nodes.len()];
+        let mut evaluation = Evaluation { is_in_force: initial_values.clone(), is_effective: initial_values };
+
+        // An operation that grants or ends an admin role names only admin grants with lower indexes.
+        let mut ranked_indexes = indexes.clone();
+        ranked_indexes.sort_by_key(|&index| self.nodes[index].admin_grant_indexes.last());
+        for index in ranked_indexes {
+            let (payload, needs_admin) =
+                (self.nodes[index].payload(), !self.nodes[index].admin_grant_indexes.is_empty());
+            evaluation.is_in_force[index] = !needs_admin
+                || self.list_named_grants(payload, Role::Admin).any(|grant| {
+                    let (_, others) = self.split_removals(payload.identity.author, grant, &evaluation);
+                    evaluation.is_in_force[grant.node_index]
+                        && (others.is_empty() || self.is_known_to_any(index, &others))
+                });
+        }
+
+        for index in indexes {
+            let payload = self.nodes[index].payload();
+            evaluation.is_effective[index] = list_required_roles(payload).iter().all(|&role| {
+                self.list_named_grants(payload, role).any(|grant| {
+                    let (own, others) = self.split_removals(payload.identity.author, grant, &evaluation);
+                    // Every own removal must know it, or an account could undo its leaving by leaving again.
+                    let is_spared = if others.is_empty() {
+                        own.iter().all(|&removal_index| self.is_ancestor(index, removal_index))
+                    } else {
+                        self.is_known_to_any(index, &others)
+                    };
+                    evaluation.is_effective[grant.node_index] && is_spared
+                })
+            });
+        }
+        evaluation
+    }
+
+    /// Whether a message, an edit or conversation state names an effective membership of its author that is not cut
+    /// off before it.
+    pub(super) fn is_authorized(&self, header: &Header) -> bool {
+        self.list_named_grants(&header.payload, Role::Member).any(|grant| {
+            let removals = self.list_deciding_removals(header.payload.identity.author, grant);
+            self.current.is_effective[grant.node_index]
+                && (removals.is_empty() || removals.iter().any(|removal| self.is_spared(header, removal)))
+        })
+    }
+
+    /// The sealed removals whose cutoffs apply to `grant`. An account's own count only if no other account removed it,
+    /// because it could otherwise lift its removal by leaving with an unlimited cutoff.
+    pub(super) fn list_deciding_removals(&self, account_id: AccountId, grant: &Grant) -> Vec<&Header> {
+        let list_copies = |indexes: Vec<usize>| -> Vec<_> {
+            indexes.into_iter().flat_map(|index| self.nodes[index].list_sealed_copies()).collect()
+        };
+        let (own, others) = self.split_removals(account_id, grant, &self.current);
+        Some(list_copies(others)).filter(|copies| !copies.is_empty()).unwrap_or_else(|| list_copies(own))
+    }
+
+    /// The indexes of the removals in force that end `grant` of `account_id`: its own, and those of other accounts.
+    pub(super) fn split_removals(
+        &self,
+        account_id: AccountId,
+        grant: &Grant,
+        evaluation: &Evaluation,
+    ) -> (Vec<usize>, Vec<usize>) {
+        let indexes = grant.removal_indexes.iter().copied().filter(|&index| evaluation.is_in_force[index]);
+        indexes.partition(|&index| self.nodes[index].payload().identity.author == account_id)
+    }
+
+    pub(super) fn is_ended(&self, grant: &Grant, evaluation: &Evaluation) -> bool {
+        grant.removal_indexes.iter().any(|&index| evaluation.is_in_force[index])
+    }
+
+    pub(super) fn is_live(&self, grant: &Grant, evaluation: &Evaluation) -> bool {
+        evaluation.is_effective[grant.node_index] && !self.is_ended(grant, evaluation)
+    }
+
+    fn is_known_to_any(&self, index: usize, removal_indexes: &[usize]) -> bool {
+        removal_indexes.iter().any(|&removal_index| self.is_ancestor(index, removal_index))
+    }
+
+    /// Whether `removal` leaves `header` in effect. An admin cannot have applied messages from before it joined, so
+    /// its cutoff says nothing about them.
+    fn is_spared(&self, header: &Header, removal: &Header) -> bool {
+        let Dot { stream, counter } = header.dot();
+        removal.placement.cutoff.iter().any(|limit| limit.stream == stream && counter <= limit.counter)
+            || (stream.lane == Lane::Message
+                && header.position().timestamp < removal.placement.timestamp
+                && self.is_in_audience(&header.payload.audience, removal.payload.identity.author) == Some(false))
+    }
+}
