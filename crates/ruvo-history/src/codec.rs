@@ -230,6 +230,7 @@ impl Placement {
             previous_counter: self.previous_counter,
             previous_exceptions: encode_all(&self.previous_exceptions),
             cutoff: encode_all(&self.cutoff),
+            withheld: self.withheld.clone(),
         }
     }
 }
@@ -246,6 +247,7 @@ impl TryFrom<wire::Header> for Placement {
             previous_counter: message.previous_counter,
             previous_exceptions: decode_account_counters(&message.previous_exceptions)?,
             cutoff: decode_all(message.cutoff)?,
+            withheld: message.withheld,
         })
     }
 }

@@ -10,7 +10,7 @@ mod sync;
 use std::collections::BTreeSet;
 
 pub use create::{Change, Created, Draft, StateScope};
-pub use outbox::Sealed;
+pub use outbox::{Recipients, Sealed};
 pub use query::{ConversationSummary, Digest, Member, Message};
 use ruvo_protocol::{AccountId, DeviceAddress};
 use state::WorkingSet;

@@ -8,6 +8,7 @@ mod cache;
 mod evaluation;
 mod graph;
 mod rescan;
+mod withholding;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -214,10 +215,17 @@ impl Membership {
 
     /// Whether `account_id` may receive a control operation: as a member, or as a former member if the operation's
     /// author did not know of what ended its membership.
-    pub fn may_read_control(&self, payload: &Payload, account_id: AccountId) -> bool {
+    pub fn may_read_control(&self, header: &Header, account_id: AccountId) -> bool {
+        if self.has_role(account_id, Role::Member) {
+            return true;
+        }
+        if self.is_withheld(header, account_id) {
+            return false;
+        }
+        let payload = &header.payload;
         let is_member_in = |view: &View| self.is_in_audience(std::slice::from_ref(view), account_id) == Some(true);
         let mut view = payload.audience.first().cloned().unwrap_or_default();
-        self.has_role(account_id, Role::Member) || is_member_in(&view) || {
+        is_member_in(&view) || {
             view.extend(self.list_grants(account_id, Role::Member).map(|grant| self.get_id(grant)));
             is_member_in(&view)
         }

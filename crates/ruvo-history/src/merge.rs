@@ -5,6 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use ruvo_protocol::AccountId;
+
 use crate::membership::{Authority, Membership};
 use crate::{
     Action, ConversationId, Header, Identity, Lane, OperationId, Payload, Record, Status, SubjectKey, compute_hash,
@@ -113,16 +115,27 @@ impl Winners {
 }
 
 /// Sets the resolution of all of `subject`'s records, and returns whether their content must be erased.
-pub(crate) fn resolve(subject: &Subject, records: &mut [Record], winners: &Winners, membership: &Membership) -> bool {
-    let mut candidates = Vec::new();
+pub(crate) fn resolve(
+    subject: &Subject,
+    records: &mut [Record],
+    winners: &Winners,
+    membership: &Membership,
+    local_account_id: AccountId,
+) -> bool {
+    let (mut candidates, mut withheld) = (Vec::new(), Vec::new());
     for (index, record) in records.iter_mut().enumerate() {
         let Record { header, resolution, .. } = record;
         let is_winner = winners.is_winner[index];
         let is_complete = header.payload.list_membership_references().all(|id| membership.contains(id));
         resolution.status = Status::Inactive;
         resolution.digest_term = 0;
-        resolution.lacks_membership = is_winner && !is_complete;
+        resolution.lacks_membership = (is_winner || !header.placement.withheld.is_empty()) && !is_complete;
         match header.payload.action {
+            Action::Message | Action::Edit { .. }
+                if is_complete && membership.is_withheld(header, local_account_id) =>
+            {
+                withheld.push(index)
+            }
             _ if !is_winner => {}
             _ if matches!(subject, Subject::Members(_)) && !is_complete => resolution.status = Status::Buffered,
             Action::Message | Action::Edit { .. } | Action::SetState { .. } => match membership.check_authority(header)
@@ -135,7 +148,7 @@ pub(crate) fn resolve(subject: &Subject, records: &mut [Record], winners: &Winne
         }
     }
     if let Subject::Message(.., identity) = *subject {
-        return resolve_message(identity, records, winners, candidates);
+        return resolve_message(identity, records, winners, candidates, &withheld);
     }
     if let Some(index) = candidates.into_iter().max_by_key(|&index| records[index].header.position()) {
         records[index].resolution.status = Status::Latest;
@@ -143,15 +156,23 @@ pub(crate) fn resolve(subject: &Subject, records: &mut [Record], winners: &Winne
     false
 }
 
-/// Resolves the message `identity`, given the indexes of its authorized copies and edits. Returns whether it is deleted.
-fn resolve_message(identity: Identity, records: &mut [Record], winners: &Winners, mut candidates: Vec<usize>) -> bool {
+/// Resolves the message `identity`, given the indexes of its authorized copies and edits, and of those that are
+/// withheld from the local account. Returns whether it is deleted.
+fn resolve_message(
+    identity: Identity,
+    records: &mut [Record],
+    winners: &Winners,
+    mut candidates: Vec<usize>,
+    withheld: &[usize],
+) -> bool {
     let is_by_author = |header: &Header| header.payload.identity.author == identity.author;
     let is_delete = |header: &Header| matches!(header.payload.action, Action::Delete { .. }) && is_by_author(header);
     let is_edit = |header: &Header| matches!(header.payload.action, Action::Edit { .. });
     let is_deleted = records.iter().any(|record| is_delete(&record.header));
 
-    for record in records.iter_mut() {
-        let needs_content = matches!(record.header.payload.action, Action::Message | Action::Edit { .. });
+    for (index, record) in records.iter_mut().enumerate() {
+        let needs_content = matches!(record.header.payload.action, Action::Message | Action::Edit { .. })
+            && withheld.binary_search(&index).is_err();
         if needs_content && !record.has_content && !is_deleted {
             record.resolution.status = Status::AwaitsContent;
         } else if !is_by_author(&record.header) {

@@ -145,6 +145,8 @@ pub struct Placement {
     pub previous_exceptions: Vec<(AccountId, u64)>,
     /// For a removal, the highest dot that its author had applied from each stream of the removed accounts.
     pub cutoff: Vec<Dot>,
+    /// A bitmap over the ascending audience, of the accounts that may not read the content. Usually empty.
+    pub withheld: Bytes,
 }
 
 /// An operation that [`Operation::authenticate`] accepted.
@@ -159,6 +161,12 @@ impl AuthenticOperation {
 }
 
 impl Operation {
+    /// Returns the operation as it is sent to an account from which it is withheld.
+    #[must_use]
+    pub fn strip_content(&self) -> Self {
+        Self { header: self.header.clone(), content: None }
+    }
+
     /// Returns the encoded `Operation` message.
     pub fn encode(&self) -> Bytes {
         self.to_message().encode_to_vec().into()
@@ -312,6 +320,8 @@ impl Header {
             let is_consecutive = previous_counter == counter - 1 && previous_exceptions.is_empty();
             check_field(is_consecutive, "previous_counter", "counter - 1 outside the message lane")?;
         }
+        let is_withheld_valid = self.placement.withheld.is_empty() || self.payload.can_be_withheld();
+        check_field(is_withheld_valid, "withheld", "no value, except for a group's message, edit or state")?;
         self.payload.validate()
     }
 }
@@ -336,6 +346,12 @@ impl Payload {
     /// markers only accumulate, and other accounts' operations build on membership operations.
     pub(crate) fn is_irrevocable(&self) -> bool {
         matches!(self.action, Action::Delete { .. } | Action::MarkRead(_)) || self.is_membership_operation()
+    }
+
+    /// Whether this is a group's operation with something that only members may read.
+    pub(crate) fn can_be_withheld(&self) -> bool {
+        !self.audience.is_empty()
+            && matches!(self.action, Action::Message | Action::Edit { .. } | Action::SetState { .. })
     }
 
     /// The membership operations that the operation names, possibly with repetitions.

@@ -68,12 +68,16 @@ struct Status {
 }
 
 impl Connection {
-    /// Starts the thread. It only sends and makes requests until it is told to subscribe or to sync.
-    pub fn start(shared: Arc<Shared>) -> Result<Self> {
-        let (connector, session) = {
+    /// Starts the thread. Without `is_subscribed`, it only sends and makes requests until it is told to subscribe or
+    /// to sync.
+    pub fn start(shared: Arc<Shared>, is_subscribed: bool) -> Result<Self> {
+        let (connector, mut session) = {
             let mut device = shared.lock_device();
             (Connector::new(device.config())?, device.start_session(Instant::now())?)
         };
+        if is_subscribed {
+            session.subscribe();
+        }
         let (commands, inputs) = unbounded_channel();
         let handle = ConnectionHandle { commands, status: Arc::default() };
         let worker = Worker {
@@ -83,7 +87,7 @@ impl Connection {
             driver: Driver::new(connector.clone()),
             connector,
             session,
-            is_subscribed: false,
+            is_subscribed,
             calls: Vec::new(),
         };
         let thread = spawn_network_thread(worker.run())?;
@@ -237,7 +241,7 @@ impl Worker {
                     Command::Close => return Ok(()),
                 }
             }
-            timeout_at = self.step_device(input)?;
+            timeout_at = self.step_device(StepInput { is_subscribed: self.is_subscribed, ..input })?;
         }
     }
 

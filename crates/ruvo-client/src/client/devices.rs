@@ -88,7 +88,7 @@ impl Client {
     }
 
     fn send_request(&self, kind: request::Kind, deadline: Deadline) -> Result<Option<response::Kind>> {
-        self.open_connection()?.wait_for_call(Call::Request(kind), deadline)
+        self.open_connection(false)?.wait_for_call(Call::Request(kind), deadline)
     }
 }
 

@@ -87,7 +87,7 @@ impl Client {
     /// Starts to upload, receive and sync in the background, and returns at once. The client reconnects by itself,
     /// until [`Event::Stopped`].
     pub fn connect(&self) -> Result<()> {
-        self.open_connection().map(|connection| connection.subscribe())
+        self.open_connection(true).map(|connection| connection.subscribe())
     }
 
     /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox.
@@ -146,15 +146,16 @@ impl Client {
 
     fn wait_for_call(&self, call: Call, timeout: Duration) -> Result<()> {
         let deadline = Deadline::start(timeout);
-        self.open_connection()?.wait_for_call(call, deadline).map(drop)
+        self.open_connection(matches!(call, Call::Sync))?.wait_for_call(call, deadline).map(drop)
     }
 
-    fn open_connection(&self) -> Result<ConnectionHandle> {
+    /// `is_subscribed` applies only to a connection that this call starts.
+    fn open_connection(&self, is_subscribed: bool) -> Result<ConnectionHandle> {
         let mut slot = self.connection.lock();
         let stopped_connection = slot.take_if(|connection| connection.handle().has_stopped());
         let connection = match &mut *slot {
             Some(connection) => connection,
-            None => slot.insert(Connection::start(Arc::clone(&self.shared))?),
+            None => slot.insert(Connection::start(Arc::clone(&self.shared), is_subscribed)?),
         };
         let handle = connection.handle().clone();
         // The stopped thread's listener may be waiting for the slot.

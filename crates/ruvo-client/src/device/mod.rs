@@ -70,6 +70,7 @@ struct SessionState {
     inbox: Inbox,
     requests: Requests,
     send_window: SendWindow,
+    outbox_hold: outbox::OutboxHold,
     sync: sync::SyncState,
     /// The relay's count at login, adjusted for later publications.
     one_time_key_count: usize,

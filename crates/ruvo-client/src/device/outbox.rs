@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ruvo_history::{
-    ConversationId, Draft, MAX_OPERATION_BYTES, OperationHandle, OperationId, Sealed, SyncFilter, SyncRequest,
-    VersionVector,
+    ConversationId, Draft, MAX_OPERATION_BYTES, OperationHandle, OperationId, Recipients, Sealed, SyncFilter,
+    SyncRequest, VersionVector,
 };
 use ruvo_protocol::{AccountId, wire};
 use ruvo_session::Session;
@@ -53,6 +53,15 @@ impl Receipt {
 /// The latest permanent refusals, by outbox position.
 #[derive(Default)]
 pub struct Refusals(BTreeMap<i64, wire::Error>);
+
+/// Keeps the group operations that were created offline until the mailbox is applied, which may remove a recipient.
+#[derive(Default)]
+pub struct OutboxHold {
+    /// The outbox's last position when the device was last known to be offline.
+    last_position: i64,
+    /// Whether the last step left such an operation in the outbox.
+    pub is_active: bool,
+}
 
 /// A row of `outbox`.
 struct Entry {
@@ -115,8 +124,18 @@ impl Device {
         Ok(Receipt { conversation_id: created.conversation_id, operation_id: created.operation_id, positions })
     }
 
+    /// Records that the operations now in the outbox were created without a connection.
+    pub(super) fn hold_outbox(&mut self) -> Result<()> {
+        self.session_state.outbox_hold.last_position = self.find_outbox_bounds()?.map_or(0, |bounds| bounds.1);
+        Ok(())
+    }
+
     /// Encrypts operations in creation order. One that waits for another shard delays only its own conversation.
-    pub(super) fn upload_outbox(&mut self, session: &mut Session) -> Result<()> {
+    pub(super) fn upload_outbox(&mut self, session: &mut Session, is_subscribed: bool) -> Result<()> {
+        let state = &mut self.session_state;
+        let held_position =
+            if is_subscribed && !state.inbox.has_caught_up() { state.outbox_hold.last_position } else { 0 };
+        state.outbox_hold.is_active = false;
         let mut blocked_conversations = BTreeSet::new();
         let mut audience = None;
         let (mut position, mut encrypted_count) = (0, 0);
@@ -128,6 +147,10 @@ impl Device {
                 break;
             }
             position = entry.position;
+            if position <= held_position && entry.conversation_id.is_group() {
+                self.session_state.outbox_hold.is_active = true;
+                blocked_conversations.insert(entry.conversation_id);
+            }
             if blocked_conversations.contains(&entry.conversation_id) {
                 continue;
             }
@@ -160,19 +183,30 @@ impl Device {
         audience: &mut Option<PreparedAudience>,
         handle: OperationHandle,
     ) -> Result<Option<u64>> {
-        let Sealed { operation, recipients, mut added_accounts } = self.history.run(&self.store, |history| {
-            history.seal(handle, self.relay_time_ms, |text| self.identity.sign_text(text))
-        })?;
-        if !added_accounts.is_empty() {
-            added_accounts.sort();
-            let conversation_id = operation.header.payload.conversation_id;
-            if self.select_audience(session, audience, &recipients)?.is_none()
-                || !self.upload_control_operations(session, audience, conversation_id, added_accounts.into())?
-            {
+        let Recipients { readers, withheld_accounts, added_accounts } =
+            self.history.run(&self.store, |history| history.list_recipients(handle))?;
+        let (withheld_accounts, added_accounts): (Arc<[_]>, Arc<[_]>) =
+            (withheld_accounts.into(), added_accounts.into());
+        // It stays pending while it waits, so that a removal in the meantime still applies to it.
+        for account_ids in [&withheld_accounts, &added_accounts, &readers] {
+            if !account_ids.is_empty() && self.select_audience(session, audience, account_ids)?.is_none() {
                 return Ok(None);
             }
         }
-        let Some(audience) = self.select_audience(session, audience, &recipients)? else { return Ok(None) };
+        let Sealed { operation, .. } = self.history.run(&self.store, |history| {
+            history.seal(handle, self.relay_time_ms, |text| self.identity.sign_text(text))
+        })?;
+        if !withheld_accounts.is_empty() {
+            let Some(audience) = self.select_audience(session, audience, &withheld_accounts)? else { return Ok(None) };
+            self.send_operations(session, audience, &[operation.strip_content()])?;
+        }
+        let conversation_id = operation.header.payload.conversation_id;
+        if !added_accounts.is_empty()
+            && !self.upload_control_operations(session, audience, conversation_id, added_accounts)?
+        {
+            return Ok(None);
+        }
+        let Some(audience) = self.select_audience(session, audience, &readers)? else { return Ok(None) };
         self.send_operations(session, audience, &[operation]).map(Some)
     }
 

@@ -15,6 +15,8 @@ pub struct StepInput {
     /// All events that the session has produced.
     pub session_events: Vec<SessionEvent>,
     pub decrypted_batches: Vec<DecryptedBatch>,
+    /// Whether the session receives the mailbox.
+    pub is_subscribed: bool,
     /// The threads that wait for the device. A long step ends early once there is one.
     pub waiting_caller_count: Arc<AtomicUsize>,
 }
@@ -60,6 +62,7 @@ impl Device {
             && session.accepted_sequence() == session.last_sequence()
             && session.request_count() == 0
             && !self.session_state.has_more_work
+            && !self.session_state.outbox_hold.is_active
     }
 
     /// Whether every send is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
@@ -88,7 +91,7 @@ impl Device {
         if session.is_established() {
             self.absorb_history_changes()?;
             self.upload_backfills(session)?;
-            self.upload_outbox(session)?;
+            self.upload_outbox(session, input.is_subscribed)?;
             self.run_sync(session, now)?;
             self.absorb_history_changes()?;
         }
@@ -100,7 +103,10 @@ impl Device {
         match event {
             SessionEvent::LoggedIn(welcome) => self.handle_welcome(*welcome)?,
             SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
-            SessionEvent::Disconnected(reason) => self.events.push(Event::Disconnected(reason)),
+            SessionEvent::Disconnected(reason) => {
+                self.events.push(Event::Disconnected(reason));
+                self.hold_outbox()?;
+            }
             SessionEvent::Stopped(reason) => {
                 self.confirm_sends(session)?;
                 return Ok(Some(self.handle_stop(reason)?.map_or(SessionEnd::NewIncarnation, SessionEnd::Failure)));

@@ -150,7 +150,13 @@ impl History<'_> {
             Subject::Members(_) => Some(self.replace_membership(conversation_id, &records)?),
             _ => None,
         };
-        let is_deleted = resolve(subject, &mut records, &winners, new_membership.as_ref().unwrap_or(&old_membership));
+        let is_deleted = resolve(
+            subject,
+            &mut records,
+            &winners,
+            new_membership.as_ref().unwrap_or(&old_membership),
+            self.local_account_id(),
+        );
 
         let (kept_records, new_records) = records.split_at_mut(old_records.len());
         let mut is_display_changed = false;

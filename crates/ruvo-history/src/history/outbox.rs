@@ -26,16 +26,26 @@ const MAX_CLOCK_LEAD_MS: u64 = 10 * 60 * 1_000;
 pub struct Sealed {
     /// The operation. It has no content if a later delete has erased it.
     pub operation: Operation,
-    /// The result of [`History::list_recipients`].
-    pub recipients: Arc<[AccountId]>,
-    /// The accounts that this operation adds to an existing group. They need its earlier control operations.
+    /// The result of [`History::list_recipients`] when it was sealed.
+    pub recipients: Recipients,
+}
+
+/// The accounts to which an own operation is sent. Each list ascends.
+#[derive(Clone, Debug)]
+pub struct Recipients {
+    /// They get the whole operation. The local account is one of them.
+    pub readers: Arc<[AccountId]>,
+    /// They get [`Operation::strip_content`], because they were removed before this operation or its target was sealed.
+    pub withheld_accounts: Vec<AccountId>,
+    /// The readers that this operation adds to an existing group. They need its earlier control operations.
     pub added_accounts: Vec<AccountId>,
 }
 
 impl History<'_> {
-    /// Returns the accounts to which the own operation `handle` is addressed, ascending, including the local account.
-    pub fn list_recipients(&mut self, handle: OperationHandle) -> Result<Arc<[AccountId]>, HistoryError> {
-        self.compute_recipients(&self.load_record(handle)?.header.payload)
+    /// Returns the accounts to which the own operation `handle` is sent if it is sealed now. Seal it only when it can
+    /// be encrypted for them at once, because later removals do not affect it.
+    pub fn list_recipients(&mut self, handle: OperationHandle) -> Result<Recipients, HistoryError> {
+        Ok(self.address_operation(&self.load_record(handle)?.header)?.0)
     }
 
     /// Gives the pending operation `handle` its timestamp and its signature. A sealed operation is returned unchanged.
@@ -49,9 +59,9 @@ impl History<'_> {
     ) -> Result<Sealed, HistoryError> {
         let record = self.load_record(handle)?;
         let payload = &record.header.payload;
-        let recipients = self.compute_recipients(payload)?;
+        let (recipients, withheld) = self.address_operation(&record.header)?;
         if record.header.is_pending() {
-            let mut placement = record.header.placement.clone();
+            let mut placement = Placement { withheld, ..record.header.placement.clone() };
             placement.timestamp = self.issue_timestamp(payload.conversation_id, relay_time_ms)?;
             let local_account_id = self.local_account_id();
             if payload.action.list_removed_accounts().contains(&local_account_id) {
@@ -62,11 +72,7 @@ impl History<'_> {
             }
             self.replace_header(&record, Header::new(payload.clone(), placement).sign(sign_text))?;
         }
-        let added_accounts = match &payload.action {
-            Action::ChangeMembers { add_members, .. } => add_members.clone(),
-            _ => Vec::new(),
-        };
-        Ok(Sealed { operation: self.get_operation(handle)?, recipients, added_accounts })
+        Ok(Sealed { operation: self.get_operation(handle)?, recipients })
     }
 
     /// Undoes the own operation `handle`, which the relay refused permanently, and fills its dot with a pending no-op.
@@ -85,7 +91,8 @@ impl History<'_> {
             self.changes.has_erased_content = true;
         }
         let payload = Payload { action: Action::NoOp, content_hash: None, ..record.header.payload.clone() };
-        let placement = Placement { timestamp: 0, cutoff: Vec::new(), ..record.header.placement.clone() };
+        let placement =
+            Placement { timestamp: 0, cutoff: Vec::new(), withheld: Bytes::new(), ..record.header.placement.clone() };
         self.replace_header(&record, Header::new(payload, placement))?;
         Ok(true)
     }
@@ -129,6 +136,7 @@ impl History<'_> {
             previous_counter: last_counter,
             previous_exceptions: Vec::new(),
             cutoff: Vec::new(),
+            withheld: Bytes::new(),
         };
         if payload.lane == Lane::Message && conversation_id.is_group() {
             let audience = wire::Payload { audience: wire::Payload::from(payload).audience, ..Default::default() };
@@ -172,7 +180,33 @@ impl History<'_> {
         self.store.put_addressed_counters(conversation_id, &updated.encode_to_vec())
     }
 
-    /// Returns the recipients of an own operation.
+    /// Returns the recipients of an own operation, and its [`Placement::withheld`].
+    fn address_operation(&mut self, header: &Header) -> Result<(Recipients, Bytes), HistoryError> {
+        let payload = &header.payload;
+        let membership = self.load_membership(payload.conversation_id)?;
+        let mut bitmap = header.placement.withheld.clone();
+        if header.is_pending() && payload.can_be_withheld() {
+            let is_edit = matches!(payload.action, Action::Edit { .. });
+            let records = if is_edit { self.load_subject(&Subject::from_payload(payload))? } else { Vec::new() };
+            let headers = records.iter().map(|record| &*record.header);
+            let target_copies: Vec<_> = headers.filter(|header| header.payload.action == Action::Message).collect();
+            bitmap = membership.build_withheld_bitmap(payload, &target_copies);
+        }
+        let mut readers = self.compute_recipients(payload)?;
+        let mut withheld_accounts = membership.decode_withheld_bitmap(payload, &bitmap);
+        if !withheld_accounts.is_empty() {
+            readers = readers.iter().copied().filter(|id| withheld_accounts.binary_search(id).is_err()).collect();
+        }
+        // The value of conversation state is in its header.
+        withheld_accounts.retain(|_| payload.lane == Lane::Message);
+        let added_accounts = match &payload.action {
+            Action::ChangeMembers { add_members, .. } => add_members.clone(),
+            _ => Vec::new(),
+        };
+        Ok((Recipients { readers, withheld_accounts, added_accounts }, bitmap))
+    }
+
+    /// Returns the accounts that an own operation addresses, including those from which it is withheld.
     pub(super) fn compute_recipients(&mut self, payload: &Payload) -> Result<Arc<[AccountId]>, HistoryError> {
         let (conversation_id, author) = (payload.conversation_id, payload.identity.author);
         let mut recipients = BTreeSet::from([author]);

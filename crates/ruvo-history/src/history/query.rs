@@ -73,7 +73,7 @@ impl fmt::Display for Digest {
 
 impl History<'_> {
     /// Returns all conversations that have an operation, by ascending ID.
-    pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>, HistoryError> {
+    pub fn list_conversations(&mut self) -> Result<Vec<ConversationSummary>, HistoryError> {
         let conversations = self.store.list_conversations()?;
         conversations.into_iter().map(|(id, state)| Ok(self.summarize(id, &decode_state(state)?)?)).collect()
     }
@@ -155,7 +155,7 @@ impl History<'_> {
     }
 
     fn summarize(
-        &self,
+        &mut self,
         id: ConversationId,
         state: &wire::ConversationState,
     ) -> Result<ConversationSummary, StoreError> {
@@ -165,7 +165,8 @@ impl History<'_> {
             direct_peer: state.decode_direct_peer()?,
             unread_count: state.unread_count,
             buffered_count: state.buffered_count,
-            has_gap: state.waiting_count > 0 || state.incomplete_stream_count > 0,
+            has_gap: (state.waiting_count > 0 || state.incomplete_stream_count > 0)
+                && !self.lacks_only_unreadable_operations(id)?,
             last_timestamp: last_message.map_or(0, |record| record.header.position().timestamp),
         })
     }

@@ -8,8 +8,8 @@ use ruvo_protocol::AccountId;
 use super::History;
 use crate::membership::Membership;
 use crate::{
-    ConversationId, Dot, HistoryError, Lane, Operation, OperationError, OperationHandle, Payload, Position, Status,
-    Stream, VersionVector,
+    ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position, Record,
+    Role, Status, StoreError, Stream, VersionVector,
 };
 
 /// The records that one page examines, which bounds its duration when most are not for the requester.
@@ -84,6 +84,22 @@ impl History<'_> {
             Ok(())
         })?;
         Ok(account_ids.into_iter().collect())
+    }
+
+    /// Whether the local account is a former member whose holes and missing dependencies are all in the control lane.
+    /// It may not read what was created after its removal, so nobody would supply them.
+    pub(super) fn lacks_only_unreadable_operations(&mut self, id: ConversationId) -> Result<bool, StoreError> {
+        let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
+        if !membership.was_added(account_id) || membership.has_role(account_id, Role::Member) {
+            return Ok(false);
+        }
+        let mut lanes = BTreeSet::new();
+        lanes.extend(self.list_streams(id, None)?.iter().filter(|entry| entry.1.has_hole()).map(|entry| entry.0.lane));
+        self.scan_waiting(id, |_, record| {
+            lanes.insert(record.header.payload.lane);
+            Ok(())
+        })?;
+        Ok(lanes.iter().all(|&lane| lane == Lane::Control))
     }
 
     /// Whether the local account is an admin of a group with a member that was added concurrently with another
@@ -188,9 +204,9 @@ impl History<'_> {
                     let is_range_exhausted = records.len() < LOAD_COUNT;
                     for record in records {
                         let position = SyncCursor { dot: record.header.dot(), handle: record.handle };
-                        if !record.header.is_pending() && self.may_read(&record.header.payload, account_id, &membership)
-                        {
-                            let operation = self.build_operation(record)?;
+                        if !record.header.is_pending() && self.may_read(&record.header, account_id, &membership) {
+                            let has_content = record.has_content && !membership.is_withheld(&record.header, account_id);
+                            let operation = self.build_operation(Record { has_content, ..record })?;
                             page_bytes += operation.encoded_size() + FIELD_OVERHEAD_BYTES;
                             if page_bytes > max_bytes && !page.operations.is_empty() {
                                 return Ok(page);
@@ -248,11 +264,12 @@ impl History<'_> {
     }
 
     /// Whether `account_id` may read an operation in one of the streams that it may know about.
-    fn may_read(&self, payload: &Payload, account_id: AccountId, membership: &Membership) -> bool {
+    fn may_read(&self, header: &Header, account_id: AccountId, membership: &Membership) -> bool {
+        let payload = &header.payload;
         if payload.direct_peer.is_some() || [self.local_account_id(), payload.identity.author].contains(&account_id) {
             true
         } else if payload.lane == Lane::Control {
-            membership.may_read_control(payload, account_id)
+            membership.may_read_control(header, account_id)
         } else {
             membership.is_in_audience(&payload.audience, account_id) == Some(true)
         }

@@ -136,9 +136,12 @@ impl<S: HistoryStore> Simulation<S> {
         let sealed = self.devices[index].seal(handle, self.time_ms);
         if self.has_equivocation && self.rng.random_ratio(1, 10) {
             let altered = self.alter(&sealed.operation);
-            self.enqueue(None, altered, sealed.recipients.clone());
+            self.enqueue(None, altered, sealed.recipients.readers.clone());
         }
-        self.enqueue(Some(index), sealed.operation, sealed.recipients);
+        if !sealed.recipients.withheld_accounts.is_empty() {
+            self.enqueue(None, sealed.operation.strip_content(), sealed.recipients.withheld_accounts.into());
+        }
+        self.enqueue(Some(index), sealed.operation, sealed.recipients.readers);
     }
 
     fn enqueue(&mut self, sender_index: Option<usize>, operation: Operation, recipients: Arc<[AccountId]>) {
@@ -163,7 +166,7 @@ impl<S: HistoryStore> Simulation<S> {
                 content = content.map(|_| Content::from_text("altered").encode(self.rng.random()));
                 payload.content_hash = content.as_deref().map(Content::compute_hash);
                 if content.is_none() {
-                    payload.action = Action::NoOp;
+                    (payload.action, placement.withheld) = (Action::NoOp, Default::default());
                 }
             }
         }
@@ -199,7 +202,7 @@ impl<S: HistoryStore> Simulation<S> {
         device.seal(handle, self.time_ms);
         if !device.open_history().replace_with_no_op(handle).expect("the handle is of an own operation") {
             let sealed = device.seal(handle, self.time_ms);
-            self.uploads.push((sealed.operation, sealed.recipients));
+            self.uploads.push((sealed.operation, sealed.recipients.readers));
             self.outboxes[index].pop_front();
         }
     }

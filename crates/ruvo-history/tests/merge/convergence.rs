@@ -69,15 +69,13 @@ fn devices_of_an_account_converge_through_sync() {
         for (account_number, devices) in simulation.devices.chunks_mut(2).enumerate() {
             let mut linked = TestDevice::new(account_number as u32, 9);
             linked.sync_from(&mut devices[0]);
-            let account_id = linked.account_id();
             let expected = linked.take_snapshots();
             for device in devices {
                 assert_eq!(linked.sync_from(device), 0, "seed {seed}");
                 assert_eq!(device.take_snapshots(), expected, "seed {seed}");
             }
             for snapshot in expected {
-                let is_member = snapshot.members.iter().any(|member| member.account_id == account_id);
-                assert!(!(is_member && snapshot.summary.has_gap), "seed {seed}: {snapshot:#?}");
+                assert!(!snapshot.summary.has_gap, "seed {seed}: {snapshot:#?}");
             }
         }
     }
@@ -94,9 +92,12 @@ fn sync_serves_messages_and_private_operations_only_to_their_recipients() {
                 let request =
                     SyncRequest { conversation_id: conversation.id, account_id, known, filter: SyncFilter::All };
                 for operation in device.read_missing(&request) {
-                    let upload = simulation.uploads.iter().find(|upload| upload.0.header == operation.header).unwrap();
-                    let is_exempt = operation.header.payload.lane == Lane::Control;
-                    assert!(is_exempt || upload.1.contains(&account_id), "seed {seed}");
+                    let was_sent = simulation.uploads.iter().any(|(upload, recipients)| {
+                        upload.header == operation.header
+                            && recipients.contains(&account_id)
+                            && (upload.content.is_some() || operation.content.is_none())
+                    });
+                    assert!(was_sent || operation.header.payload.lane == Lane::Control, "seed {seed}");
                 }
             }
         }

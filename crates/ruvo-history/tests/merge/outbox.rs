@@ -1,6 +1,6 @@
 //! Pending operations, refusals and reissues.
 
-use ruvo_history::{Digest, OperationHandle};
+use ruvo_history::{Digest, OperationHandle, StateScope};
 
 use super::*;
 
@@ -50,6 +50,38 @@ fn message_deleted_while_pending_is_uploaded_without_its_text() {
 
     assert_eq!(operations[0].content, None);
     assert_texts(&mut b1, id, &["-"]);
+}
+
+#[test]
+fn pending_operations_are_withheld_from_a_member_that_is_removed_before_their_upload() {
+    let ([mut admin, mut author, mut removed], id) = create_group(3);
+    let title = Change::SetState { scope: StateScope::Conversation, key: "title".to_owned(), value: "secret".into() };
+    let changes = [Change::Send(Content::from_text("edited")), Change::Send(Content::from_text("deleted")), title];
+    let handles = changes.map(|change| create_pending(&mut author, id, change));
+    deliver(&admin.publish(id, Change::RemoveMembers(vec![removed.account_id()]), 10), [&mut author, &mut removed]);
+    let operations = handles.map(|handle| {
+        let sealed = author.seal(handle, 20);
+        assert!(!sealed.recipients.readers.contains(&removed.account_id()));
+        sealed.operation
+    });
+    admin.receive(&operations);
+    for responder in [&mut author, &mut admin] {
+        removed.sync_from(responder);
+        assert_texts(&mut removed, id, &[]);
+        assert_eq!(removed.open_history().get_state(id, StateScope::Conversation, "title").unwrap(), None);
+    }
+
+    // After it rejoins, the edit and the delete neither reveal the messages nor wait for them.
+    author.receive(&admin.publish(id, Change::AddMembers(vec![removed.account_id()]), 30));
+    let edit = create_pending(&mut author, id, build_edit(&operations[0], "still secret"));
+    assert_eq!(author.seal(edit, 40).recipients.withheld_accounts, [removed.account_id()]);
+    author.publish(id, build_delete(&operations[1]), 40);
+    author.send_text(id, "for all", 50);
+    removed.sync_from(&mut author);
+    admin.sync_from(&mut author);
+    assert_texts(&mut removed, id, &["for all"]);
+    assert!(!get_summary(&mut removed, id).has_gap);
+    assert_texts(&mut admin, id, &["still secret", "-", "for all"]);
 }
 
 #[test]

@@ -32,6 +32,10 @@ impl<'a> Membership<'a> {
         })
     }
 
+    pub fn was_added(&self, account_id: AccountId) -> bool {
+        self.list_grants(account_id, Role::Member).iter().any(|(_, header)| self.is_valid(header))
+    }
+
     /// Whether each role that `header` requires comes from an effective grant that is not cut off for it.
     pub fn is_authorized(&self, header: &Header) -> bool {
         list_required_roles(header).iter().all(|&role| {

@@ -82,13 +82,15 @@ impl<'a> Model<'a> {
         let buffered_count = self.select(|header| self.is_waiting(header)).count();
         let mut known_dots: BTreeSet<_> =
             self.headers.iter().flat_map(|header| self.list_covered_dots(header)).collect();
-        let has_hole = known_dots
-            .iter()
-            .any(|dot| dot.counter > 1 && !known_dots.contains(&Dot { counter: dot.counter - 1, ..*dot }));
-        let lacks_membership = self
-            .headers
-            .iter()
-            .any(|header| !self.is_loser(header) && !self.membership.contains_all(list_parents(header)));
+        let is_former_member =
+            self.membership.was_added(self.account_id) && !self.membership.has_role(self.account_id, Role::Member);
+        let is_expected = |dot: Dot| !is_former_member || dot.stream.lane != Lane::Control;
+        let has_hole = known_dots.iter().any(|&dot| {
+            is_expected(dot) && dot.counter > 1 && !known_dots.contains(&Dot { counter: dot.counter - 1, ..dot })
+        });
+        let lacks_dependency = self.select(|header| is_expected(header.dot())).any(|header| {
+            self.is_waiting(header) || !self.is_loser(header) && !self.membership.contains_all(list_parents(header))
+        });
         for header in self.select(|header| self.is_awaiting_content(header)) {
             known_dots.remove(&header.dot());
         }
@@ -98,7 +100,7 @@ impl<'a> Model<'a> {
             members: self.list_members(),
             registers,
             buffered_count,
-            has_gap: buffered_count > 0 || has_hole || lacks_membership,
+            has_gap: has_hole || lacks_dependency,
             known_dots,
             content_dots: self.select(|header| self.find_content(header).is_some()).map(Header::dot).collect(),
             conflicting_dots: self.select(|header| self.is_outranked(header)).map(Header::dot).collect(),

@@ -6,7 +6,8 @@ use ruvo_client::{AccountId, Change, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{
-    DELETED, SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
+    DELETED, SdkDevice, assert_converged, list_files, run_sync_rounds, start_cluster_with_short_retention,
+    wait_for_expiry,
 };
 
 #[test]
@@ -41,6 +42,50 @@ fn member_reads_only_the_time_of_its_membership_even_by_sync() {
         member.submit(conversation_id, Change::AddMembers(vec![guest.account_id()])).unwrap_err().code(),
         "not_admin"
     );
+}
+
+#[test]
+fn message_written_offline_does_not_reach_a_member_that_was_removed_meanwhile() {
+    let cluster = TestCluster::start();
+    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (removed, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let conversation_id =
+        admin.upload(admin.create_group(&[author.account_id(), removed.account_id()])).conversation_id;
+    author.sync_once();
+    author.send(conversation_id, "before");
+    author.send_text(conversation_id, "secret of the author").unwrap();
+    admin.send_text(conversation_id, "secret of the admin").unwrap();
+    admin.publish(conversation_id, Change::RemoveMembers(vec![removed.account_id()]));
+    author.sync_once();
+
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&removed, &recovered, &admin, &author]);
+    assert_converged(&[&removed, &recovered], conversation_id, &["before"]);
+    assert_converged(&[&admin, &author], conversation_id, &["before", "secret of the admin", "secret of the author"]);
+    for path in [removed, recovered].iter().flat_map(|device| list_files(&device.directory)) {
+        assert!(!std::fs::read(&path).unwrap().windows(9).any(|bytes| bytes == b"secret of"), "{path:?}");
+    }
+}
+
+#[test]
+fn message_written_offline_does_not_reach_a_device_that_was_revoked_meanwhile() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let (phone, stolen_tablet) = (laptop.link_device(&cluster), laptop.link_device(&cluster));
+    let conversation_id = laptop.open_conversation(&laptop);
+    run_sync_rounds(&[&phone, &stolen_tablet, &laptop]);
+    laptop.send_text(conversation_id, "secret").unwrap();
+    phone.revoke_device(stolen_tablet.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&laptop, &phone]);
+    assert_converged(&[&laptop, &phone], conversation_id, &["secret"]);
+    assert!(matches!(stolen_tablet.sync(TIMEOUT), Err(Error::DeviceRevoked)));
+
+    // Even with the ciphertext, it would lack the key.
+    let open_store = |device: SdkDevice| rusqlite::Connection::open(device.close().join("device.sqlite")).unwrap();
+    let session_id: i64 =
+        open_store(laptop).query_row("SELECT id FROM outbound_megolm_sessions", (), |row| row.get(0)).unwrap();
+    let sql = "SELECT count(*) FROM inbound_megolm_sessions WHERE session_id = ?";
+    assert_eq!(open_store(stolen_tablet).query_row(sql, [session_id], |row| row.get::<_, u64>(0)).unwrap(), 0);
 }
 
 #[test]
