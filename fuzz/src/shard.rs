@@ -115,7 +115,9 @@ impl Replica {
                         });
                         match status? {
                             ReadStatus::Drained | ReadStatus::Declined => return Ok(()),
-                            ReadStatus::PageRequired => page = Some(self.shard.prepare_page_read(&reader, 1).run()?),
+                            ReadStatus::PageRequired { .. } => {
+                                page = Some(self.shard.prepare_page_read(&reader, 1).run()?)
+                            }
                             ReadStatus::Resync(resync) => break resync,
                         }
                     }

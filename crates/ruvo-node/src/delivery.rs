@@ -1,6 +1,5 @@
 //! A connection's subscription: delivery within credit, catch-up from the store, `CaughtUp`, and trimming.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use ruvo_protocol::wire::{Ack, CaughtUp, Error, ErrorCode, Subscribe, server_message};
@@ -8,6 +7,7 @@ use ruvo_shard::format::{Trim, command};
 use ruvo_shard::{MailboxReader, Page, ReadStatus};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
+use crate::catch_up::Priority;
 use crate::connection::Session;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
 use crate::node::Node;
@@ -15,12 +15,6 @@ use crate::read_checks::ReadWaiter;
 
 /// How long a trim waits for other commands to share its entry. The device's own cursor decides where it resumes.
 const TRIM_DELAY: Duration = Duration::from_millis(50);
-/// The pages that are being read or wait to be written. This bounds the memory and the work per round of catch-up.
-const MAX_PAGE_COUNT: usize = 16;
-/// A connection that is at most this many envelopes from `CaughtUp` needs a page or two, and goes ahead of backlogs.
-const MAX_SHORT_CATCH_UP_COUNT: u64 = 256;
-/// While both kinds wait, this many short catch-ups get a page for each page of a backlog.
-const SHORT_TURNS_PER_LONG_TURN: usize = 8;
 
 /// The delivery state of one connection.
 #[derive(Default)]
@@ -30,13 +24,21 @@ pub struct Delivery {
     /// The highest sequence that the device may acknowledge.
     delivered_sequence: u64,
     acknowledged_sequence: u64,
-    /// The `check_id` whose read-index check is running, and the latest one that arrived after it started.
-    running_check_id: Option<u64>,
+    running_check: Option<MailboxCheck>,
+    /// The latest `check_id` that arrived after `running_check` started.
     next_check_id: Option<u64>,
     /// Sent once its sequence has been delivered.
     caught_up: Option<CaughtUp>,
-    /// The connection is in the catch-up queue, or its page is being read.
-    awaits_page: bool,
+}
+
+/// A read-index check in progress.
+#[derive(Clone, Copy)]
+enum MailboxCheck {
+    Requested {
+        check_id: u64,
+    },
+    /// `ResyncRequired` ended the subscription, so the device expects no answer.
+    Cancelled,
 }
 
 #[derive(Default)]
@@ -46,38 +48,6 @@ enum Subscription {
     /// Waits for the read-index check.
     Requested(Box<Subscribe>),
     Active(MailboxReader),
-}
-
-/// The connections whose next envelopes are in the store. They take turns, one page each.
-///
-/// A returning device receives no live envelope before it has caught up, so in a single queue its live latency would be
-/// a whole round of everyone else's pages.
-#[derive(Default)]
-pub struct CatchUpQueue {
-    short_ids: VecDeque<ConnectionId>,
-    long_ids: VecDeque<ConnectionId>,
-    /// The turns of `short_ids` since the last turn of `long_ids`.
-    short_turn_count: usize,
-    page_count: usize,
-    /// Read, and not yet written to their connections.
-    pages: Vec<(ConnectionId, Page)>,
-}
-
-impl CatchUpQueue {
-    pub fn add_page(&mut self, connection_id: ConnectionId, page: Page) {
-        self.pages.push((connection_id, page));
-    }
-
-    fn pop_connection(&mut self) -> Option<ConnectionId> {
-        if (self.short_ids.is_empty() || self.short_turn_count >= SHORT_TURNS_PER_LONG_TURN)
-            && !self.long_ids.is_empty()
-        {
-            self.short_turn_count = 0;
-            return self.long_ids.pop_front();
-        }
-        self.short_turn_count += 1;
-        self.short_ids.pop_front()
-    }
 }
 
 impl Node {
@@ -99,7 +69,7 @@ impl Node {
     ) -> Result<(), StorageError> {
         if let Some(session) = self.connections.get_session(connection_id) {
             session.delivery.request_subscription(subscribe);
-            session.delivery.running_check_id = Some(0);
+            session.delivery.running_check = Some(MailboxCheck::Requested { check_id: 0 });
         }
         self.complete_mailbox_check(connection_id)
     }
@@ -108,10 +78,10 @@ impl Node {
         let Some(Session { shard_id, delivery, .. }) = self.connections.get_session(connection_id) else { return };
         if matches!(delivery.subscription, Subscription::None) {
             // The device sent it before it received `ResyncRequired`.
-        } else if delivery.running_check_id.is_some() {
+        } else if delivery.running_check.is_some() {
             delivery.next_check_id = Some(check_id);
         } else {
-            delivery.running_check_id = Some(check_id);
+            delivery.running_check = Some(MailboxCheck::Requested { check_id });
             let shard_id = *shard_id;
             self.request_read_check(shard_id, ReadWaiter::Mailbox(connection_id));
         }
@@ -121,8 +91,8 @@ impl Node {
         let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
         let shard = &mut self.replicas.get_mut(&session.shard_id).expect("a session's shard is local").shard;
         let delivery = &mut session.delivery;
-        let (check_id, next_check_id) = (delivery.running_check_id.take(), delivery.next_check_id.take());
-        if let Some(check_id) = check_id.filter(|&check_id| check_id != CANCELLED_CHECK_ID) {
+        let (check, next_check_id) = (delivery.running_check.take(), delivery.next_check_id.take());
+        if let Some(MailboxCheck::Requested { check_id }) = check {
             if let Subscription::Requested(subscribe) = &delivery.subscription {
                 match shard.open_reader(session.device, self.cluster_map.cluster_id, subscribe.cursor.as_ref())? {
                     Ok(reader) => {
@@ -188,33 +158,35 @@ impl Node {
         self.write_envelopes(connection_id, None)
     }
 
+    /// Reports how long the last round took, including its socket calls. Backlogs yield while rounds are long.
+    pub fn record_round_time(&mut self, round_time: Duration) {
+        self.catch_up.record_round_time(round_time);
+    }
+
     /// Writes the pages that were read, and starts reading the next ones. It follows the live traffic of a round.
     pub(crate) fn advance_catch_up(&mut self) -> Result<(), StorageError> {
-        for (connection_id, page) in std::mem::take(&mut self.catch_up.pages) {
-            self.catch_up.page_count -= 1;
-            let Some(session) = self.connections.get_session(connection_id) else { continue };
-            session.delivery.awaits_page = false;
-            if !self.connections.by_id[&connection_id].is_blocked {
+        for (connection_id, page) in self.catch_up.take_pages() {
+            self.catch_up.end_turn(connection_id);
+            if self.connections.by_id.get(&connection_id).is_some_and(|connection| !connection.is_blocked) {
                 self.write_envelopes(connection_id, Some(page))?;
                 self.output.finish_device_frame(connection_id);
             }
         }
-        while self.catch_up.page_count < MAX_PAGE_COUNT
-            && let Some(connection_id) = self.catch_up.pop_connection()
-        {
-            let Some(Session { shard_id, delivery, .. }) = self.connections.get_session(connection_id) else {
+        for connection_id in self.catch_up.start_turns(self.now.instant) {
+            let Some(Session {
+                shard_id,
+                delivery: Delivery { subscription: Subscription::Active(reader), credit_bytes, .. },
+                ..
+            }) = self.connections.get_session(connection_id)
+            else {
+                self.catch_up.end_turn(connection_id);
                 continue;
             };
-            let Subscription::Active(reader) = &delivery.subscription else {
-                delivery.awaits_page = false;
-                continue;
-            };
-            let max_bytes = self.options.page_bytes.min(delivery.credit_bytes.max(1) as usize);
+            let max_bytes = self.options.page_bytes.min((*credit_bytes).max(1) as usize);
             let read = self.replicas[shard_id].shard.prepare_page_read(reader, max_bytes);
             let job = Job::new(JobQueue::StoreRead, || read.run());
             let job = job.map(move |page| JobResult(JobOutput::Page { connection_id, page }));
             self.output.effects.push_back(Effect::RunJob(job));
-            self.catch_up.page_count += 1;
         }
         Ok(())
     }
@@ -255,13 +227,10 @@ impl Node {
         match status {
             _ if delivery.credit_bytes <= 0 => {}
             ReadStatus::Declined => drop(self.connections.schedule_write(connection_id)),
-            ReadStatus::PageRequired if !delivery.awaits_page => {
-                delivery.awaits_page = true;
-                let is_short = delivery.caught_up.is_some_and(|caught_up| {
-                    caught_up.sequence - delivery.delivered_sequence <= MAX_SHORT_CATCH_UP_COUNT
-                });
-                let queue = if is_short { &mut self.catch_up.short_ids } else { &mut self.catch_up.long_ids };
-                queue.push_back(connection_id);
+            ReadStatus::PageRequired { last_sequence } => {
+                let has_live_traffic = delivery.caught_up.is_none_or(|caught_up| caught_up.sequence < last_sequence);
+                let priority = Priority::select(last_sequence - delivery.delivered_sequence, has_live_traffic);
+                self.catch_up.request_page(connection_id, priority);
             }
             _ => {}
         }
@@ -277,9 +246,6 @@ impl Node {
     }
 }
 
-/// Replaces the ID of a running check that `ResyncRequired` cancelled. A device that uses it gets no answer.
-const CANCELLED_CHECK_ID: u64 = u64::MAX;
-
 impl Delivery {
     fn request_subscription(&mut self, subscribe: Subscribe) {
         self.credit_bytes = 0_i64.saturating_add_unsigned(subscribe.credit_bytes);
@@ -288,7 +254,7 @@ impl Delivery {
 
     fn cancel_subscription(&mut self) {
         self.subscription = Subscription::None;
-        self.running_check_id = self.running_check_id.map(|_| CANCELLED_CHECK_ID);
+        self.running_check = self.running_check.map(|_| MailboxCheck::Cancelled);
         (self.next_check_id, self.caught_up) = (None, None);
     }
 }

@@ -8,6 +8,7 @@
 //! 4. `delivery` writes new envelopes to connected recipients, and `sends` acknowledges once every destination has.
 
 mod admission;
+mod catch_up;
 mod checkpoints;
 mod config;
 mod connection;

@@ -11,9 +11,9 @@ use ruvo_replication::{ForceRecoveryError, OpenError, RecoveryPlan, Replication}
 use ruvo_shard::ShardEvent;
 use ruvo_storage::{Storage, StorageError};
 
+use crate::catch_up::CatchUpQueue;
 use crate::config::{NodeConfig, NodeOptions};
 use crate::connection::Connections;
-use crate::delivery::CatchUpQueue;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
 use crate::output::Output;
 use crate::peer_wire::DiskLevel;
@@ -114,7 +114,7 @@ impl Node {
             login_deadlines: VecDeque::new(),
             checked_logins: VecDeque::new(),
             sending_connections: Vec::new(),
-            catch_up: CatchUpQueue::default(),
+            catch_up: CatchUpQueue::new(now.instant),
             next_idle_sweep_at: now.instant + IDLE_SWEEP_INTERVAL,
             cluster_map,
             options,
@@ -163,6 +163,7 @@ impl Node {
     pub fn poll_timeout(&self) -> Instant {
         let has_work = self.connections.has_scheduled_writes()
             || !self.checked_logins.is_empty()
+            || self.catch_up.is_stalled()
             || !self.output.local_messages.is_empty()
             || self.replicas.values().any(|replica| replica.read_checks.can_start_check());
         if has_work {

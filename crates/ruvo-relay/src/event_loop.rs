@@ -40,6 +40,7 @@ impl EventLoop {
         loop {
             self.node.flush(now)?;
             self.execute_effects();
+            self.node.record_round_time(now.instant.elapsed());
             let handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
             if self.node.is_drained() || handover_deadline.is_some_and(|deadline| deadline <= now.instant) {
                 return Ok(());

@@ -9,9 +9,10 @@ use ruvo_protocol::DeviceAddress;
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
+use crate::chunk_view::ChunkView;
 use crate::envelope_log::{EnvelopeLog, LogAddress};
-use crate::format::Chunk;
-use crate::keys::{build_chunk_key, build_mailbox_expiry_key, decode_value, parse_chunk_sequence};
+use crate::format::{Chunk, ChunkSummary};
+use crate::keys::{build_chunk_key, build_mailbox_expiry_key, parse_chunk_sequence};
 
 /// A chunk ends with the envelope that reaches this size.
 pub const CHUNK_BYTES: u64 = 64 << 10;
@@ -54,7 +55,7 @@ impl ExpiredSenders {
     }
 
     /// Adds the senders of a chunk that stands for expired envelopes.
-    pub fn add_expired_chunk(&mut self, chunk: &Chunk) {
+    pub fn add_expired_chunk(&mut self, chunk: &ChunkSummary) {
         chunk.expired_sender_ids.iter().for_each(|account_id| self.add_sender(account_id));
         self.is_incomplete |= chunk.expired_senders_incomplete;
     }
@@ -65,18 +66,17 @@ impl ExpiredSenders {
     }
 }
 
-/// Visits each chunk of `device` that ends at or after `first_end`, with its last sequence and its encoded size.
+/// Visits each chunk of `device` that ends at or after `first_end`, with its last sequence.
 pub fn scan_chunks(
     state: &StateReader,
     device: DeviceAddress,
     first_end: u64,
-    mut visit: impl FnMut(u64, Chunk, usize) -> ControlFlow<()>,
+    mut visit: impl FnMut(u64, ChunkView) -> ControlFlow<()>,
 ) -> Result<(), StorageError> {
     let mut result = Ok(());
     state.scan(&build_chunk_key(device, first_end), &build_chunk_key(device, u64::MAX), &mut |key, value| {
-        let size = value.len();
-        match decode_value(value) {
-            Ok(chunk) => visit(parse_chunk_sequence(key), chunk, size),
+        match ChunkView::decode(value) {
+            Ok(chunk) => visit(parse_chunk_sequence(key), chunk),
             Err(error) => {
                 result = Err(error);
                 ControlFlow::Break(())

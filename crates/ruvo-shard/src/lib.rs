@@ -8,6 +8,7 @@ mod account;
 mod account_cache;
 mod checkpoint;
 mod chunk;
+mod chunk_view;
 mod envelope_log;
 mod forwards;
 mod identity;

@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 
 use crate::account_cache::AccountCache;
 use crate::chunk::{ExpiredSenders, scan_chunks};
+use crate::chunk_view::ChunkView;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
-use crate::format::Chunk;
 use crate::mailbox::Mailbox;
 use crate::shard::Shard;
 
@@ -42,7 +42,10 @@ pub enum ReadStatus {
     /// The caller declined the next envelope.
     Declined,
     /// The next envelope is in the store. Read again with the result of [`Shard::prepare_page_read`].
-    PageRequired,
+    PageRequired {
+        /// The end of the mailbox.
+        last_sequence: u64,
+    },
     /// Envelopes are missing. The reader must not be used again.
     Resync(ResyncRequired),
 }
@@ -58,7 +61,7 @@ pub struct PageRead {
 /// Consecutive chunks, each with its last sequence.
 pub struct Page {
     first_sequence: u64,
-    chunks: Vec<(u64, Chunk)>,
+    chunks: Vec<(u64, ChunkView)>,
     size_bytes: usize,
 }
 
@@ -115,7 +118,7 @@ impl Shard {
         }
         if flow.is_continue() {
             if reader.next_sequence() <= mailbox.find_released_sequence(&self.envelope_log) {
-                return Ok(ReadStatus::PageRequired);
+                return Ok(ReadStatus::PageRequired { last_sequence: mailbox.last_sequence() });
             }
             flow = reader.visit_log(mailbox, &self.envelope_log, expired_period, &mut deliver);
         }
@@ -138,7 +141,7 @@ impl Shard {
         let mut page = None;
         loop {
             match self.read_mailbox(&mut reader, page.take(), |_| false)? {
-                ReadStatus::PageRequired => page = Some(self.prepare_page_read(&reader, 1).run()?),
+                ReadStatus::PageRequired { .. } => page = Some(self.prepare_page_read(&reader, 1).run()?),
                 ReadStatus::Resync(resync) => {
                     return Ok(resync.resume_cursor.map_or(0, |cursor| cursor.sequence - trimmed_sequence));
                 }
@@ -185,21 +188,18 @@ impl MailboxReader {
             return Err(build_error(page.first_sequence));
         }
         for &(last_sequence, ref chunk) in &page.chunks {
-            if chunk.envelopes.is_empty() {
+            let periods = &chunk.summary.periods;
+            if periods.is_empty() {
                 let gap = self.gap.get_or_insert_default();
                 gap.last_sequence = last_sequence;
-                gap.senders.add_expired_chunk(chunk);
+                gap.senders.add_expired_chunk(&chunk.summary);
                 continue;
             }
             let unread_count = (last_sequence + 1 - self.next_sequence()) as usize;
-            let read_count = chunk
-                .envelopes
-                .len()
-                .checked_sub(unread_count)
-                .filter(|_| chunk.periods.len() == chunk.envelopes.len());
-            let read_count = read_count.ok_or_else(|| build_error(self.next_sequence()))?;
-            for (envelope, &period) in chunk.envelopes.iter().zip(&chunk.periods).skip(read_count) {
-                if self.visit_envelope(envelope.into(), period <= expired_period, deliver).is_break() {
+            let read_count =
+                periods.len().checked_sub(unread_count).ok_or_else(|| build_error(self.next_sequence()))?;
+            for (envelope, &period) in chunk.iterate_envelopes().zip(periods).skip(read_count) {
+                if self.visit_envelope(envelope, period <= expired_period, deliver).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
             }
@@ -271,9 +271,9 @@ impl PageRead {
     pub fn run(self) -> Result<Page, StorageError> {
         let mut chunks = Vec::new();
         let mut page_bytes = 0;
-        scan_chunks(&self.state, self.device, self.first_sequence, |last_sequence, chunk, size| {
+        scan_chunks(&self.state, self.device, self.first_sequence, |last_sequence, chunk| {
+            page_bytes += chunk.size_bytes();
             chunks.push((last_sequence, chunk));
-            page_bytes += size;
             if page_bytes < self.max_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(Page { first_sequence: self.first_sequence, chunks, size_bytes: page_bytes })

@@ -71,17 +71,17 @@ fn reclaim_mailbox(
     let next_visit_period = expired_period + retention.period.saturating_sub(expired_period) / MAX_VISITS_PER_RETENTION;
     let mut senders = ExpiredSenders::default();
     let mut expired_sequence = None;
-    scan_chunks(state, device, 0, |last_sequence, chunk, size| {
-        if let Some(&period) = chunk.periods.last()
+    scan_chunks(state, device, 0, |last_sequence, chunk| {
+        if let Some(&period) = chunk.summary.periods.last()
             && (period > expired_period || *read_bytes >= MAX_READ_BYTES)
         {
             let period = if period > expired_period { period.max(next_visit_period) } else { period };
             writer.put(&keys::build_mailbox_expiry_key(period, device), Bytes::new());
             return ControlFlow::Break(());
         }
-        *read_bytes += size;
-        senders.add_expired_chunk(&chunk);
-        chunk.envelopes.iter().for_each(|envelope| senders.add_sender(&envelope.sender_account_id));
+        *read_bytes += chunk.size_bytes();
+        senders.add_expired_chunk(&chunk.summary);
+        chunk.iterate_envelopes().for_each(|envelope| senders.add_sender(envelope.sender_account_id));
         if let Some(previous_sequence) = expired_sequence.replace(last_sequence) {
             writer.delete(&keys::build_chunk_key(device, previous_sequence));
         }

@@ -161,7 +161,7 @@ impl TestShard {
             match status.unwrap() {
                 ReadStatus::Drained => return Ok(bodies),
                 ReadStatus::Declined => panic!("no envelope was declined"),
-                ReadStatus::PageRequired => page = Some(self.shard.prepare_page_read(&reader, 1).run().unwrap()),
+                ReadStatus::PageRequired { .. } => page = Some(self.shard.prepare_page_read(&reader, 1).run().unwrap()),
                 ReadStatus::Resync(resync) => return Err(resync),
             }
         }

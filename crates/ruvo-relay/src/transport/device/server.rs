@@ -24,11 +24,9 @@ const MAX_ROUND_READ_COUNT: usize = 1_024;
 const MAX_ROUND_READ_BYTES: usize = 1 << 20;
 /// How many commands ahead a flush prefetches a connection.
 const PREFETCH_DISTANCE: usize = 4;
-/// Connections that start or end get as much time per round as the thread spent on everything else, within these
-/// bounds. So a storm of them takes half of a busy thread and all of an idle one, and adds at most the upper bound to a
-/// round.
-const MIN_CHURN_TIME: Duration = Duration::from_micros(500);
-const MAX_CHURN_TIME: Duration = Duration::from_millis(4);
+/// The most time per round for connections that start or end. A storm of them makes the rounds long, in which live
+/// traffic batches well and backlogs wait, so that the storm is over sooner.
+const CHURN_TIME: Duration = Duration::from_millis(6);
 /// The time that a closing connection has to take its last output and close its side.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How late a timeout may fire, so that a stream of connections does not cause a wake-up for each.
@@ -74,7 +72,6 @@ pub struct DeviceServer {
     /// Each kind of timeout has one length, so its deadlines are in order.
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
     close_deadlines: VecDeque<(Instant, ConnectionId)>,
-    last_churn_time: Instant,
     round_start: Instant,
     /// What the node has yet to be told.
     pub events: DeviceEvents,
@@ -116,7 +113,6 @@ impl DeviceServer {
             flush_queue: Vec::new(),
             handshake_deadlines: VecDeque::new(),
             close_deadlines: VecDeque::new(),
-            last_churn_time: Instant::now(),
             round_start: Instant::now(),
             events: Vec::new(),
         })
@@ -245,17 +241,14 @@ impl DeviceServer {
     }
 
     fn serve_churn(&mut self) {
-        let start = Instant::now();
-        let end = start + (start - self.last_churn_time).clamp(MIN_CHURN_TIME, MAX_CHURN_TIME);
-        self.last_churn_time = start;
-        while self.last_churn_time < end
+        let end = Instant::now() + CHURN_TIME;
+        while Instant::now() < end
             && let Some(connection_id) =
                 self.transition_queue.pop_front().or_else(|| self.key_exchange_queue.pop_back())
         {
             self.read_connection(connection_id);
             self.settings.counters.device_read_count.add(1);
             self.flush_connections();
-            self.last_churn_time = Instant::now();
         }
         // An overload never reaches the oldest entries, whose connections end by `handshake_timeout` at the latest.
         let has_ended =

@@ -1,0 +1,167 @@
+//! Decides which connections read their next page from the store.
+//!
+//! A returning device receives no live envelope before it has caught up, so a short catch-up is as urgent as live
+//! traffic. Backlogs are not, and get the time that the event loop has to spare. See `journal/reconnect-storms.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use ruvo_shard::Page;
+
+use crate::effect::ConnectionId;
+
+/// A catch-up of at most this many envelopes needs a page or two, and is urgent.
+const MAX_URGENT_COUNT: u64 = 256;
+/// The same limit for a device that has a live envelope waiting behind its catch-up.
+const MAX_URGENT_COUNT_WITH_LIVE_TRAFFIC: u64 = 8_192;
+/// The pages of each priority that are being read or wait to be written. This bounds the memory of catch-up.
+const MAX_PAGE_COUNT: usize = 8;
+/// The backlog pages that one round starts to read.
+const BACKLOG_PAGES_PER_ROUND: usize = 3;
+/// Backlogs wait while the rounds take longer than this. A delivery passes about eight rounds.
+const MAX_ROUND_TIME: Duration = Duration::from_millis(4);
+/// Backlogs nevertheless get a page this often, so that they progress on an overloaded node.
+const MAX_BACKLOG_PAGE_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Priority {
+    Urgent,
+    Backlog,
+}
+
+/// The connections whose next envelopes are in the store. Those of one priority take turns, one page each.
+pub struct CatchUpQueue {
+    /// By priority. A promoted connection leaves a stale entry behind.
+    waiting_ids: [VecDeque<ConnectionId>; 2],
+    page_counts: [usize; 2],
+    states: BTreeMap<ConnectionId, State>,
+    /// Read, and not yet written to their connections.
+    pages: Vec<(ConnectionId, Page)>,
+    /// A moving average over about four rounds.
+    round_time: Duration,
+    last_backlog_page_at: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Waiting(Priority),
+    Reading(Priority),
+}
+
+impl Priority {
+    /// Returns the priority of a connection that is `remaining_count` envelopes behind its mailbox.
+    pub fn select(remaining_count: u64, has_live_traffic: bool) -> Self {
+        let max_count = if has_live_traffic { MAX_URGENT_COUNT_WITH_LIVE_TRAFFIC } else { MAX_URGENT_COUNT };
+        if remaining_count <= max_count { Self::Urgent } else { Self::Backlog }
+    }
+}
+
+impl CatchUpQueue {
+    pub fn new(now: Instant) -> Self {
+        let (waiting_ids, page_counts, states, pages, round_time) = Default::default();
+        Self { waiting_ids, page_counts, states, pages, round_time, last_backlog_page_at: now }
+    }
+
+    /// Queues the connection or promotes it, unless its page is being read.
+    pub fn request_page(&mut self, connection_id: ConnectionId, priority: Priority) {
+        let is_new_or_promoted =
+            |&state: &State| state == State::Waiting(Priority::Backlog) && priority == Priority::Urgent;
+        if self.states.get(&connection_id).is_none_or(is_new_or_promoted) {
+            self.states.insert(connection_id, State::Waiting(priority));
+            self.waiting_ids[priority as usize].push_back(connection_id);
+        }
+    }
+
+    /// Returns the connections that read a page in this round. Each turn lasts until [`Self::end_turn`].
+    pub fn start_turns(&mut self, now: Instant) -> Vec<ConnectionId> {
+        let mut connection_ids: Vec<_> = std::iter::from_fn(|| self.start_turn(Priority::Urgent)).collect();
+        let max_backlog_count = match self.round_time <= MAX_ROUND_TIME {
+            true => BACKLOG_PAGES_PER_ROUND,
+            false => usize::from(now >= self.last_backlog_page_at + MAX_BACKLOG_PAGE_INTERVAL),
+        };
+        for _ in 0..max_backlog_count {
+            let Some(connection_id) = self.start_turn(Priority::Backlog) else { break };
+            connection_ids.push(connection_id);
+            self.last_backlog_page_at = now;
+        }
+        connection_ids
+    }
+
+    pub fn end_turn(&mut self, connection_id: ConnectionId) {
+        if let Some(State::Reading(priority)) = self.states.remove(&connection_id) {
+            self.page_counts[priority as usize] -= 1;
+        }
+    }
+
+    pub fn add_page(&mut self, connection_id: ConnectionId, page: Page) {
+        self.pages.push((connection_id, page));
+    }
+
+    pub fn take_pages(&mut self) -> Vec<(ConnectionId, Page)> {
+        std::mem::take(&mut self.pages)
+    }
+
+    pub fn record_round_time(&mut self, round_time: Duration) {
+        self.round_time = (self.round_time * 3 + round_time) / 4;
+    }
+
+    /// Whether connections wait although a page could start and none is in progress, whose result would start a round.
+    pub fn is_stalled(&self) -> bool {
+        self.round_time <= MAX_ROUND_TIME && self.page_counts == [0, 0] && !self.states.is_empty()
+    }
+
+    fn start_turn(&mut self, priority: Priority) -> Option<ConnectionId> {
+        let index = priority as usize;
+        while self.page_counts[index] < MAX_PAGE_COUNT {
+            let connection_id = self.waiting_ids[index].pop_front()?;
+            if let Some(state) = self.states.get_mut(&connection_id).filter(|state| **state == State::Waiting(priority))
+            {
+                *state = State::Reading(priority);
+                self.page_counts[index] += 1;
+                return Some(connection_id);
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn queue_backlogs(backlog_count: u64, now: Instant) -> CatchUpQueue {
+        let mut queue = CatchUpQueue::new(now);
+        (0..backlog_count).for_each(|number| queue.request_page(ConnectionId(number), Priority::Backlog));
+        queue
+    }
+
+    #[test]
+    fn long_rounds_slow_backlogs_but_not_urgent_catch_ups() {
+        let now = Instant::now();
+        let mut queue = queue_backlogs(100, now);
+        assert_eq!(queue.start_turns(now), [0, 1, 2].map(ConnectionId));
+        queue.record_round_time(10 * MAX_ROUND_TIME);
+        queue.request_page(ConnectionId(100), Priority::Urgent);
+        assert_eq!(queue.start_turns(now), [ConnectionId(100)]);
+        assert_eq!(queue.start_turns(now + MAX_BACKLOG_PAGE_INTERVAL), [ConnectionId(3)]);
+    }
+
+    #[test]
+    fn promoted_connection_reads_one_page() {
+        let now = Instant::now();
+        let mut queue = queue_backlogs(5, now);
+        queue.request_page(ConnectionId(4), Priority::Urgent);
+        assert_eq!(queue.start_turns(now), [4, 0, 1, 2].map(ConnectionId));
+        queue.request_page(ConnectionId(0), Priority::Urgent);
+        assert_eq!(queue.start_turns(now), [ConnectionId(3)]);
+    }
+
+    #[test]
+    fn pages_in_progress_are_limited() {
+        let now = Instant::now();
+        let mut queue = queue_backlogs(100, now);
+        assert_eq!((0..10).map(|_| queue.start_turns(now).len()).sum::<usize>(), MAX_PAGE_COUNT);
+        queue.end_turn(ConnectionId(0));
+        assert_eq!(queue.start_turns(now).len(), 1);
+    }
+}
