@@ -1,0 +1,116 @@
+package ruvo
+
+import kotlinx.coroutines.CoroutineScope
+import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.async
+import kotlinx.coroutines.flow.filterIsInstance
+import kotlinx.coroutines.flow.first
+import kotlinx.coroutines.flow.toList
+import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withTimeout
+import org.junit.Rule
+import org.junit.Test
+import org.junit.rules.TemporaryFolder
+import java.io.File
+import kotlin.test.assertContains
+import kotlin.test.assertContentEquals
+import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
+import kotlin.test.assertNotNull
+import kotlin.test.assertNull
+import kotlin.test.assertTrue
+import kotlin.time.Duration.Companion.milliseconds
+import kotlin.time.Duration.Companion.minutes
+
+/** Real devices on the cluster that `bindings/with-cluster` provides. */
+class ClientTest {
+    @get:Rule
+    val directory = TemporaryFolder()
+
+    private val config = File(System.getenv("RUVO_CLIENT_TOML")).readText()
+
+    private fun getPath(name: String) = directory.root.resolve(name)
+
+    /** The timeout is far above any expected duration, so that a loaded machine passes. */
+    private fun runWithClients(test: suspend CoroutineScope.(Client, Client, ConversationId) -> Unit) =
+        runBlocking {
+            withTimeout(2.minutes) {
+                createAccount(getPath("laptop"), config).client.use { laptop ->
+                    createAccount(getPath("friend"), config).client.use { friend ->
+                        test(laptop, friend, laptop.openDirectConversation(friend.accountId()).conversationId)
+                    }
+                }
+            }
+        }
+
+    @Test
+    fun liveMessageArrivesThroughTheFlow() =
+        runWithClients { laptop, friend, conversationId ->
+            val changes = friend.events().filterIsInstance<Event.ConversationChanged>()
+            val change = async(start = CoroutineStart.UNDISPATCHED) { changes.first() }
+            friend.connect()
+            laptop.waitForAcknowledgement(laptop.sendText(conversationId, "Привет\u0000 🌊"), timeout = 1.minutes)
+            assertEquals(conversationId, change.await().conversationId)
+            val message = friend.readMessages(conversationId, Direction.BACKWARD).single()
+            assertEquals("Привет\u0000 🌊", message.text)
+            assertEquals(laptop.accountId(), message.author)
+            assertNotNull(message.time)
+            assertEquals(1uL, friend.listConversations().single().unreadCount)
+        }
+
+    @Test
+    fun deleteOnLinkedDeviceWinsOverConcurrentEdit() =
+        runWithClients { laptop, friend, conversationId ->
+            laptop.approveLink(requestLink(getPath("phone"), config))
+            completeLink(getPath("phone")).use { phone ->
+                val messageId = laptop.sendText(conversationId, "Meet at seven").messageId
+                listOf(laptop, phone).forEach { it.sync() }
+                phone.disconnect()
+                phone.deleteMessage(conversationId, messageId)
+                laptop.editText(conversationId, messageId, "Meet at eight")
+                listOf(laptop, phone, laptop, friend).forEach { it.sync() }
+                for (client in listOf(laptop, phone, friend)) {
+                    val message = client.messages(conversationId, Direction.FORWARD).single()
+                    assertTrue(message.isDeleted)
+                    assertNull(message.text)
+                }
+            }
+        }
+
+    @Test
+    fun typedContentIsPagedInAGroup() =
+        runWithClients { laptop, friend, _ ->
+            val groupId = laptop.createGroup(listOf(friend.accountId())).conversationId
+            val contents = List(600) { index -> Content("application/octet-stream", ByteArray(index) { it.toByte() }) }
+            laptop.sendBatch(groupId, contents)
+            listOf(laptop, friend).forEach { it.sync() }
+            assertContains(friend.listMembers(groupId), Member(laptop.accountId(), isAdmin = true))
+            val messages = friend.messages(groupId, Direction.FORWARD).toList()
+            assertEquals(contents.size, messages.size)
+            contents.zip(messages) { expected, message -> assertContentEquals(expected.body, message.content?.body) }
+        }
+
+    @Test
+    fun failuresHaveTheClassOfTheirCause() =
+        runWithClients { laptop, friend, conversationId ->
+            val error = assertFailsWith<RuvoException.InvalidArgument> { laptop.sendText("river", "Hello") }
+            assertContains(error.message.orEmpty(), "conversation_id")
+            assertFailsWith<RuvoException.NotGroup> { laptop.addAdmins(conversationId, listOf(friend.accountId())) }
+            assertFailsWith<RuvoException.UnknownAccount> { laptop.verifyAccounts(listOf("0".repeat(32))) }
+            assertFailsWith<RuvoException.LastDevice> { laptop.revokeDevice(laptop.deviceId()) }
+            assertFailsWith<RuvoException.Timeout> { openDevice(getPath("laptop"), timeout = 50.milliseconds) }
+        }
+
+    @Test
+    fun closeReleasesTheDirectoryAndEndsTheFlow() =
+        runWithClients { laptop, _, conversationId ->
+            val events = async(start = CoroutineStart.UNDISPATCHED) { laptop.events().toList() }
+            laptop.sendText(conversationId, "Kept")
+            laptop.connect()
+            laptop.close()
+            assertContains(events.await(), Event.ConversationChanged(conversationId))
+            openDevice(getPath("laptop")).use { client ->
+                assertEquals("Kept", client.messages(conversationId, Direction.FORWARD).single().text)
+            }
+        }
+}

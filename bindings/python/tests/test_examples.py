@@ -1,0 +1,52 @@
+"""The example apps, as processes that chat with each other, and the manual's Python code."""
+
+import asyncio
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+PYTHON_DIRECTORY = Path(__file__).parents[1]
+PYTHON_CHAT = [sys.executable, str(PYTHON_DIRECTORY / "examples/chat.py")]
+TIMEOUT = 120
+
+
+@pytest.mark.parametrize("peer_program", [PYTHON_CHAT, ["ruvo-chat"]], ids=["python", "rust"])
+async def test_two_apps_chat(peer_program: list[str], config_path: Path, tmp_path: Path) -> None:
+    commands = [[*PYTHON_CHAT, config_path, tmp_path / "first"], [*peer_program, config_path, tmp_path / "second"]]
+    arguments = [[str(argument) for argument in command] for command in commands]
+    account_ids = [await asyncio.to_thread(subprocess.check_output, command) for command in arguments]
+    first, second = [
+        await asyncio.create_subprocess_exec(*command, peer_id.strip(), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        for command, peer_id in zip(arguments, reversed(account_ids), strict=True)
+    ]
+    try:
+        async with asyncio.timeout(TIMEOUT):
+            for sender, account_id in zip([first, second], account_ids, strict=True):
+                assert sender.stdin
+                sender.stdin.write("Привет \x1b[2J\r\n\n".encode())
+                for reader in [first, second]:
+                    assert reader.stdout
+                    line = (await reader.stdout.readline()).decode()
+                    assert re.fullmatch(rf"{account_id[:8].decode()}: Привет \\(x1b|u\{{1b\}})\[2J\n", line)
+            for process in [first, second]:
+                assert process.stdin and process.stdout
+                process.stdin.close()
+                assert (await process.stdout.read(), await process.wait()) == (b"", 0)
+    finally:
+        for process in [first, second]:
+            if process.returncode is None:
+                process.kill()
+                await process.wait()
+
+
+def test_manual_prints_what_it_says(config_path: Path, tmp_path: Path) -> None:
+    manual = (PYTHON_DIRECTORY.parents[1] / "docs/bindings.md").read_text()
+    match = re.search(r"```python\n(.*?)```.*?```text\n(.*?)```", manual, re.DOTALL)
+    assert match
+    (tmp_path / "relay").symlink_to(config_path.parent)
+    (tmp_path / "hello.py").write_text(match[1])
+    subprocess.run([sys.executable, "-m", "mypy", "--strict", "hello.py"], cwd=tmp_path, check=True)
+    assert subprocess.check_output([sys.executable, "hello.py"], cwd=tmp_path, text=True, timeout=TIMEOUT) == match[2]

@@ -1,0 +1,160 @@
+//! A device: its lifetime, its connection and its account's other devices.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use ruvo_client::{self as sdk, AccountId, DeviceId, LinkCode};
+use tokio::sync::broadcast;
+
+use crate::error::{Result, RuvoError};
+use crate::events::{EVENT_CAPACITY, Event, Subscription, publish_event};
+use crate::records::{DeviceInfo, Receipt, SyncReport};
+use crate::scalars::{Timeout, resolve_timeout};
+
+/// One device of an account. Any number of threads may share it.
+///
+/// Asynchronous calls wait for the relay, and connect if necessary. The others use only the local store, and work
+/// offline. The client receives operations only after `connect` or `sync`.
+#[derive(uniffi::Object)]
+pub struct Client {
+    /// `None` after `close`.
+    sdk_client: Mutex<Option<Arc<sdk::Client>>>,
+    /// The SDK's listener owns the sender, so subscriptions end when the directory is released.
+    events: broadcast::WeakSender<Event>,
+    account_id: AccountId,
+    device_id: DeviceId,
+}
+
+#[uniffi::export]
+impl Client {
+    /// The ID by which other users address this account.
+    pub fn account_id(&self) -> AccountId {
+        self.account_id
+    }
+
+    /// The ID by which the account's devices revoke this one.
+    pub fn device_id(&self) -> DeviceId {
+        self.device_id
+    }
+
+    /// Returns the events from now on. Subscribe before reading what they update.
+    pub fn subscribe(&self) -> Result<Subscription> {
+        Ok(Subscription::new(self.events.upgrade().ok_or(RuvoError::Closed)?.subscribe()))
+    }
+
+    /// Starts to upload, receive and sync in the background, and returns at once. The client reconnects by itself.
+    pub fn connect(&self) -> Result<()> {
+        self.call(sdk::Client::connect)
+    }
+
+    /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox.
+    pub fn disconnect(&self) {
+        if let Ok(client) = self.get_sdk_client() {
+            client.disconnect();
+        }
+    }
+
+    /// Disconnects and releases the directory. Unacknowledged operations stay in the outbox.
+    pub fn close(&self) {
+        let client = self.sdk_client.lock().take();
+        // A cancelled call's thread may still hold the client, and returns when the connection ends.
+        client.inspect(|client| client.disconnect());
+    }
+
+    /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
+    /// devices. Whatever is done when it times out stays done.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn sync(&self, timeout: Option<Timeout>) -> Result<SyncReport> {
+        self.call_on_thread(timeout, sdk::Client::sync).await.map(Into::into)
+    }
+
+    /// Returns what the client has done since it was opened, and what remains.
+    pub fn get_sync_progress(&self) -> Result<SyncReport> {
+        self.call(sdk::Client::get_sync_progress).map(Into::into)
+    }
+
+    /// Waits until the change is durable in every recipient's mailbox. After a timeout it stays in the outbox.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn wait_for_acknowledgement(&self, receipt: Receipt, timeout: Option<Timeout>) -> Result<()> {
+        self.call_on_thread(timeout, move |client, timeout| client.wait_for_acknowledgement(&receipt.handle.0, timeout))
+            .await
+    }
+
+    /// Waits until the relay has accepted everything that the device can send. Call it before the app is suspended.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn flush(&self, timeout: Option<Timeout>) -> Result<()> {
+        self.call_on_thread(timeout, sdk::Client::flush).await
+    }
+
+    /// After `DeviceSuperseded`, makes this copy of the device replace the other one at its next connection.
+    pub fn resume(&self) -> Result<()> {
+        self.call(sdk::Client::resume)
+    }
+
+    /// Makes the next sync compare the history with that of the account's other devices, and repair any difference.
+    pub fn schedule_history_audit(&self) -> Result<()> {
+        self.call(sdk::Client::schedule_history_audit)
+    }
+
+    /// Returns every device that the account ever had, oldest first, as of the last connection.
+    pub fn list_devices(&self) -> Result<Vec<DeviceInfo>> {
+        self.call(sdk::Client::list_devices).map(convert_items)
+    }
+
+    /// Adds the device that shows `code` to the account. It can then read everything that the account can.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn approve_link(&self, code: LinkCode, timeout: Option<Timeout>) -> Result<()> {
+        self.call_on_thread(timeout, move |client, timeout| client.approve_link(&code, timeout)).await
+    }
+
+    /// Revokes a device of the account, which may be this one but not the last.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn revoke_device(&self, device_id: DeviceId, timeout: Option<Timeout>) -> Result<()> {
+        self.call_on_thread(timeout, move |client, timeout| client.revoke_device(device_id, timeout)).await
+    }
+
+    /// Fails with `UnknownAccount` unless all of the accounts exist. Call it for IDs that a user typed.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn verify_accounts(&self, account_ids: Vec<AccountId>, timeout: Option<Timeout>) -> Result<()> {
+        self.call_on_thread(timeout, move |client, timeout| client.verify_accounts(&account_ids, timeout)).await
+    }
+}
+
+impl Client {
+    pub fn new(client: sdk::Client) -> Self {
+        let sender = broadcast::Sender::new(EVENT_CAPACITY);
+        let (events, account_id, device_id) = (sender.downgrade(), client.account_id(), client.device_id());
+        client.set_listener(move |event| publish_event(&sender, event));
+        Self { sdk_client: Mutex::new(Some(Arc::new(client))), events, account_id, device_id }
+    }
+
+    /// Makes a local call on the caller's thread.
+    pub fn call<T>(&self, call: impl FnOnce(&sdk::Client) -> sdk::Result<T>) -> Result<T> {
+        Ok(call(&*self.get_sdk_client()?)?)
+    }
+
+    /// Makes a blocking call on a pooled thread. If the future is dropped, a call that has started continues.
+    pub async fn call_on_thread<T: Send + 'static>(
+        &self,
+        timeout: Option<Timeout>,
+        call: impl FnOnce(&sdk::Client, Duration) -> sdk::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let client = self.get_sdk_client()?;
+        Ok(blocking::unblock(move || call(&client, resolve_timeout(timeout))).await?)
+    }
+
+    fn get_sdk_client(&self) -> Result<Arc<sdk::Client>> {
+        self.sdk_client.lock().clone().ok_or(RuvoError::Closed)
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+pub fn convert_items<T, U: From<T>>(items: Vec<T>) -> Vec<U> {
+    items.into_iter().map(U::from).collect()
+}

@@ -1,0 +1,154 @@
+//! Reads and changes conversations. Every call is local: a change takes effect at once and waits in the outbox.
+
+use ruvo_client::{self as sdk, AccountId, Change, ConversationId, Direction, Member, Position, StateScope};
+
+use crate::client::{Client, convert_items};
+use crate::error::Result;
+use crate::records::{Content, Conversation, Message, MessageReference, Receipt};
+use crate::scalars::MessageId;
+
+#[uniffi::export]
+impl Client {
+    /// Starts the direct conversation with `peer`, unless it exists. Its ID is the same on both sides.
+    pub fn open_direct_conversation(&self, peer: AccountId) -> Result<Receipt> {
+        self.call(|client| client.open_direct_conversation(peer)).map(Into::into)
+    }
+
+    /// Creates a group of this account, which is its admin, and `members`.
+    pub fn create_group(&self, members: Vec<AccountId>) -> Result<Receipt> {
+        self.call(|client| client.create_group(&members)).map(Into::into)
+    }
+
+    /// Sends a text of at most 96 KiB.
+    #[uniffi::method(default(relates_to = None))]
+    pub fn send_text(
+        &self,
+        conversation_id: ConversationId,
+        text: String,
+        relates_to: Option<MessageReference>,
+    ) -> Result<Receipt> {
+        self.submit(conversation_id, Change::Send(sdk::Content { relates_to, ..sdk::Content::from_text(text) }))
+    }
+
+    /// Sends typed bytes.
+    #[uniffi::method(default(relates_to = None))]
+    pub fn send_content(
+        &self,
+        conversation_id: ConversationId,
+        content: Content,
+        relates_to: Option<MessageReference>,
+    ) -> Result<Receipt> {
+        self.submit(conversation_id, Change::Send(content.into_sdk_content(relates_to)))
+    }
+
+    /// Sends all of `contents` or none, in one transaction, which is much faster than one call for each.
+    pub fn send_batch(&self, conversation_id: ConversationId, contents: Vec<Content>) -> Result<Vec<Receipt>> {
+        let changes = contents.into_iter().map(|content| Change::Send(content.into_sdk_content(None)));
+        self.call(|client| client.submit_batch(conversation_id, changes)).map(convert_items)
+    }
+
+    /// Replaces one of the account's messages, including its `relates_to`, by a text.
+    #[uniffi::method(default(relates_to = None))]
+    pub fn edit_text(
+        &self,
+        conversation_id: ConversationId,
+        message_id: MessageId,
+        text: String,
+        relates_to: Option<MessageReference>,
+    ) -> Result<Receipt> {
+        let content = sdk::Content { relates_to, ..sdk::Content::from_text(text) };
+        self.submit(conversation_id, Change::Edit { message_id, content })
+    }
+
+    /// Replaces one of the account's messages, including its `relates_to`, by typed bytes.
+    #[uniffi::method(default(relates_to = None))]
+    pub fn edit_content(
+        &self,
+        conversation_id: ConversationId,
+        message_id: MessageId,
+        content: Content,
+        relates_to: Option<MessageReference>,
+    ) -> Result<Receipt> {
+        self.submit(conversation_id, Change::Edit { message_id, content: content.into_sdk_content(relates_to) })
+    }
+
+    /// Deletes one of the account's messages. Each device that applies it erases every revision from its files.
+    pub fn delete_message(&self, conversation_id: ConversationId, message_id: MessageId) -> Result<Receipt> {
+        self.submit(conversation_id, Change::Delete { message_id })
+    }
+
+    /// Marks the messages that this device shows as read, on all devices of the account.
+    pub fn mark_read(&self, conversation_id: ConversationId) -> Result<Receipt> {
+        self.submit(conversation_id, Change::MarkRead)
+    }
+
+    /// Adds accounts to a group, as an admin. They get no earlier message.
+    pub fn add_members(&self, conversation_id: ConversationId, account_ids: Vec<AccountId>) -> Result<Receipt> {
+        self.submit(conversation_id, Change::AddMembers(account_ids))
+    }
+
+    /// Removes members, as an admin. Any member may remove itself.
+    pub fn remove_members(&self, conversation_id: ConversationId, account_ids: Vec<AccountId>) -> Result<Receipt> {
+        self.submit(conversation_id, Change::RemoveMembers(account_ids))
+    }
+
+    /// Makes members admins, as an admin.
+    pub fn add_admins(&self, conversation_id: ConversationId, account_ids: Vec<AccountId>) -> Result<Receipt> {
+        self.submit(conversation_id, Change::AddAdmins(account_ids))
+    }
+
+    /// Makes admins ordinary members, as an admin.
+    pub fn remove_admins(&self, conversation_id: ConversationId, account_ids: Vec<AccountId>) -> Result<Receipt> {
+        self.submit(conversation_id, Change::RemoveAdmins(account_ids))
+    }
+
+    /// Writes a value, such as a title or a mute flag. The last writer wins.
+    pub fn set_state(
+        &self,
+        conversation_id: ConversationId,
+        scope: StateScope,
+        key: String,
+        value: Vec<u8>,
+    ) -> Result<Receipt> {
+        self.submit(conversation_id, Change::SetState { scope, key, value: value.into() })
+    }
+
+    /// Returns the value that `set_state` wrote last, if any.
+    pub fn get_state(&self, conversation_id: ConversationId, scope: StateScope, key: &str) -> Result<Option<Vec<u8>>> {
+        Ok(self.call(|client| client.get_state(conversation_id, scope, key))?.map(Into::into))
+    }
+
+    /// Returns all conversations, the one with the latest message first.
+    pub fn list_conversations(&self) -> Result<Vec<Conversation>> {
+        self.call(sdk::Client::list_conversations).map(convert_items)
+    }
+
+    /// Returns one conversation.
+    pub fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation> {
+        self.call(|client| client.get_conversation(conversation_id)).map(Into::into)
+    }
+
+    /// Returns the current members, by ascending account ID.
+    pub fn list_members(&self, conversation_id: ConversationId) -> Result<Vec<Member>> {
+        self.call(|client| client.list_members(conversation_id))
+    }
+
+    /// Returns a page of at most `limit` messages. It starts beyond `after`, which is usually the position of the
+    /// previous page's last message, or without it at that end of the history.
+    #[uniffi::method(default(after = None, limit = 50))]
+    pub fn read_messages(
+        &self,
+        conversation_id: ConversationId,
+        direction: Direction,
+        after: Option<Position>,
+        limit: u32,
+    ) -> Result<Vec<Message>> {
+        self.call(|client| client.read_messages(conversation_id, direction, after, limit as usize)).map(convert_items)
+    }
+}
+
+impl Client {
+    fn submit(&self, conversation_id: ConversationId, change: Change) -> Result<Receipt> {
+        self.call(|client| client.submit(conversation_id, change)).map(Into::into)
+    }
+}

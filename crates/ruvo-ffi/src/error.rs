@@ -1,0 +1,99 @@
+//! One exception class per error code of the SDK.
+
+/// The result of an exported call.
+pub type Result<T, E = RuvoError> = std::result::Result<T, E>;
+
+macro_rules! define_errors {
+    ($($(#[$attribute:meta])* $variant:ident = $code:literal,)*) => {
+        /// Why a call failed. A failed call leaves the store consistent, and the outbox keeps its operations.
+        #[derive(Debug, thiserror::Error, uniffi::Error)]
+        #[uniffi(flat_error)]
+        pub enum RuvoError {
+            $($(#[$attribute])* #[error("{0}")] $variant(String),)*
+            /// An identifier or a position is malformed.
+            #[error("{0}")]
+            InvalidArgument(String),
+            /// The client was closed.
+            #[error("the client is closed")]
+            Closed,
+            /// A cause without a class of its own. The message starts with its code.
+            #[error("{0}")]
+            Other(String),
+        }
+
+        impl From<ruvo_client::Error> for RuvoError {
+            fn from(error: ruvo_client::Error) -> Self {
+                match error.code() {
+                    $($code => Self::$variant(format_error_chain(error)),)*
+                    code => Self::Other(format!("{code}: {}", format_error_chain(error))),
+                }
+            }
+        }
+    };
+}
+
+define_errors! {
+    /// The relay did not answer in time, or another client holds the directory. Nothing is lost.
+    Timeout = "timeout",
+    /// The client was disconnected or closed during the call.
+    Disconnected = "disconnected",
+    /// The device's files cannot be read or written.
+    IoFailure = "io_failure",
+    /// A stored record is damaged.
+    CorruptStore = "corrupt_store",
+    /// Another version of the SDK wrote the store.
+    UnsupportedStoreVersion = "unsupported_store_version",
+    /// The directory has no device.
+    NoDevice = "no_device",
+    /// The directory already has a device.
+    DeviceExists = "device_exists",
+    /// No existing device has approved the link code yet.
+    LinkPending = "link_pending",
+    /// The link code is incomplete or altered.
+    InvalidLinkCode = "invalid_link_code",
+    /// The recovery key is incomplete or mistyped.
+    InvalidRecoveryKey = "invalid_recovery_key",
+    /// The sign-up token is missing, malformed or refused.
+    InvalidToken = "invalid_token",
+    /// The text of `client.toml` is invalid.
+    InvalidConfig = "invalid_config",
+    /// The account does not exist.
+    UnknownAccount = "unknown_account",
+    /// The device does not belong to this account.
+    UnknownDevice = "unknown_device",
+    /// The account's last device cannot be revoked.
+    LastDevice = "last_device",
+    /// The device list cannot take the change, for example because it is full.
+    InvalidDeviceChange = "invalid_device_change",
+    /// This device was revoked.
+    DeviceRevoked = "device_revoked",
+    /// Another copy of this device has replaced it. `resume` reverses that.
+    DeviceSuperseded = "device_superseded",
+    /// The relay refused the request.
+    Refused = "refused",
+    /// The relay belongs to another cluster, or speaks another protocol.
+    IncompatibleRelay = "incompatible_relay",
+    /// This device does not know the conversation.
+    UnknownConversation = "unknown_conversation",
+    /// This device does not know the message.
+    UnknownMessage = "unknown_message",
+    /// The message is deleted.
+    MessageDeleted = "message_deleted",
+    /// The message belongs to another account.
+    NotAuthor = "not_author",
+    /// The account is not a member of the group.
+    NotMember = "not_member",
+    /// The account is not an admin of the group.
+    NotAdmin = "not_admin",
+    /// The members of a direct conversation cannot change.
+    NotGroup = "not_group",
+    /// This device lacks membership operations of the group. Sync first.
+    MissingMembership = "missing_membership",
+    /// A size or a count is above its limit.
+    LimitExceeded = "limit_exceeded",
+}
+
+/// Returns the error's message, followed by those of its sources.
+pub fn format_error_chain(error: ruvo_client::Error) -> String {
+    format!("{:#}", anyhow::Error::new(error))
+}

@@ -1,0 +1,14 @@
+//! The device SDK for other languages, through uniffi. The doc comments of exported items become their documentation.
+//!
+//! This crate only adapts `ruvo-client`: identifiers become strings, errors become one class per cause, and calls that
+//! wait for the relay become asynchronous. `docs/bindings.md` is the manual.
+
+mod client;
+mod conversations;
+mod enrollment;
+mod error;
+mod events;
+mod records;
+mod scalars;
+
+uniffi::setup_scaffolding!("ruvo");

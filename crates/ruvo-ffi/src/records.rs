@@ -1,0 +1,200 @@
+//! The values that calls take and return.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use ruvo_client::{
+    self as sdk, AccountId, ConversationId, DeviceId, Direction, Member, MessageState, Position, StateScope,
+};
+
+use crate::scalars::MessageId;
+
+/// A conversation as this device knows it.
+#[derive(uniffi::Record)]
+pub struct Conversation {
+    /// The same on every device.
+    pub id: ConversationId,
+    /// The other account of a direct conversation.
+    pub direct_peer: Option<AccountId>,
+    /// The undeleted messages of other accounts that no read marker covers.
+    pub unread_count: u64,
+    /// Whether operations may be missing. The device keeps asking other devices for them.
+    pub has_gap: bool,
+    /// Equal on all devices of the account that show the same history and read state.
+    pub digest: String,
+}
+
+impl From<sdk::Conversation> for Conversation {
+    fn from(sdk::Conversation { id, direct_peer, unread_count, has_gap, digest, .. }: sdk::Conversation) -> Self {
+        Self { id, direct_peer, unread_count, has_gap, digest: digest.to_string() }
+    }
+}
+
+/// A message as it is displayed.
+#[derive(uniffi::Record)]
+pub struct Message {
+    /// Unique among the author's messages.
+    pub id: MessageId,
+    /// The author's account.
+    pub author: AccountId,
+    /// Where the message is in display order.
+    pub position: Position,
+    /// The relay's time at upload. It is absent before the upload.
+    pub time: Option<SystemTime>,
+    /// The latest revision, if it is a text.
+    pub text: Option<String>,
+    /// The latest revision, if it is not a text.
+    pub content: Option<Content>,
+    /// The message that this one answers or reacts to.
+    pub relates_to: Option<MessageReference>,
+    /// A deleted message has no text and no content.
+    pub is_deleted: bool,
+    /// Whether the latest revision comes from an edit.
+    pub is_edited: bool,
+    /// Whether the message counts as unread.
+    pub is_unread: bool,
+    /// Whether the message is saved in its recipients' mailboxes.
+    pub state: MessageState,
+}
+
+impl From<sdk::Message> for Message {
+    fn from(message: sdk::Message) -> Self {
+        let text = message.text().map(str::to_owned);
+        let sdk::Message { id, author, position, content, is_edited, is_unread, state, .. } = message;
+        Self {
+            id,
+            author,
+            position,
+            time: position.time_ms().map(|time_ms| SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms)),
+            relates_to: content.as_ref().and_then(|content| content.relates_to),
+            is_deleted: content.is_none(),
+            content: (content.filter(|_| text.is_none()))
+                .map(|content| Content { content_type: content.content_type, body: content.body.into() }),
+            text,
+            is_edited,
+            is_unread,
+            state,
+        }
+    }
+}
+
+/// Typed bytes, which Ruvo does not interpret.
+#[derive(uniffi::Record)]
+pub struct Content {
+    /// A media type, or any name that the app chooses. UTF-8 with the type `text/plain` is a text.
+    pub content_type: String,
+    /// At most 96 KiB.
+    pub body: Vec<u8>,
+}
+
+impl Content {
+    pub fn into_sdk_content(self, relates_to: Option<MessageReference>) -> sdk::Content {
+        sdk::Content { content_type: self.content_type, body: self.body.into(), relates_to }
+    }
+}
+
+pub type MessageReference = sdk::Identity;
+
+/// Names a message of any author.
+#[uniffi::remote(Record)]
+pub struct MessageReference {
+    /// The message's author.
+    pub author: AccountId,
+    /// The message's ID.
+    pub id: MessageId,
+}
+
+/// How far a message has come.
+#[uniffi::remote(Enum)]
+pub enum MessageState {
+    /// It is in this device's outbox.
+    Pending,
+    /// It is durable in every recipient's mailbox, or it came from another device.
+    Acknowledged,
+}
+
+/// The order of a page of messages.
+#[uniffi::remote(Enum)]
+pub enum Direction {
+    /// Oldest first.
+    Forward,
+    /// Newest first.
+    Backward,
+}
+
+/// Who shares a value of a conversation's state.
+#[uniffi::remote(Enum)]
+pub enum StateScope {
+    /// All members, each of whom may write it.
+    Conversation,
+    /// The devices of this account.
+    Account,
+}
+
+/// A current member of a conversation.
+#[uniffi::remote(Record)]
+pub struct Member {
+    /// The member's account.
+    pub account_id: AccountId,
+    /// Whether it may change the members and admins.
+    pub is_admin: bool,
+}
+
+/// A change that is stored locally. `wait_for_acknowledgement` waits until the relay has saved it.
+#[derive(uniffi::Record)]
+pub struct Receipt {
+    /// The conversation, which may be new.
+    pub conversation_id: ConversationId,
+    /// For a new message, its ID.
+    pub message_id: MessageId,
+    /// Identifies the change in the outbox.
+    pub handle: Arc<OutboxHandle>,
+}
+
+/// An opaque part of a receipt.
+#[derive(uniffi::Object)]
+pub struct OutboxHandle(pub sdk::Receipt);
+
+impl From<sdk::Receipt> for Receipt {
+    fn from(receipt: sdk::Receipt) -> Self {
+        let (conversation_id, message_id) = (receipt.conversation_id, receipt.operation_id);
+        Self { conversation_id, message_id, handle: Arc::new(OutboxHandle(receipt)) }
+    }
+}
+
+/// A device of the account.
+#[derive(uniffi::Record)]
+pub struct DeviceInfo {
+    /// The hash of the device's public keys.
+    pub id: DeviceId,
+    /// Whether it is the device that lists it.
+    pub is_current: bool,
+    /// Whether it was revoked.
+    pub is_revoked: bool,
+}
+
+impl From<sdk::DeviceInfo> for DeviceInfo {
+    fn from(sdk::DeviceInfo { id, is_current, is_revoked, .. }: sdk::DeviceInfo) -> Self {
+        Self { id, is_current, is_revoked }
+    }
+}
+
+/// What a sync did and what remains.
+#[derive(uniffi::Record)]
+pub struct SyncReport {
+    /// The operations that were newly applied.
+    pub applied_count: u64,
+    /// The own operations that are not acknowledged.
+    pub pending_count: u64,
+    /// The operations that wait for a dependency.
+    pub buffered_count: u64,
+    /// Whether the relay reported missing envelopes.
+    pub resync_required: bool,
+}
+
+impl From<sdk::SyncReport> for SyncReport {
+    fn from(report: sdk::SyncReport) -> Self {
+        let sdk::SyncReport { applied_count, pending_count, buffered_count, resync_required, .. } = report;
+        Self { applied_count, pending_count, buffered_count, resync_required }
+    }
+}
