@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use ruvo_controller::{ClusterMap, ClusterMapError};
 use ruvo_protocol::{NodeId, Now, ShardId};
-use ruvo_replication::{ForceRecoveryError, OpenError, RecoveryPlan, Replication};
+use ruvo_replication::{Configuration, ForceRecoveryError, OpenError, RecoveryPlan, Replication};
 use ruvo_shard::ShardEvent;
 use ruvo_storage::{Storage, StorageError};
 
@@ -91,8 +91,8 @@ impl Node {
         let NodeConfig { node_id, cluster_map, options } = config;
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (cluster_id, replication_options) = (cluster_map.cluster_id, options.replication.clone());
-        let replication =
-            Replication::open(cluster_id, node_id, groups, storage, replication_options, now, rng.random())?;
+        let mut replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
+        groups.iter().for_each(|(shard_id, configuration)| replication.create_replica(*shard_id, configuration));
         let mut node = Self {
             node_id,
             now,
@@ -223,12 +223,14 @@ impl Node {
     }
 }
 
-fn list_groups(config: &NodeConfig) -> Result<Vec<(ShardId, Vec<NodeId>)>, NodeError> {
+fn list_groups(config: &NodeConfig) -> Result<Vec<(ShardId, Configuration)>, NodeError> {
     config.cluster_map.validate()?;
     config.cluster_map.find_node(config.node_id).ok_or(NodeError::UnknownNode { node_id: config.node_id })?;
     Ok(config
         .cluster_map
         .list_node_shards(config.node_id)
-        .map(|shard| (shard.shard_id, shard.replicas.clone()))
+        .map(|shard| {
+            (shard.shard_id, Configuration::new(Some(config.cluster_map.find_range(shard.first_hash)), &shard.replicas))
+        })
         .collect())
 }

@@ -73,7 +73,7 @@ impl Node {
                     let job = job.map(|result| JobResult(JobOutput::Replication(result)));
                     self.output.effects.push_back(Effect::RunJob(job));
                 }
-                Event::StateLoaded { shard, state, epoch } => self.load_replica(shard, state, epoch)?,
+                Event::StateLoaded { shard, state, epoch, .. } => self.load_replica(shard, state, epoch)?,
                 Event::Committed { shard, data, .. } => {
                     self.get_replica(shard).shard.apply_entry(data)?;
                     self.handle_shard_events(shard)?;
@@ -89,6 +89,11 @@ impl Node {
                 Event::ReadIndexReached { shard, request_id } => self.complete_read_check(shard, request_id)?,
                 Event::CheckpointRequired { shard } => self.get_replica(shard).is_checkpoint_required = true,
                 Event::CheckpointCompleted { shard } => self.complete_checkpoint(shard),
+                // The node proposes no move and no split.
+                Event::ConfigurationChanged { .. }
+                | Event::SplitCommitted { .. }
+                | Event::ReplicaRemoved { .. }
+                | Event::PeersChanged => {}
             }
         }
         Ok(())

@@ -12,11 +12,12 @@ use ruvo_protocol::{ClusterId, ShardId};
 use ruvo_storage::{DiskCondition, Storage, StorageError, Store, StoreView};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{self, Checkpoint, StatePage, StatePrefix};
-use crate::{LogPosition, MAX_PEER_MESSAGE_BYTES};
+use crate::record::{self, Checkpoint, ReplicaRecord};
+use crate::state::{StatePage, StateRegion};
+use crate::{Configuration, LogPosition, MAX_PEER_MESSAGE_BYTES};
 
 /// Includes the format version.
-const MAGIC: &[u8; 8] = b"RUVOBK01";
+const MAGIC: &[u8; 8] = b"RUVOBK02";
 const PAGE_BYTES: u64 = 1 << 20;
 const MAX_FRAME_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
 
@@ -59,6 +60,8 @@ struct ShardPage {
     checkpoint: Checkpoint,
     #[prost(message, required, tag = "3")]
     page: StatePage,
+    #[prost(message, required, tag = "4")]
+    configuration: Configuration,
 }
 
 /// Writes the checkpoints of `shards` in `view` to `output`. It blocks, in bounded memory.
@@ -70,20 +73,22 @@ pub fn write_backup(
     shards: impl IntoIterator<Item = ShardId>,
     output: &mut dyn Write,
 ) -> Result<Vec<ShardBackup>, BackupError> {
-    let cluster_id = state::read_cluster_id(view)?.ok_or(BackupError::EmptyDisk)?;
+    let cluster_id = record::read_cluster_id(view)?.ok_or(BackupError::EmptyDisk)?;
     output.write_all(MAGIC)?;
     write_frame(&cluster_id.0, output)?;
     let mut summaries = Vec::new();
     for shard in shards {
-        let checkpoint = Checkpoint::read(view, shard)?.ok_or(BackupError::EmptyReplica { shard })?;
-        let prefix = StatePrefix { shard, state_id: checkpoint.state_id };
+        let record = ReplicaRecord::read(view, shard)?.filter(|record| record.checkpoint.position.index > 0);
+        let record = record.ok_or(BackupError::EmptyReplica { shard })?;
+        let checkpoint = record.checkpoint;
         let mut summary = ShardBackup { shard, position: checkpoint.position, key_count: 0 };
         let mut next_key = Some(Bytes::new());
         while let Some(start_key) = next_key {
-            let page = prefix.read_page(view, &start_key, PAGE_BYTES)?;
+            let page = record.region().read_page(view, &start_key, PAGE_BYTES)?;
             summary.key_count += page.pairs.len() as u64;
             next_key = page.next_key.clone();
-            write_frame(&ShardPage { shard: shard.0, checkpoint, page }.encode_to_vec(), output)?;
+            let configuration = record.configuration.clone();
+            write_frame(&ShardPage { shard: shard.0, checkpoint, page, configuration }.encode_to_vec(), output)?;
         }
         summaries.push(summary);
     }
@@ -121,14 +126,14 @@ pub fn verify_backup(input: &mut dyn Read) -> Result<Vec<ShardBackup>, BackupErr
 
 fn restore_input(store: &dyn Store, input: &mut dyn Read, summaries: &mut Vec<ShardBackup>) -> Result<(), BackupError> {
     let cluster_id = read_header(input)?;
-    if state::claim_store(store, cluster_id)? != cluster_id {
+    if record::claim_store(store, cluster_id)? != cluster_id {
         return Err(BackupError::Invalid { reason: "its files are from different clusters" });
     }
-    read_pages(input, summaries, |ShardPage { shard, checkpoint, page }| {
-        let (shard, checkpoint) = (ShardId(shard), Checkpoint { state_id: 1, ..checkpoint });
-        let mut batch = StatePrefix { shard, state_id: checkpoint.state_id }.build_batch(page.pairs);
+    read_pages(input, summaries, |ShardPage { shard, checkpoint, page, configuration }| {
+        let checkpoint = Checkpoint { state_id: shard.into(), ..checkpoint };
+        let mut batch = StateRegion::new_full(checkpoint.state_id).build_batch(page.pairs);
         if page.next_key.is_none() {
-            checkpoint.write(shard, &mut batch);
+            ReplicaRecord::new(0, checkpoint, configuration).write(ShardId(shard), &mut batch);
         }
         store.commit(batch)
     })
@@ -136,7 +141,7 @@ fn restore_input(store: &dyn Store, input: &mut dyn Read, summaries: &mut Vec<Sh
 
 fn read_header(input: &mut dyn Read) -> Result<ClusterId, BackupError> {
     if read_exactly(input, MAGIC.len())? != MAGIC {
-        return Err(BackupError::Invalid { reason: "it does not start with RUVOBK01" });
+        return Err(BackupError::Invalid { reason: "it does not start with RUVOBK02" });
     }
     ClusterId::try_from(&read_frame(input)?[..]).map_err(|_| BackupError::Invalid { reason: "it has no cluster ID" })
 }
@@ -189,9 +194,9 @@ fn read_page(input: &mut dyn Read) -> Result<Option<ShardPage>, BackupError> {
     if payload.is_empty() {
         return Ok(None);
     }
-    let frame = ShardPage::decode(payload)
-        .ok()
-        .filter(|frame| frame.checkpoint.position.is_valid() && frame.page.has_valid_keys());
+    let frame = ShardPage::decode(payload).ok().filter(|frame| {
+        frame.checkpoint.position.is_valid() && frame.configuration.is_valid() && frame.page.has_valid_keys()
+    });
     frame.map(Some).ok_or(BackupError::Invalid { reason: "a frame does not decode" })
 }
 
@@ -221,7 +226,9 @@ mod tests {
     fn page_with_an_unreachable_index_is_refused() {
         let checkpoint = Checkpoint { position: LogPosition { term: 1, index: u64::MAX }, ..Checkpoint::default() };
         let mut frame = Vec::new();
-        write_frame(&ShardPage { checkpoint, ..ShardPage::default() }.encode_to_vec(), &mut frame).unwrap();
+        let configuration = Configuration::new(None, &[ruvo_protocol::NodeId(0)]);
+        write_frame(&ShardPage { checkpoint, configuration, ..ShardPage::default() }.encode_to_vec(), &mut frame)
+            .unwrap();
         assert!(matches!(read_page(&mut &frame[..]), Err(BackupError::Invalid { .. })));
     }
 }

@@ -1,17 +1,18 @@
 //! What the replicas of one node share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_storage::{Job, JobQueue, Storage, StorageError};
+use ruvo_storage::{Job, JobQueue, Storage, StorageError, WriteBatch};
 
-use crate::event::{Completion, ReplicaCompletion};
+use crate::event::Completion;
 use crate::garbage::GarbageCollector;
 use crate::peers::Peers;
-use crate::state::Checkpoint;
+use crate::record::{Checkpoint, ReplicaRecord};
+use crate::state::StateId;
 use crate::wal_writer::WalWriter;
-use crate::{Counters, Event, JobResult, Options};
+use crate::{Configuration, Counters, Event, JobResult, Options};
 
 pub(crate) struct Context {
     pub node_id: NodeId,
@@ -26,6 +27,29 @@ pub(crate) struct Context {
     pub outputs: VecDeque<Output>,
     pub counters: Counters,
     pub budgets: Budgets,
+    pub last_state_id: StateId,
+    /// The shards that have a record in the store, or are about to.
+    pub claims: BTreeMap<ShardId, ShardClaim>,
+    /// Opened at the end of the current input.
+    pub new_replicas: Vec<NewReplica>,
+    /// The replicas that may have been removed. They are destroyed when no event is queued.
+    pub removable_shards: BTreeSet<ShardId>,
+    /// Whether the next flush lists the peers again.
+    pub have_members_changed: bool,
+}
+
+pub(crate) enum ShardClaim {
+    Present,
+    /// Has the committed configuration that removed the replica.
+    Removed(Configuration),
+}
+
+/// The child of a split.
+#[derive(Debug)]
+pub(crate) struct NewReplica {
+    pub shard: ShardId,
+    pub record: ReplicaRecord,
+    pub starts_election: bool,
 }
 
 /// The node-wide limits that replicas draw on.
@@ -59,18 +83,29 @@ impl Context {
         self.outputs.extend(job.map(|job| Output::Event(Event::RunJob(job))));
     }
 
-    /// Runs `function` on `queue`, and returns its result to the replica of `shard`.
-    pub fn run_replica_job(
+    /// Runs `function` on `queue`.
+    pub fn run_storage_job(
         &mut self,
-        shard: ShardId,
         queue: JobQueue,
-        function: impl FnOnce(&Storage) -> Result<ReplicaCompletion, StorageError> + Send + 'static,
+        function: impl FnOnce(&Storage) -> Result<Completion, StorageError> + Send + 'static,
     ) {
         let storage = self.storage.clone();
         self.emit(Event::RunJob(Job::new(queue, move || {
-            let completion = function(&storage).inspect_err(|error| storage.record_failure(error))?;
-            Ok(JobResult(Completion::Replica(shard, completion)))
+            function(&storage).map(JobResult).inspect_err(|error| storage.record_failure(error))
         })));
+    }
+
+    /// Commits `batch` with the records of `children`, and then opens those.
+    pub fn commit_records(&mut self, mut batch: WriteBatch, children: Vec<NewReplica>) {
+        children.iter().for_each(|child| child.record.write(child.shard, &mut batch));
+        self.run_storage_job(JobQueue::StoreWrite, |storage| {
+            storage.store.commit(batch).map(|()| Completion::RecordsWritten(children))
+        });
+    }
+
+    pub fn allocate_state_id(&mut self) -> StateId {
+        self.last_state_id += 1;
+        self.last_state_id
     }
 
     /// Whether the disk is too far behind for more entries.

@@ -1,6 +1,6 @@
 //! One error type for each operation that can fail.
 
-use ruvo_protocol::{ClusterId, NodeId, ShardId};
+use ruvo_protocol::{ClusterId, HashRange, NodeId, ShardId};
 use ruvo_storage::StorageError;
 
 /// Why a node cannot be bootstrapped or opened.
@@ -28,16 +28,30 @@ pub enum ProposeError {
     Overloaded,
 }
 
+/// Why a split was not added to the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SplitError {
+    #[error("this replica is not the leader")]
+    NotLeader,
+    #[error("the configuration has version {version}, not {expected_version}")]
+    WrongVersion { expected_version: u64, version: u64 },
+    #[error("the members or the leader are changing")]
+    ChangeInProgress,
+    #[error("shard {child} exists already")]
+    ChildExists { child: ShardId },
+    #[error("first_hash {first_hash:#x} does not divide the range {range:x?}")]
+    InvalidHash { first_hash: u64, range: Option<HashRange> },
+}
+
 /// Why a peer's message was rejected. The shards that precede the invalid part have been processed.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum PeerMessageError {
     #[error("cannot decode a replication message: {0}")]
     Decode(#[from] prost::DecodeError),
-    #[error("node {node} shares no shard with this node")]
-    UnknownPeer { node: NodeId },
-    #[error("shard {shard} does not have replicas on both this node and node {node}")]
-    UnknownShard { shard: ShardId, node: NodeId },
+    #[error("the message claims to be from this node, {node}")]
+    OwnMessage { node: NodeId },
     #[error("invalid message for shard {shard}: {reason}")]
     Invalid { shard: ShardId, reason: &'static str },
 }

@@ -1,13 +1,15 @@
 //! The outputs of [`crate::Replication`], and the results of its jobs.
 
 use bytes::Bytes;
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId};
 use ruvo_storage::{Job, WalPosition};
 
 use crate::StateReader;
+use crate::context::NewReplica;
 use crate::message::SnapshotChunk;
+use crate::record::ReplicaRecord;
 use crate::replica::EntryReader;
-use crate::state::{Checkpoint, StateId};
+use crate::state::StateId;
 
 /// Something that the node must do or know. The events of one shard are in the order in which they take effect.
 #[derive(Debug)]
@@ -17,15 +19,26 @@ pub enum Event {
     SendToPeer { node: NodeId, message: Bytes },
     /// Run the job on its queue, and pass the result to [`crate::Replication::handle_job_result`].
     RunJob(Job<JobResult>),
-    /// Discard everything known about the shard and load `state`, whose epoch is `epoch`. A checkpoint of the earlier
-    /// state does not complete, and that state's keys are being deleted.
-    StateLoaded { shard: ShardId, state: StateReader, epoch: u64 },
+    /// Discard everything known about the shard and load `state`, whose epoch is `epoch` and whose hashes are `range`.
+    /// A checkpoint of the earlier state does not complete, and that state's keys may be being deleted. It is the first
+    /// event of a replica.
+    StateLoaded { shard: ShardId, state: StateReader, epoch: u64, range: Option<HashRange> },
     /// Apply an entry. Indexes increase, with gaps for entries that replication uses itself.
     Committed { shard: ShardId, index: u64, data: Bytes },
     /// Committed entries may have been lost at this point of the log. `epoch` is random; the initial epoch is 0.
     EpochChanged { shard: ShardId, epoch: u64 },
     /// The term, the leader or `is_current` changed.
     StatusChanged { shard: ShardId },
+    /// [`crate::Replication::configuration`] changed.
+    ConfigurationChanged { shard: ShardId },
+    /// The hashes in `child_range` move to `child`, and no entry is applied until they have. Finish any checkpoint in
+    /// progress, then write one that includes the records that `child` needs. [`Event::StateLoaded`] completes it, and
+    /// follows for `child` too, unless the node has or had a replica of it.
+    SplitCommitted { shard: ShardId, child: ShardId, child_range: HashRange },
+    /// The replica no longer exists, and its keys are being deleted.
+    ReplicaRemoved { shard: ShardId },
+    /// [`crate::Replication::list_peers`] changed.
+    PeersChanged,
     /// The preceding events include every entry that was committed when the request was made.
     ReadIndexReached { shard: ShardId, request_id: u64 },
     /// The shard keeps the WAL from being released. Call [`crate::Replication::write_checkpoint`].
@@ -42,18 +55,25 @@ pub struct JobResult(pub(crate) Completion);
 pub(crate) enum Completion {
     WalAppended(WalPosition),
     WalReleased,
-    /// `next_key` is `None` when the state has no more keys.
+    /// `next_key` is `None` when the region has no more keys.
     GarbageDeleted {
         next_key: Option<Bytes>,
     },
-    Replica(ShardId, ReplicaCompletion),
+    /// Has the replicas that waited for their records.
+    RecordsWritten(Vec<NewReplica>),
+    Replica {
+        shard: ShardId,
+        replica_id: u64,
+        completion: Box<ReplicaCompletion>,
+    },
 }
 
 #[derive(Debug)]
 pub(crate) enum ReplicaCompletion {
     EntriesRead { reader: EntryReader, state_id: StateId, first_index: u64, entries: Vec<Bytes> },
-    CheckpointWritten(Checkpoint),
+    CheckpointWritten(ReplicaRecord),
+    SplitWritten { parent: ReplicaRecord, child: Option<NewReplica> },
     ChunkRead { node: NodeId, term: u64, chunk: SnapshotChunk },
     ChunkWritten { state_id: StateId },
-    SnapshotInstalled(Checkpoint),
+    SnapshotInstalled { record: ReplicaRecord, children: Vec<NewReplica> },
 }

@@ -1,4 +1,4 @@
-//! Deletes replaced and incomplete states, one bounded batch at a time, so that checkpoints run in between.
+//! Deletes the keys that belong to no replica, one bounded batch at a time, so that checkpoints run in between.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -8,31 +8,31 @@ use ruvo_storage::{Job, JobQueue, Store};
 
 use crate::JobResult;
 use crate::event::Completion;
-use crate::state::{StatePrefix, StateWriter};
+use crate::state::{StateRegion, StateWriter};
 
 #[derive(Default)]
 pub(crate) struct GarbageCollector {
-    /// One for each snapshot that was started. A restart finds them again in the store.
-    states: VecDeque<StatePrefix>,
-    /// Where the deletion of the first state continues.
+    /// From snapshots, splits and removals. A restart finds them again in the store.
+    regions: VecDeque<StateRegion>,
+    /// Where the deletion of the first region continues.
     next_key: Bytes,
     is_running: bool,
 }
 
 impl GarbageCollector {
-    /// Deletes `state` after the store writes that have already been issued.
-    pub fn add_state(&mut self, state: StatePrefix) {
-        self.states.push_back(state);
+    /// Deletes `region` after the store writes that have already been issued.
+    pub fn add_region(&mut self, region: StateRegion) {
+        self.regions.push_back(region);
     }
 
     pub fn start_batch(&mut self, store: &Arc<dyn Store>, max_bytes: u64) -> Option<Job<JobResult>> {
-        let &prefix = self.states.front().filter(|_| !self.is_running)?;
+        let &region = self.regions.front().filter(|_| !self.is_running)?;
         self.is_running = true;
         let (store, start_key) = (Arc::clone(store), self.next_key.clone());
         Some(Job::new(JobQueue::StoreWrite, move || {
-            let page = prefix.read_page(&*store, &start_key, max_bytes)?;
+            let page = region.read_keys(&*store, &start_key, max_bytes)?;
             if !page.pairs.is_empty() {
-                let mut writer = StateWriter::new(prefix);
+                let mut writer = StateWriter::new(region);
                 page.pairs.iter().for_each(|pair| writer.delete(&pair.key));
                 store.commit(writer.batch)?;
             }
@@ -43,7 +43,7 @@ impl GarbageCollector {
     pub fn finish_batch(&mut self, next_key: Option<Bytes>) {
         self.is_running = false;
         if next_key.is_none() {
-            self.states.pop_front();
+            self.regions.pop_front();
         }
         self.next_key = next_key.unwrap_or_default();
     }

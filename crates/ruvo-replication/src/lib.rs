@@ -1,10 +1,11 @@
 //! All Raft replicas of one node, as a deterministic state machine without I/O.
 //!
 //! [`Replication`] orders opaque entries for each shard, writes them to one WAL, checkpoints and transfers opaque
-//! state, and keeps a replica with an old or empty disk from voting until that is safe. `docs/replication.md`
-//! describes the protocols and formats.
+//! state, moves and splits shards, and keeps a replica with an old or empty disk from voting until that is safe.
+//! `docs/replication.md` describes the protocols and formats.
 
 mod backup;
+mod configuration;
 mod context;
 mod error;
 mod event;
@@ -14,6 +15,7 @@ mod message;
 mod options;
 mod peers;
 mod position;
+mod record;
 mod replica;
 mod replication;
 mod startup;
@@ -23,10 +25,12 @@ mod wal_record;
 mod wal_writer;
 
 pub use backup::{BackupError, ShardBackup, restore_backup, verify_backup, write_backup};
-pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError};
+pub use configuration::{Configuration, MAX_VOTER_COUNT};
+pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};
 pub use event::{Event, JobResult};
 pub use options::{MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES, Options};
 pub use position::LogPosition;
+pub use record::CheckpointPosition;
 pub use replication::Replication;
-pub use state::{CheckpointBuilder, CheckpointPosition, StateReader, StateWriter};
+pub use state::{CheckpointBuilder, StateReader, StateWriter};
 pub use status::{Counters, RecoveryPlan, ReplicaCondition, ReplicaStatus};

@@ -1,14 +1,16 @@
 //! One replica's log: the WAL location of every entry, and the data of the latest ones.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
+use prost::Message;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState};
 use ruvo_storage::WalPosition;
 
-use crate::LogPosition;
-use crate::message::LogEntry;
+use crate::message::{Control, LogEntry};
+use crate::{Configuration, LogPosition};
 
 /// Counted for each entry, so that byte limits also bound the number of small entries.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
@@ -23,7 +25,6 @@ pub(crate) struct EntryLocation {
 
 struct Slot {
     term: u64,
-    epoch: u64,
     /// The size of this entry and all earlier ones.
     end_bytes: u64,
     /// `None` until the entry is durable.
@@ -36,12 +37,14 @@ pub(crate) struct Log {
     base: LogPosition,
     base_bytes: u64,
     slots: VecDeque<Slot>,
+    /// The epoch and the configuration of each entry that has a [`Control`], by index.
+    controls: BTreeMap<u64, (u64, Arc<Configuration>)>,
     /// The data of the last `cache.len()` entries.
     cache: VecDeque<Bytes>,
     /// The first index and the data of evicted entries, while one append message is built from them.
     pub fetched: Option<(u64, Vec<Bytes>)>,
     /// What raft-rs reads when it starts.
-    pub initial_state: (HardState, ConfState),
+    pub initial_state: HardState,
 }
 
 impl Log {
@@ -123,15 +126,26 @@ impl Log {
 
     /// Completes the entry at `index` from its `data`.
     pub fn build_entry(&self, index: u64, data: Bytes) -> LogEntry {
-        let slot = self.get_slot(index);
-        LogEntry { term: slot.term, epoch: slot.epoch, data }
+        let control = self.controls.get(&index).map(|(epoch, configuration)| {
+            Box::new(Control { epoch: *epoch, configuration: Configuration::clone(configuration) })
+        });
+        LogEntry { term: self.get_slot(index).term, data, control }
+    }
+
+    /// Returns the last configuration in the entries after `excluded_index`, up to `last_index`.
+    pub fn find_configuration(&self, excluded_index: u64, last_index: u64) -> Option<&Arc<Configuration>> {
+        let (&index, (_, configuration)) = self.controls.range(..=last_index).next_back()?;
+        (index > excluded_index).then_some(configuration)
     }
 
     /// Appends `entry`, and returns its size.
     pub fn push(&mut self, entry: LogEntry, location: Option<EntryLocation>) -> u64 {
         let entry_bytes = entry.size_bytes();
         let end_bytes = self.get_end_bytes(self.last_index()) + entry_bytes;
-        self.slots.push_back(Slot { term: entry.term, epoch: entry.epoch, end_bytes, location });
+        self.slots.push_back(Slot { term: entry.term, end_bytes, location });
+        if let Some(control) = entry.control {
+            self.controls.insert(self.last_index(), (control.epoch, Arc::new(control.configuration)));
+        }
         self.cache.push_back(entry.data);
         entry_bytes
     }
@@ -139,6 +153,9 @@ impl Log {
     /// Removes the entries after `index`.
     pub fn truncate_after(&mut self, index: u64) {
         let removed_count = (self.last_index() - index) as usize;
+        while self.controls.last_key_value().is_some_and(|(&last_index, _)| last_index > index) {
+            self.controls.pop_last();
+        }
         self.slots.truncate(self.slots.len() - removed_count);
         self.cache.truncate(self.cache.len().saturating_sub(removed_count));
     }
@@ -152,6 +169,7 @@ impl Log {
         let removed_count = (index - self.base.index) as usize;
         (self.base, self.base_bytes) = (self.get_position(index), self.get_end_bytes(index));
         self.slots.drain(..removed_count);
+        self.controls.retain(|&control_index, _| control_index > index);
         if self.slots.capacity() > 4 * self.slots.len() + 256 {
             self.slots.shrink_to(2 * self.slots.len());
         }
@@ -180,7 +198,7 @@ impl Log {
 
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.initial_state.0.clone(), self.initial_state.1.clone()))
+        Ok(RaftState::new(self.initial_state.clone(), ConfState::default()))
     }
 
     fn entries(
@@ -228,12 +246,13 @@ impl LogEntry {
     }
 
     pub fn from_raft_entry(entry: Entry) -> Self {
-        let epoch = entry.context.first_chunk().copied().map_or(0, u64::from_le_bytes);
-        Self { term: entry.term, data: entry.data, epoch }
+        let decode_control = || Box::new(Control::decode(&entry.context[..]).expect("into_raft_entry encoded it"));
+        let control = (!entry.context.is_empty()).then(decode_control);
+        Self { term: entry.term, data: entry.data, control }
     }
 
     pub fn into_raft_entry(self, index: u64) -> Entry {
-        let context = if self.epoch == 0 { Bytes::new() } else { Bytes::copy_from_slice(&self.epoch.to_le_bytes()) };
+        let context = self.control.map(|control| control.encode_to_vec().into()).unwrap_or_default();
         Entry { term: self.term, index, data: self.data, context, ..Entry::default() }
     }
 }

@@ -3,11 +3,10 @@
 use bytes::Bytes;
 use prost::{Message, Oneof};
 
-use crate::state::{Checkpoint, StatePage, StateWriter};
-use crate::{LogPosition, ReplicaCondition};
-
-/// Terms and indexes stay far from overflowing.
-const MAX_NUMBER: u64 = u64::MAX - (1 << 40);
+use crate::position::MAX_NUMBER;
+use crate::record::Checkpoint;
+use crate::state::{StatePage, StateWriter};
+use crate::{Configuration, LogPosition, ReplicaCondition};
 
 /// Everything that one node sends another at once. Without messages, it is only a sign of life.
 #[derive(Clone, PartialEq, Message)]
@@ -26,7 +25,7 @@ pub(crate) struct ShardMessage {
     #[prost(uint64, tag = "2")]
     pub term: u64,
     /// `None` if a later release added the kind of message.
-    #[prost(oneof = "Body", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19")]
+    #[prost(oneof = "Body", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24")]
     pub body: Option<Body>,
 }
 
@@ -64,14 +63,28 @@ pub(crate) enum Body {
     /// Has a random nonce.
     #[prost(fixed64, tag = "15")]
     RecoveryRequest(u64),
-    #[prost(message, tag = "16")]
-    RecoveryResponse(RecoveryResponse),
+    #[prost(message, boxed, tag = "16")]
+    RecoveryResponse(Box<RecoveryResponse>),
     #[prost(message, tag = "17")]
     SnapshotOffer(SnapshotOffer),
     #[prost(message, tag = "18")]
     SnapshotRequest(SnapshotRequest),
     #[prost(message, boxed, tag = "19")]
     SnapshotChunk(Box<SnapshotChunk>),
+    /// Answers a heartbeat for a shard that has no replica on the node.
+    #[prost(message, tag = "20")]
+    ReplicaMissing(()),
+    /// From the leader: create a replica, as a member of this committed configuration.
+    #[prost(message, boxed, tag = "21")]
+    Invitation(Box<Configuration>),
+    #[prost(message, tag = "22")]
+    ConfigurationRequest(()),
+    /// The newest configuration that the sender knows to be committed.
+    #[prost(message, boxed, tag = "23")]
+    CommittedConfiguration(Box<Configuration>),
+    /// From the child of a split, which has dropped the messages that came before it existed.
+    #[prost(message, tag = "24")]
+    ChildOpened(()),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -89,12 +102,21 @@ pub(crate) struct Append {
 pub(crate) struct LogEntry {
     #[prost(uint64, tag = "1")]
     pub term: u64,
-    /// The state machine's data. Empty in a leader's first entry and in an epoch entry.
+    /// The state machine's data. Empty in a leader's first entry and in an entry with `control`.
     #[prost(bytes = "bytes", tag = "2")]
     pub data: Bytes,
-    /// Not 0 in an entry that proposes an epoch for the generation of `term`.
-    #[prost(fixed64, tag = "3")]
+    #[prost(message, optional, boxed, tag = "3")]
+    pub control: Option<Box<Control>>,
+}
+
+/// The content of an entry that changes the configuration.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Control {
+    /// Not 0 if the entry also proposes an epoch for the generation of its term.
+    #[prost(fixed64, tag = "1")]
     pub epoch: u64,
+    #[prost(message, required, tag = "2")]
+    pub configuration: Configuration,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -157,7 +179,7 @@ pub(crate) struct ReadIndexResponse {
     pub index: u64,
 }
 
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct RecoveryResponse {
     #[prost(fixed64, tag = "1")]
     pub nonce: u64,
@@ -169,6 +191,11 @@ pub(crate) struct RecoveryResponse {
     /// The position that the responder's own recovery must still reach, once it knows it.
     #[prost(message, optional, tag = "4")]
     pub target: Option<LogPosition>,
+    #[prost(message, required, tag = "5")]
+    pub committed_configuration: Configuration,
+    /// The configuration with which the responder would campaign.
+    #[prost(message, required, tag = "6")]
+    pub active_configuration: Configuration,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -197,6 +224,8 @@ pub(crate) struct SnapshotChunk {
     pub checkpoint: Checkpoint,
     #[prost(message, required, tag = "3")]
     pub page: StatePage,
+    #[prost(message, required, tag = "4")]
+    pub configuration: Configuration,
 }
 
 impl Body {
@@ -208,20 +237,29 @@ impl Body {
         let require = |condition, reason| if condition { Ok(()) } else { Err(reason) };
         require(term <= MAX_NUMBER, "term is too large")?;
         // raft-rs takes term 0 for a local message.
-        require(term > 0 || matches!(self, Self::RecoveryRequest(_) | Self::RecoveryResponse(_)), "term is 0")?;
+        require(term > 0 || self.ignores_term(), "term is 0")?;
+        let require_valid =
+            |configuration: &Configuration| require(configuration.is_valid(), "a configuration is not valid");
         match self {
             Self::Append(Append { previous, entries, .. }) => {
                 let terms = [previous.term.max(1)].into_iter().chain(entries.iter().map(|entry| entry.term));
                 require(is_valid_position(*previous), "previous is not a valid position")?;
+                let mut controls = entries.iter().filter_map(|entry| entry.control.as_ref());
+                controls.try_for_each(|control| require_valid(&control.configuration))?;
                 require(terms.chain([term]).is_sorted(), "the terms of the entries are out of order")
             }
             Self::CommitNotification(position)
             | Self::AlreadyCommitted(position)
-            | Self::VoteRequest(VoteRequest { last_position: position, .. })
-            | Self::RecoveryResponse(RecoveryResponse { last_position: position, .. }) => {
+            | Self::VoteRequest(VoteRequest { last_position: position, .. }) => {
                 require(is_valid_position(*position), "the log position is not valid")
             }
+            Self::RecoveryResponse(response) => {
+                require(is_valid_position(response.last_position), "the log position is not valid")?;
+                require_valid(&response.committed_configuration)?;
+                require_valid(&response.active_configuration)
+            }
             Self::SnapshotChunk(chunk) => {
+                require_valid(&chunk.configuration)?;
                 require(is_valid_position(chunk.checkpoint.position), "the checkpoint position is not valid")?;
                 require(chunk.page.has_valid_keys(), "a key is too long")
             }
@@ -230,6 +268,18 @@ impl Body {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether the message means the same in any term. Its sender may be empty, and so still at term 0.
+    fn ignores_term(&self) -> bool {
+        matches!(
+            self,
+            Self::RecoveryRequest(_)
+                | Self::RecoveryResponse(_)
+                | Self::ConfigurationRequest(())
+                | Self::CommittedConfiguration(_)
+                | Self::ChildOpened(())
+        )
     }
 }
 

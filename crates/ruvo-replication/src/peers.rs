@@ -1,6 +1,6 @@
 //! The other nodes that share a shard with this one: their pending messages and their clocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use prost::Message;
@@ -12,6 +12,7 @@ use crate::{Event, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES};
 /// Messages are combined up to this size. A larger one travels alone.
 const MAX_COMBINED_BYTES: usize = MAX_PEER_MESSAGE_BYTES - MAX_ENTRY_BYTES;
 
+#[derive(Default)]
 pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// The peers that get a message in the next flush.
@@ -23,6 +24,8 @@ struct Peer {
     /// Emptied at least once a tick.
     messages: Vec<ShardMessage>,
     is_due: bool,
+    /// Whether it shares a shard with this node. Any other peer is forgotten once its messages are sent.
+    is_member: bool,
     /// When the last message arrived, and the peer's wall clock in it.
     last_contact: Option<(Instant, u64)>,
     /// When its connection closed, until that has been checked again.
@@ -30,17 +33,29 @@ struct Peer {
 }
 
 impl Peers {
-    pub fn new(nodes: impl Iterator<Item = NodeId>) -> Self {
-        Self { peers: nodes.map(|node| (node, Peer::default())).collect(), due_nodes: Vec::new() }
+    /// Replaces the nodes that share a shard with this one. Returns whether they have changed.
+    pub fn set_members(&mut self, members: &BTreeSet<NodeId>) -> bool {
+        if self.list_nodes().eq(members.iter().copied()) {
+            return false;
+        }
+        self.peers.retain(|node, peer| {
+            peer.is_member = false;
+            peer.is_due || members.contains(node)
+        });
+        members.iter().for_each(|&node| self.peers.entry(node).or_default().is_member = true);
+        true
     }
 
     /// Queues `message` for the next flush. A heartbeat response that confirms no read waits for other traffic or
     /// the next tick instead, so that idle nodes exchange one packet a tick.
     pub fn send_message(&mut self, node: NodeId, message: ShardMessage) {
-        if !matches!(&message.body, Some(Body::HeartbeatResponse(response)) if response.read_context.is_empty()) {
+        let can_wait =
+            matches!(&message.body, Some(Body::HeartbeatResponse(response)) if response.read_context.is_empty());
+        let peer = self.peers.entry(node).or_default();
+        peer.messages.push(message);
+        if !can_wait || !peer.is_member {
             self.mark_due(node);
         }
-        self.peers.entry(node).or_default().messages.push(message);
     }
 
     /// Makes the next flush send `node` a message, even an empty one.
@@ -51,10 +66,12 @@ impl Peers {
         }
     }
 
-    pub fn mark_all_due(&mut self) {
-        self.due_nodes.clear();
-        self.due_nodes.extend(self.peers.keys());
-        self.peers.values_mut().for_each(|peer| peer.is_due = true);
+    /// Makes the next flush send the messages that have waited. Two followers of one leader exchange none.
+    pub fn mark_waiting_messages_due(&mut self) {
+        for (&node, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_due && !peer.messages.is_empty()) {
+            peer.is_due = true;
+            self.due_nodes.push(node);
+        }
     }
 
     /// Encodes the messages of the peers that are due.
@@ -75,12 +92,16 @@ impl Peers {
                 combined.messages.push(message);
             }
             emit(Event::SendToPeer { node, message: combined.encode_to_vec().into() });
+            if !peer.is_member {
+                self.peers.remove(&node);
+            }
         }
     }
 
-    /// Records a message from `node`. Returns false if it is not a peer.
-    pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) -> bool {
-        self.peers.get_mut(&node).map(|peer| peer.last_contact = Some((now.instant, wall_time_ms))).is_some()
+    pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.last_contact = Some((now.instant, wall_time_ms));
+        }
     }
 
     pub fn record_disconnection(&mut self, node: NodeId, now: Now) {
@@ -106,6 +127,6 @@ impl Peers {
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.peers.keys().copied()
+        self.peers.iter().filter(|(_, peer)| peer.is_member).map(|(&node, _)| node)
     }
 }

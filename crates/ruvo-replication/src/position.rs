@@ -9,6 +9,9 @@ const MAX_CLOCK_GENERATION: u64 = 0xF000_0000;
 /// No log reaches this index, and sums of indexes up to it do not overflow.
 const MAX_INDEX: u64 = 1 << 62;
 
+/// Terms, versions and the indexes in messages stay far from overflowing.
+pub(crate) const MAX_NUMBER: u64 = u64::MAX - (1 << 40);
+
 /// Identifies a log entry. The order is Raft's: the greater last position is the more up-to-date log.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message, serde::Serialize, serde::Deserialize)]
 pub struct LogPosition {
@@ -30,6 +33,11 @@ impl LogPosition {
 /// Returns the generation of `term`, which only a recovery that may have lost entries increases.
 pub(crate) fn extract_generation(term: u64) -> u64 {
     term >> GENERATION_SHIFT
+}
+
+/// Returns the first term of the generation of `term`.
+pub(crate) fn find_generation_start(term: u64) -> u64 {
+    extract_generation(term) << GENERATION_SHIFT
 }
 
 /// Returns the first term of a generation after that of `term`. The wall clock keeps it above generations that only

@@ -1,96 +1,99 @@
 //! Bootstrap, and the reconstruction of each replica from its checkpoint and the WAL.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ruvo_protocol::{ClusterId, NodeId, ShardId};
+use ruvo_protocol::{ClusterId, HashRange, NodeId, ShardId};
 use ruvo_storage::{DiskCondition, Storage, StorageError, WalPosition, WriteBatch};
 
 use crate::log::Log;
 use crate::message::LogEntry;
-use crate::state::{self, Checkpoint, StateId, StatePrefix};
+use crate::record::{self, Checkpoint, ReplicaRecord};
+use crate::state::{StateId, StateRegion};
 use crate::wal_record::{EntryCursor, RecordHeader, ReplicaUpdate};
-use crate::{LogPosition, OpenError, ReplicaCondition};
+use crate::{Configuration, LogPosition, OpenError, ReplicaCondition};
 
 /// After the empty position, so that an empty disk is distinguishable from a shard that has no entries yet.
 const BOOTSTRAP_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
 
+/// What a node finds on its disk.
+pub(crate) struct StoredNode {
+    pub replicas: BTreeMap<ShardId, StoredReplica>,
+    /// The configuration that removed each former replica.
+    pub tombstones: BTreeMap<ShardId, Configuration>,
+    /// The keys of interrupted snapshots and deletions.
+    pub garbage: Vec<StateRegion>,
+    pub last_state_id: StateId,
+}
+
 /// The durable state of one replica.
 pub(crate) struct StoredReplica {
-    pub checkpoint: Checkpoint,
-    /// Contains `checkpoint.position`.
+    pub record: ReplicaRecord,
+    /// Contains the position of the record's checkpoint.
     pub log: Log,
     /// Its `previous` is the end of the log, and it has no entries.
     pub hard_state: ReplicaUpdate,
-    /// The record with `hard_state`.
-    pub record: WalPosition,
-    /// The states in the store, including those of interrupted snapshots and deletions.
-    pub state_ids: Vec<StateId>,
-}
-
-/// Indexes `groups` by shard.
-pub(crate) fn validate_groups(
-    node_id: NodeId,
-    groups: impl IntoIterator<Item = (ShardId, Vec<NodeId>)>,
-) -> Result<BTreeMap<ShardId, Vec<NodeId>>, OpenError> {
-    let mut validated_groups = BTreeMap::new();
-    for (shard, members) in groups {
-        let distinct_members = BTreeSet::from_iter(&members);
-        let is_valid = distinct_members.len() == members.len() && distinct_members.contains(&node_id);
-        if !is_valid || validated_groups.insert(shard, members).is_some() {
-            return Err(OpenError::InvalidGroup { shard, node_id });
-        }
-    }
-    Ok(validated_groups)
+    /// The WAL record with `hard_state`, or `None` if the replica is new.
+    pub hard_state_record: Option<WalPosition>,
 }
 
 /// Assigns an empty disk to `cluster_id`, and refuses another cluster's disk, whose log could win an election.
 pub(crate) fn claim_disk(storage: &Storage, cluster_id: ClusterId) -> Result<(), OpenError> {
-    match state::claim_store(&*storage.store, cluster_id)? {
+    match record::claim_store(&*storage.store, cluster_id)? {
         disk_cluster_id if disk_cluster_id == cluster_id => Ok(()),
         disk_cluster_id => Err(OpenError::WrongCluster { disk_cluster_id, cluster_id }),
     }
 }
 
-/// Creates an intact replica with an empty state for each of `shards`.
+/// Creates an intact replica with an empty state for each of `groups`.
 pub(crate) fn bootstrap_replicas(
     storage: &Storage,
     cluster_id: ClusterId,
-    shards: impl Iterator<Item = ShardId>,
+    node_id: NodeId,
+    groups: impl IntoIterator<Item = (ShardId, Configuration)>,
 ) -> Result<(), OpenError> {
+    let mut batch = WriteBatch::new();
+    let mut header = RecordHeader::default();
+    for (state_id, (shard, configuration)) in (0..).zip(groups) {
+        let is_duplicate = header.updates.iter().any(|update| update.shard == shard.0);
+        if is_duplicate || !configuration.is_valid() || !configuration.has_voter(node_id) {
+            return Err(OpenError::InvalidGroup { shard, node_id });
+        }
+        let checkpoint = Checkpoint { state_id, position: BOOTSTRAP_POSITION, ..Checkpoint::default() };
+        let mut replica = StoredReplica::new(shard, ReplicaRecord::new(0, checkpoint, configuration));
+        replica.record.write(shard, &mut batch);
+        replica.hard_state.set_condition(ReplicaCondition::Intact);
+        header.updates.push(replica.hard_state);
+    }
     if storage.condition() != DiskCondition::Empty {
         return Err(OpenError::AlreadyBootstrapped);
     }
     claim_disk(storage, cluster_id)?;
-    let mut batch = WriteBatch::new();
-    let mut header = RecordHeader::default();
-    for shard in shards {
-        Checkpoint { position: BOOTSTRAP_POSITION, ..Checkpoint::default() }.write(shard, &mut batch);
-        header.updates.push(ReplicaUpdate {
-            shard: shard.0,
-            term: BOOTSTRAP_POSITION.term,
-            previous: BOOTSTRAP_POSITION,
-            ..ReplicaUpdate::default()
-        });
-    }
     storage.store.commit(batch)?;
     storage.wal.append(&[header.encode_header()])?;
     Ok(storage.activate()?)
 }
 
-/// Reads the replicas of `shards`, durably marks them with the disk's condition, and activates the disk.
-pub(crate) fn load_replicas(
-    storage: &Storage,
-    shards: impl Iterator<Item = ShardId>,
-) -> Result<BTreeMap<ShardId, StoredReplica>, StorageError> {
-    let mut replicas = BTreeMap::new();
-    for shard in shards {
-        replicas.insert(shard, StoredReplica::read_checkpoint(storage, shard)?);
+/// Reads the replicas, durably marks them with the disk's condition, and activates the disk.
+pub(crate) fn load_node(storage: &Storage) -> Result<StoredNode, StorageError> {
+    let (mut replicas, mut tombstones) = (BTreeMap::new(), BTreeMap::new());
+    for (shard, record) in ReplicaRecord::read_all(&*storage.store)? {
+        if record.is_tombstone() {
+            tombstones.insert(shard, record.configuration);
+        } else {
+            replicas.insert(shard, StoredReplica::new(shard, record));
+        }
     }
+    let regions = Vec::from_iter(replicas.values().map(|replica| replica.record.region()));
+    let state_ids = StateRegion::list_state_ids(&*storage.store)?;
+    let garbage = state_ids.iter().flat_map(|&state_id| list_unowned_regions(state_id, &regions)).collect();
+    let last_state_id = regions.iter().map(|region| region.state_id).chain(state_ids).max().unwrap_or(0);
+
     storage.wal.replay(WalPosition::default(), |position, payload| {
         let (header, mut cursor) = RecordHeader::decode_record(position, &payload)?;
         for update in header.updates {
-            match replicas.get_mut(&ShardId(update.shard)) {
+            let replica = replicas.get_mut(&ShardId(update.shard));
+            match replica.filter(|replica| replica.record.replica_id == update.replica_id) {
                 Some(replica) => replica.replay_update(update, &payload, &mut cursor),
                 None => update.entries.iter().for_each(|entry| _ = cursor.locate_next(entry)),
             }
@@ -109,30 +112,48 @@ pub(crate) fn load_replicas(
     }
     let header = RecordHeader { updates: replicas.values().map(|replica| replica.hard_state.clone()).collect() };
     let record = storage.wal.append(&[header.encode_header()])?;
-    replicas.values_mut().for_each(|replica| replica.record = record);
+    replicas.values_mut().for_each(|replica| replica.hard_state_record = Some(record));
     storage.activate()?;
-    Ok(replicas)
+    Ok(StoredNode { replicas, tombstones, garbage, last_state_id })
+}
+
+/// Returns the parts of a state that are in none of `owned_regions`.
+fn list_unowned_regions(state_id: StateId, owned_regions: &[StateRegion]) -> Vec<StateRegion> {
+    let owned_regions = owned_regions.iter().filter(|region| region.state_id == state_id);
+    let mut owned_ranges = Vec::from_iter(owned_regions.map(|region| region.range));
+    owned_ranges.sort_unstable();
+    let mut ranges = Vec::new();
+    let mut next_hash = Some(0);
+    for owned in owned_ranges {
+        ranges.extend(
+            next_hash.filter(|&first| first < owned.first).map(|first| HashRange { first, last: owned.first - 1 }),
+        );
+        next_hash = owned.last.checked_add(1);
+    }
+    ranges.extend(next_hash.map(|first| HashRange { first, last: u64::MAX }));
+    ranges.into_iter().map(|range| StateRegion { state_id, range }).collect()
 }
 
 impl StoredReplica {
-    fn read_checkpoint(storage: &Storage, shard: ShardId) -> Result<Self, StorageError> {
-        let checkpoint = Checkpoint::read(&*storage.store, shard)?.unwrap_or_default();
-        Ok(Self {
-            checkpoint,
-            log: Log::new(checkpoint.position),
-            // Only the WAL can show that the replica has lost nothing.
-            hard_state: ReplicaUpdate {
-                shard: shard.0,
-                condition: ReplicaCondition::Lost.into(),
-                ..ReplicaUpdate::default()
-            },
-            record: WalPosition::default(),
-            state_ids: StatePrefix::list_state_ids(&*storage.store, shard)?,
-        })
+    /// Returns the replica of `record` as it is without any WAL update.
+    pub fn new(shard: ShardId, record: ReplicaRecord) -> Self {
+        let Checkpoint { state_id, position, .. } = record.checkpoint;
+        let hard_state = ReplicaUpdate {
+            shard: shard.0,
+            replica_id: record.replica_id,
+            state_id,
+            term: position.term,
+            commit_index: position.index,
+            condition: record.initial_condition,
+            previous: position,
+            ..ReplicaUpdate::default()
+        };
+        Self { record, log: Log::new(position), hard_state, hard_state_record: None }
     }
 
     fn replay_update(&mut self, mut update: ReplicaUpdate, payload: &Bytes, cursor: &mut EntryCursor) {
-        if update.state_id == self.hard_state.state_id && self.log.contains(update.previous) {
+        let is_first_update = self.hard_state_record.replace(cursor.record).is_none();
+        if !is_first_update && update.state_id == self.hard_state.state_id && self.log.contains(update.previous) {
             self.log.truncate_after(update.previous.index);
         } else {
             self.log = Log::new(update.previous);
@@ -140,7 +161,7 @@ impl StoredReplica {
         for entry in update.entries.drain(..) {
             let location = cursor.locate_next(&entry);
             let data = payload.slice(location.offset as usize..(location.offset + location.length) as usize);
-            self.log.push(LogEntry { term: entry.term, epoch: entry.epoch, data }, Some(location));
+            self.log.push(LogEntry { term: entry.term, data, control: entry.control }, Some(location));
         }
         self.log.evict_through(update.commit_index, 0);
         self.hard_state = update;
@@ -149,7 +170,7 @@ impl StoredReplica {
     /// The checkpoint is ahead of the WAL after a snapshot, and when an entry was committed by the other replicas and
     /// applied before it was durable here.
     fn reconcile_with_checkpoint(&mut self, disk_condition: DiskCondition) -> Result<(), StorageError> {
-        let Self { checkpoint, log, hard_state, .. } = self;
+        let Self { record: ReplicaRecord { checkpoint, .. }, log, hard_state, .. } = self;
         let is_same_state = hard_state.state_id == checkpoint.state_id;
         let has_hole = is_same_state && log.base().index > checkpoint.position.index;
         if has_hole && disk_condition != DiskCondition::Current {

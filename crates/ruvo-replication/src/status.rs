@@ -26,7 +26,7 @@ pub struct ReplicaStatus {
     pub leader: Option<NodeId>,
     /// Whether this replica is the leader.
     pub is_leader: bool,
-    /// Whether it is an intact voter that has applied the latest epoch, and everything that was committed before it
+    /// Whether it is an intact member that has applied the latest epoch, and everything that was committed before it
     /// opened or began to receive a snapshot.
     pub is_current: bool,
     /// Whether it still has everything that it acknowledged.

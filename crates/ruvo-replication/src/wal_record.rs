@@ -5,6 +5,7 @@ use prost::Message;
 use ruvo_storage::{StorageError, WalPosition};
 
 use crate::log::EntryLocation;
+use crate::message::Control;
 use crate::state::StateId;
 use crate::{LogPosition, ReplicaCondition};
 
@@ -21,7 +22,7 @@ pub(crate) struct ReplicaUpdate {
     #[prost(uint32, tag = "1")]
     pub shard: u32,
     /// The state that the log continues. Installing a snapshot invalidates the log without a WAL write.
-    #[prost(uint32, tag = "2")]
+    #[prost(uint64, tag = "2")]
     pub state_id: StateId,
     #[prost(uint64, tag = "3")]
     pub term: u64,
@@ -37,16 +38,32 @@ pub(crate) struct ReplicaUpdate {
     pub previous: LogPosition,
     #[prost(message, repeated, tag = "8")]
     pub entries: Vec<EntryHeader>,
+    /// The update is ignored unless the shard's record has this ID.
+    #[prost(uint64, tag = "9")]
+    pub replica_id: u64,
+    #[prost(message, optional, tag = "10")]
+    pub last_recovery: Option<CompletedRecovery>,
 }
 
+/// What a replica may have forgotten about its children, even though it is intact again.
 #[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct CompletedRecovery {
+    /// The replica may have applied the splits up to this position before the recovery.
+    #[prost(message, required, tag = "1")]
+    pub target: LogPosition,
+    /// The condition in which those children start.
+    #[prost(enumeration = "ReplicaCondition", tag = "2")]
+    pub condition: i32,
+}
+
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct EntryHeader {
     #[prost(uint64, tag = "1")]
     pub term: u64,
     #[prost(uint32, tag = "2")]
     pub length: u32,
-    #[prost(fixed64, tag = "3")]
-    pub epoch: u64,
+    #[prost(message, optional, boxed, tag = "3")]
+    pub control: Option<Box<Control>>,
 }
 
 impl RecordHeader {
@@ -59,6 +76,9 @@ impl RecordHeader {
             return Err(create_error(format!("the log of shard {} continues {:?}", update.shard, update.previous)));
         }
         let entries = header.updates.iter().flat_map(|update| &update.entries);
+        if !entries.clone().flat_map(|entry| &entry.control).all(|control| control.configuration.is_valid()) {
+            return Err(create_error("a configuration is not valid".into()));
+        }
         let expected_length: usize = entries.map(|entry| entry.length as usize).sum();
         if data.len() != expected_length {
             return Err(create_error(format!("{} bytes of entries, expected {expected_length}", data.len())));

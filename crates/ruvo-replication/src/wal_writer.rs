@@ -20,6 +20,7 @@ pub(crate) struct WalWriter {
     running_append: Option<RunningAppend>,
     /// The number of completed appends.
     durable_sequence: u64,
+    last_record: WalPosition,
     released_segment: u64,
     is_releasing: bool,
 }
@@ -38,6 +39,7 @@ impl WalWriter {
             dirty_bytes: 0,
             running_append: None,
             durable_sequence: 0,
+            last_record: WalPosition::default(),
             released_segment: 0,
             is_releasing: false,
         }
@@ -59,6 +61,18 @@ impl WalWriter {
     /// Includes `shard`, which must not be included yet, in the next append.
     pub fn add_dirty_shard(&mut self, shard: ShardId) {
         self.dirty_shards.push(shard);
+    }
+
+    pub fn remove_dirty_shard(&mut self, shard: ShardId) {
+        self.dirty_shards.retain(|&dirty_shard| dirty_shard != shard);
+        if self.dirty_shards.is_empty() {
+            self.dirty_bytes = 0;
+        }
+    }
+
+    /// The latest record, which is the only one that a node without replicas keeps.
+    pub fn last_record(&self) -> WalPosition {
+        self.last_record
     }
 
     pub fn add_dirty_bytes(&mut self, entry_bytes: u64) {
@@ -88,6 +102,7 @@ impl WalWriter {
     pub fn finish_append(&mut self, position: WalPosition) -> (Vec<ReplicaUpdate>, EntryCursor) {
         let append = self.running_append.take().expect("a job completes once");
         self.durable_sequence += 1;
+        self.last_record = position;
         (append.header.updates, EntryCursor::new(position, append.header_length))
     }
 

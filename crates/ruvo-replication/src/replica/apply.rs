@@ -1,5 +1,7 @@
 //! Hands committed entries to the node, and checkpoints the result.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use ruvo_protocol::NodeId;
 use ruvo_storage::JobQueue;
@@ -9,8 +11,9 @@ use crate::context::{Context, Output};
 use crate::event::ReplicaCompletion;
 use crate::message::LogEntry;
 use crate::position::extract_generation;
-use crate::state::{Checkpoint, StateId, StatePrefix};
-use crate::{CheckpointBuilder, Event, LogPosition, StateReader};
+use crate::record::{Checkpoint, ReplicaRecord};
+use crate::state::StateId;
+use crate::{CheckpointBuilder, Configuration, Event, LogPosition, StateReader};
 
 /// Who needs entries that were evicted. Each has at most one read running.
 #[derive(Clone, Copy, Debug)]
@@ -26,33 +29,50 @@ impl Replica {
         }
         let (index, durable_index) = (checkpoint.position.index, self.checkpoint.position.index);
         assert!(index >= durable_index, "checkpoint index {index} precedes the durable checkpoint at {durable_index}");
-        let (shard, reader) = (self.shard, self.create_state_reader(context));
-        context.run_replica_job(shard, JobQueue::StoreWrite, move |storage| {
+        if let Some(split) = self.pending_split.as_ref().filter(|split| split.position == checkpoint.position) {
+            return self.write_split(split, build, context);
+        }
+        let (shard, reader, record) = (self.shard, self.create_state_reader(context), self.build_record(checkpoint));
+        self.run_job(JobQueue::StoreWrite, context, move |storage| {
             let mut batch = reader.build_batch(build)?;
-            checkpoint.write(shard, &mut batch);
-            storage.store.commit(batch).map(|()| ReplicaCompletion::CheckpointWritten(checkpoint))
+            record.write(shard, &mut batch);
+            storage.store.commit(batch).map(|()| ReplicaCompletion::CheckpointWritten(record))
         });
     }
 
-    pub(super) fn handle_written_checkpoint(&mut self, checkpoint: Checkpoint, context: &mut Context) {
-        (self.checkpoint, self.is_checkpoint_requested) = (checkpoint, false);
+    /// Returns the record for a `checkpoint` of the current state.
+    pub(super) fn build_record(&self, checkpoint: Checkpoint) -> ReplicaRecord {
+        let configuration = Configuration::clone(self.find_configuration(checkpoint.position.index));
+        let key_range = Some(self.key_range.into());
+        let mut record = ReplicaRecord { key_range, ..ReplicaRecord::new(self.replica_id, checkpoint, configuration) };
+        record.set_initial_condition(self.find_initial_condition());
+        record
+    }
+
+    pub(super) fn handle_written_checkpoint(&mut self, record: ReplicaRecord, context: &mut Context) {
+        self.membership.checkpointed = Arc::clone(self.find_configuration(record.checkpoint.position.index));
+        (self.checkpoint, self.is_checkpoint_requested) = (record.checkpoint, false);
         context.emit(Event::CheckpointCompleted { shard: self.shard });
     }
 
-    /// Makes the node replace its state with the durable `checkpoint`.
-    pub(super) fn load_state(&mut self, checkpoint: Checkpoint, context: &mut Context) {
+    /// Makes the node replace its state with that of the durable `record`.
+    pub(super) fn load_state(&mut self, record: ReplicaRecord, context: &mut Context) {
+        let (checkpoint, range) = (record.checkpoint, record.configuration.range());
         (self.applied, self.checkpoint, self.is_checkpoint_requested) = (checkpoint, checkpoint, false);
+        self.key_range = record.region().range;
+        self.membership.checkpointed = Arc::new(record.configuration);
+        self.update_active_configuration(context);
         self.replayed_entries.clear();
         self.reads.verify_state();
         let state = self.create_state_reader(context);
-        let event = Event::StateLoaded { shard: self.shard, state, epoch: checkpoint.epoch };
+        let event = Event::StateLoaded { shard: self.shard, state, epoch: checkpoint.epoch, range };
         context.outputs.push_back(Output::Applied(self.shard, checkpoint, Some(event)));
     }
 
     /// Applies committed entries, whether or not they are durable here. Returns false if the budget ran out first.
     pub(super) fn apply_committed_entries(&mut self, context: &mut Context) -> bool {
         let is_paused = self.is_apply_paused || self.snapshot_receiver.is_installing();
-        while self.applied.position.index < self.commit_index() && !is_paused {
+        while self.applied.position.index < self.commit_index() && !is_paused && !self.is_splitting() {
             if context.budgets.apply_bytes == 0 {
                 return false;
             }
@@ -79,7 +99,7 @@ impl Replica {
         let locations: Vec<_> = (first_index..=last_index)
             .map(|index| log.get_location(index).expect("an evicted entry is durable"))
             .collect();
-        context.run_replica_job(self.shard, JobQueue::StoreRead, move |storage| {
+        self.run_job(JobQueue::StoreRead, context, move |storage| {
             // The result is shorter if records were released in the meantime.
             let entries = locations.iter().map_while(|location| {
                 storage.wal.read(location.record, location.offset as usize, location.length as usize).transpose()
@@ -116,19 +136,20 @@ impl Replica {
     fn apply_entry(&mut self, index: u64, entry: LogEntry, context: &mut Context) {
         let (shard, generation) = (self.shard, extract_generation(entry.term));
         self.applied.position = LogPosition { term: entry.term, index };
-        // Several leaders of one generation may propose an epoch. The first one counts.
-        let event = if entry.epoch != 0 && generation > self.applied.generation {
-            tracing::warn!(%shard, index, entry.epoch, "a new epoch starts: committed entries may have been lost");
-            (self.applied.epoch, self.applied.generation) = (entry.epoch, generation);
-            Some(Event::EpochChanged { shard, epoch: entry.epoch })
-        } else {
-            (!entry.data.is_empty()).then_some(Event::Committed { shard, index, data: entry.data })
+        let event = match entry.control {
+            // Several leaders of one generation may propose an epoch. The first one counts.
+            Some(control) if control.epoch != 0 && generation > self.applied.generation => {
+                tracing::warn!(%shard, index, control.epoch, "a new epoch starts: committed entries may have been lost");
+                (self.applied.epoch, self.applied.generation) = (control.epoch, generation);
+                Some(Event::EpochChanged { shard, epoch: control.epoch })
+            }
+            Some(control) => self.begin_split(&control.configuration),
+            None => (!entry.data.is_empty()).then_some(Event::Committed { shard, index, data: entry.data }),
         };
         context.outputs.push_back(Output::Applied(shard, self.applied, event));
     }
 
-    fn create_state_reader(&self, context: &Context) -> StateReader {
-        let prefix = StatePrefix { shard: self.shard, state_id: self.checkpoint.state_id };
-        StateReader::new(context.storage.store.clone(), prefix)
+    pub(super) fn create_state_reader(&self, context: &Context) -> StateReader {
+        StateReader::new(context.storage.store.clone(), self.region())
     }
 }

@@ -10,7 +10,7 @@ use ruvo_protocol::NodeId;
 use super::Replica;
 use super::raft_adapter::build_raft_message;
 use crate::context::Context;
-use crate::message::{VoteRequest, VoteResponse};
+use crate::message::{Body, VoteRequest, VoteResponse};
 
 /// For this long after it hears from its leader, a follower ignores candidates. A leader that has not heard from a
 /// quorum for this long steps down.
@@ -53,6 +53,11 @@ impl Replica {
         if self.raft.election_elapsed >= timeout_ticks {
             self.forget_leader(context);
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+            if !self.can_campaign() && self.raft.election_elapsed >= LEASE_TICKS {
+                // A vote request would tell it whether it has been removed.
+                self.raft.election_elapsed = 0;
+                self.list_other_members().for_each(|node| self.send_now(node, Body::ConfigurationRequest(()), context));
+            }
         }
     }
 
@@ -63,7 +68,7 @@ impl Replica {
     }
 
     /// Campaigns without a timeout if this is the most preferred replica other than `excluded_node`.
-    pub(super) fn campaign_if_first_candidate(&mut self, excluded_node: Option<NodeId>, context: &mut Context) {
+    pub fn campaign_if_first_candidate(&mut self, excluded_node: Option<NodeId>, context: &mut Context) {
         if self.find_rank(excluded_node) == 0 {
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
@@ -74,14 +79,29 @@ impl Replica {
     }
 
     pub(super) fn campaign(&mut self, campaign_type: &'static [u8], context: &mut Context) {
-        if self.recovery.is_intact()
-            && !self.is_leader()
-            && !self.snapshot_receiver.is_installing()
-            && !context.is_shutting_down
+        if !self.can_campaign()
+            || self.is_leader()
+            || self.snapshot_receiver.is_installing()
+            || context.is_shutting_down
         {
-            self.election_timer.is_leader_missing = true;
-            self.raft.election_elapsed = 0;
+            return;
+        }
+        self.election_timer.is_leader_missing = true;
+        self.raft.election_elapsed = 0;
+        if self.is_only_voter() {
+            // raft-rs would win at once, and send entries to learners in a term that a crash can forget.
+            self.raft.become_candidate();
+        } else {
             self.raft.campaign(campaign_type);
+        }
+        self.collect_raft_output(context);
+    }
+
+    /// Makes the only voter the leader, once its term is durable.
+    pub(super) fn finish_uncontested_election(&mut self, context: &mut Context) {
+        if self.raft.state == StateRole::Candidate && self.is_only_voter() && self.is_durable(context) {
+            self.raft.become_leader();
+            self.raft.bcast_append();
             self.collect_raft_output(context);
         }
     }
@@ -130,7 +150,22 @@ impl Replica {
     }
 
     pub(super) fn is_preferred_to_self(&self, node: NodeId) -> bool {
-        self.members[..self.find_rank(None)].contains(&node)
+        self.list_preferred_voters().any(|voter| voter == node)
+    }
+
+    /// A replica that skipped its shard's split is intact and empty. Only a forced recovery may start from nothing.
+    fn can_campaign(&self) -> bool {
+        self.recovery.is_intact()
+            && self.membership.active.has_voter(self.node_id())
+            && (!self.is_empty() || self.recovery.has_accepted_empty_log())
+    }
+
+    pub(super) fn is_only_voter(&self) -> bool {
+        self.membership.active.is_quorum(|node| node == self.node_id())
+    }
+
+    fn list_preferred_voters(&self) -> impl Iterator<Item = NodeId> {
+        self.membership.active.list_voters().take_while(|&node| node != self.node_id())
     }
 
     /// Ends the leader's lease on this replica. Its next message renews it.
@@ -141,10 +176,6 @@ impl Replica {
 
     /// The number of replicas, other than `excluded_node`, that are preferred to this one.
     fn find_rank(&self, excluded_node: Option<NodeId>) -> usize {
-        self.members
-            .iter()
-            .take_while(|&&node| node != self.node_id())
-            .filter(|&&node| Some(node) != excluded_node)
-            .count()
+        self.list_preferred_voters().filter(|&node| Some(node) != excluded_node).count()
     }
 }

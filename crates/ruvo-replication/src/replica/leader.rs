@@ -12,7 +12,7 @@ use super::raft_adapter::{build_raft_message, to_raft_id};
 use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
 use super::{EntryReader, LEASE_TICKS, Replica};
 use crate::context::Context;
-use crate::message::{Append, AppendResponse, Body, HeartbeatResponse, LogEntry};
+use crate::message::{Append, AppendResponse, Body, Control, HeartbeatResponse, LogEntry};
 use crate::{LogPosition, ProposeError};
 
 /// How long a preferred replica must keep up before it gets the leadership back.
@@ -36,6 +36,8 @@ pub(super) struct Leadership {
     isolated_ticks: usize,
     /// The consecutive ticks in which this node's WAL was overloaded.
     overloaded_ticks: u32,
+    /// The consecutive ticks with a joint configuration.
+    joint_ticks: u32,
 }
 
 /// What a leader knows about a follower, beyond the progress that raft-rs tracks.
@@ -70,7 +72,7 @@ impl Replica {
         {
             return Err(ProposeError::Overloaded);
         }
-        self.append_entry(LogEntry { data, ..LogEntry::default() });
+        self.append_entry(LogEntry { data, ..LogEntry::default() }, context);
         self.collect_raft_output(context);
         Ok(())
     }
@@ -79,22 +81,27 @@ impl Replica {
     /// else to a stable one that is preferred.
     pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|_| self.raft.lead_transferee.is_none()) else { return };
-        let mut candidates = self.members.iter().filter_map(|&node| Some((node, leadership.followers.get(&node)?)));
+        let active = &self.membership.active;
+        let list_candidates = || active.list_voters().filter_map(|node| Some((node, leadership.followers.get(&node)?)));
         let successor = if context.is_shutting_down {
-            let candidates = candidates.filter(|(_, follower)| follower.can_lead && follower.is_responsive());
+            let candidates = list_candidates().filter(|(_, follower)| follower.can_lead && follower.is_responsive());
             candidates.min_by_key(|(_, follower)| follower.stable_ticks == 0)
         } else if leadership.overloaded_ticks >= STABLE_TICKS {
-            candidates.find(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
-        } else if self.has_rebuilding_follower() {
-            // A new leader would start the snapshot again.
+            list_candidates().find(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
+        } else if self.has_rebuilding_follower() || active.list_next_voters().next().is_some() {
+            // A new leader would start the snapshot again, or delay the change of voters.
             None
         } else {
-            candidates
+            list_candidates()
                 .find(|&(node, follower)| follower.stable_ticks >= STABLE_TICKS && self.is_preferred_to_self(node))
         };
         if let Some((node, _)) = successor {
-            self.step_raft(build_raft_message(MessageType::MsgTransferLeader, node, 0), context);
+            self.transfer_leadership(node, context);
         }
+    }
+
+    pub(super) fn transfer_leadership(&mut self, successor: NodeId, context: &mut Context) {
+        self.step_raft(build_raft_message(MessageType::MsgTransferLeader, successor, 0), context);
     }
 
     /// Creates or drops the leader's state after the term or the leader has changed.
@@ -105,12 +112,31 @@ impl Replica {
         }
         tracing::debug!(shard = %self.shard, term = self.raft.term, "this replica is the leader");
         context.counters.won_election_count += 1;
-        let create_follower = |node| (node, Follower { needs_commit_notification: true, ..Follower::default() });
-        let followers = self.list_other_members().map(create_follower).collect();
-        self.leadership = Some(Leadership { followers, ..Leadership::default() });
-        if !self.has_current_epoch() {
-            self.append_entry(LogEntry { epoch: context.random.random_range(1..=u64::MAX), ..LogEntry::default() });
+        self.leadership = Some(Leadership::default());
+        self.update_followers();
+        let epoch = if self.has_current_epoch() { 0 } else { context.random.random_range(1..=u64::MAX) };
+        self.append_recovery_entry(epoch, context);
+    }
+
+    /// Makes a leader track exactly the other members.
+    pub(super) fn update_followers(&mut self) {
+        let Some(mut leadership) = self.leadership.take() else { return };
+        leadership.followers.retain(|&node, _| self.has_member(node));
+        for node in self.list_other_members() {
+            let create_follower = || Follower { needs_commit_notification: true, ..Follower::default() };
+            leadership.followers.entry(node).or_insert_with(create_follower);
         }
+        self.leadership = Some(leadership);
+    }
+
+    /// Whether `node` is this leader, or a follower that is current and kept up in the last tick.
+    pub(super) fn is_healthy(&self, node: NodeId) -> bool {
+        let follower = self.leadership.as_ref().and_then(|leadership| leadership.followers.get(&node));
+        node == self.node_id() || follower.is_some_and(|follower| follower.stable_ticks > 0 && follower.is_responsive())
+    }
+
+    pub(super) fn count_joint_ticks(&self) -> u32 {
+        self.leadership.as_ref().map_or(0, |leadership| leadership.joint_ticks)
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
@@ -132,8 +158,10 @@ impl Replica {
             let followers = leadership.followers.iter_mut().filter(|(node, _)| Some(to_raft_id(**node)) == transferee);
             followers.for_each(|(_, follower)| (follower.stable_ticks, follower.can_lead) = (0, false));
         }
-        let heard_count = 1 + leadership.followers.values().filter(|follower| follower.silent_ticks <= 1).count();
-        let has_quorum = heard_count >= raft::majority(self.members.len());
+        let active = &self.membership.active;
+        leadership.joint_ticks = if active.is_joint() { leadership.joint_ticks.saturating_add(1) } else { 0 };
+        let has_quorum =
+            active.is_quorum(|node| leadership.followers.get(&node).is_none_or(|follower| follower.silent_ticks <= 1));
         leadership.isolated_ticks = if has_quorum { 0 } else { leadership.isolated_ticks + 1 };
         // raft-rs checks once per lease, so it takes up to two to notice. Devices wait on this node until then.
         if leadership.isolated_ticks >= LEASE_TICKS {
@@ -271,8 +299,14 @@ impl Replica {
         (self.log().base().index + 1..=self.log().last_evicted_index()).contains(&progress.next_idx)
     }
 
-    fn append_entry(&mut self, entry: LogEntry) {
+    pub(super) fn append_control_entry(&mut self, control: Control, context: &mut Context) {
+        self.append_entry(LogEntry { control: Some(Box::new(control)), ..LogEntry::default() }, context);
+    }
+
+    fn append_entry(&mut self, entry: LogEntry, context: &mut Context) {
         assert!(self.raft.append_entry(&mut [entry.into_raft_entry(0)]), "raft-rs has no limit on uncommitted entries");
+        // A configuration takes effect first, so that it is not sent to a member that it removes.
+        self.store_unstable_entries(context);
         self.raft.bcast_append();
     }
 }

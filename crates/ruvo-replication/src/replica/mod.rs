@@ -4,42 +4,48 @@ mod apply;
 mod election;
 mod follower;
 mod leader;
+mod membership;
 mod persistence;
 mod raft_adapter;
 mod read_index;
 mod recovery;
 mod snapshot_receiver;
 mod snapshot_sender;
+mod split;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::eraftpb::HardState;
 use raft::{Raft, StateRole};
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_storage::{JobQueue, Storage, StorageError, WriteBatch};
 
 pub(crate) use self::apply::EntryReader;
 use self::election::ElectionTimer;
 pub(crate) use self::election::LEASE_TICKS;
 use self::leader::Leadership;
+use self::membership::Membership;
 use self::persistence::Persistence;
 use self::raft_adapter::{create_raft, to_node_id};
 use self::read_index::ReadQueue;
 use self::recovery::Recovery;
 use self::snapshot_receiver::SnapshotReceiver;
-use crate::context::Context;
-use crate::event::ReplicaCompletion;
+use crate::configuration::Split;
+use crate::context::{Context, ShardClaim};
+use crate::event::{Completion, ReplicaCompletion};
 use crate::log::Log;
 use crate::message::{Body, ShardMessage};
 use crate::position::extract_generation;
+use crate::record::{Checkpoint, ReplicaRecord};
 use crate::startup::StoredReplica;
-use crate::state::Checkpoint;
+use crate::state::StateRegion;
 use crate::{Event, ReplicaCondition, ReplicaStatus};
 
 pub(crate) struct Replica {
     shard: ShardId,
-    /// In order of preference for leadership.
-    members: Vec<NodeId>,
+    pub replica_id: u64,
+    membership: Membership,
     raft: Raft<Log>,
     /// Whether the next flush visits this replica.
     pub is_touched: bool,
@@ -52,7 +58,10 @@ pub(crate) struct Replica {
     pub is_apply_paused: bool,
     /// The durable state.
     checkpoint: Checkpoint,
+    /// The hashes of the keys in that state that belong to this replica.
+    key_range: HashRange,
     is_checkpoint_requested: bool,
+    pending_split: Option<Split>,
     /// The data of the entries after `applied`, read from the WAL.
     replayed_entries: VecDeque<Bytes>,
     is_replay_read_running: bool,
@@ -74,21 +83,30 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn open(shard: ShardId, members: Vec<NodeId>, stored: StoredReplica, context: &mut Context) -> Self {
-        let StoredReplica { checkpoint, log, hard_state, record, state_ids } = stored;
+    pub fn open(shard: ShardId, stored: StoredReplica, context: &mut Context) -> Self {
+        let StoredReplica { record, log, hard_state, hard_state_record } = stored;
+        let checkpoint = record.checkpoint;
         let (term, vote, commit) = (hard_state.term, hard_state.vote, hard_state.commit_index);
         let mut replica = Self {
             shard,
-            persistence: Persistence::new(&hard_state, log.last_index(), record),
-            raft: create_raft(&members, log, HardState { term, vote, commit, ..HardState::default() }, context),
-            members,
+            persistence: Persistence::new(&hard_state, log.last_index(), hard_state_record),
+            raft: create_raft(
+                &record.configuration,
+                log,
+                HardState { term, vote, commit, ..HardState::default() },
+                context,
+            ),
+            replica_id: record.replica_id,
+            membership: Membership::new(record.configuration.clone()),
             is_touched: false,
 
             applied: checkpoint,
             polled: checkpoint,
             is_apply_paused: false,
             checkpoint,
+            key_range: record.region().range,
             is_checkpoint_requested: false,
+            pending_split: None,
             replayed_entries: VecDeque::new(),
             is_replay_read_running: false,
             replicated_index: 0,
@@ -97,19 +115,52 @@ impl Replica {
             leadership: None,
             needs_commit_notification: false,
             reads: ReadQueue::default(),
-            recovery: Recovery::new(hard_state.condition()),
-            snapshot_receiver: SnapshotReceiver::new(shard, checkpoint.state_id, state_ids, context),
+            recovery: Recovery::new(hard_state.condition(), hard_state.last_recovery),
+            snapshot_receiver: SnapshotReceiver::default(),
             observed_leader: (term, raft::INVALID_ID),
             reported_status: None,
         };
-        replica.load_state(checkpoint, context);
+        replica.load_state(record, context);
+        if hard_state_record.is_none() {
+            replica.schedule_write(context);
+        }
         replica.start_recovery_if_needed(context);
-        replica.campaign_if_first_candidate(None, context);
         replica
     }
 
-    pub fn has_member(&self, node: NodeId) -> bool {
-        self.members.contains(&node)
+    /// Starts the child of a split. A replica that opens later makes the first one repeat its vote request.
+    pub fn start_child(&mut self, starts_election: bool, context: &mut Context) {
+        if starts_election {
+            self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+        }
+        self.list_other_members().for_each(|node| self.send_now(node, Body::ChildOpened(()), context));
+    }
+
+    /// Returns whether the replica has been removed, and can be destroyed now. Otherwise a later tick tries again.
+    pub fn prepare_removal(&mut self) -> bool {
+        let Some(removal) = self.find_removal().cloned() else { return false };
+        !self.snapshot_receiver.is_installing() && self.apply_splits_before(&removal)
+    }
+
+    /// Replaces the record with a tombstone, and deletes the state. Call [`Self::prepare_removal`] first.
+    pub fn destroy(mut self, context: &mut Context) {
+        let removal = self.find_removal().expect("the replica has been removed").clone();
+        tracing::info!(shard = %self.shard, version = removal.version(), "destroying a removed replica");
+        let children = self.claim_skipped_children(&removal, context);
+        let mut batch = WriteBatch::new();
+        ReplicaRecord::new_tombstone(removal.clone()).write(self.shard, &mut batch);
+        // Deletions and WAL releases use the same queue, so they follow the tombstone.
+        context.commit_records(batch, children);
+        context.claims.insert(self.shard, ShardClaim::Removed(removal));
+        context.garbage.add_region(self.region());
+        context.wal_writer.remove_dirty_shard(self.shard);
+        context.budgets.cached_bytes -= self.accounted_cache_bytes;
+        self.cancel_incoming_snapshot(context);
+    }
+
+    /// Whether the replica has neither a state nor an entry.
+    pub fn is_empty(&self) -> bool {
+        self.log().last_index() == 0
     }
 
     pub fn entry_count(&self) -> usize {
@@ -132,27 +183,43 @@ impl Replica {
         }
     }
 
-    /// Handles a message that [`Body::validate`] accepted, from another member.
+    /// Handles a message that [`Body::validate`] accepted, from another node.
     pub fn handle_message(&mut self, from: NodeId, term: u64, body: Body, context: &mut Context) {
-        let is_current_term = term == self.raft.term;
+        let (is_current_term, is_member) = (term == self.raft.term, self.has_member(from));
         match body {
             Body::RecoveryRequest(nonce) => self.handle_recovery_request(from, nonce, context),
-            Body::RecoveryResponse(response) => self.handle_recovery_response(from, term, response, context),
+            Body::RecoveryResponse(response) => self.handle_recovery_response(from, term, *response, context),
+            Body::ConfigurationRequest(()) => self.send_configuration(from, context),
+            Body::Invitation(configuration) | Body::CommittedConfiguration(configuration) => {
+                self.observe_configuration(&configuration, context);
+            }
+            // The survey asks only the members that this replica knows of, and they may all have been replaced.
+            Body::Heartbeat(_) | Body::VoteRequest(_) if self.recovery.is_isolated() && !is_member => {
+                self.send_now(from, Body::ConfigurationRequest(()), context);
+            }
             _ if self.recovery.is_isolated() => {}
 
+            // A candidate is either a member that this replica has not heard of yet, or a removed one.
+            Body::VoteRequest(request) if !is_member && request.last_position < self.log().last_position() => {
+                self.send_configuration(from, context);
+            }
             Body::VoteRequest(request) => self.handle_vote_request(from, term, request, context),
-            Body::VoteResponse(response) => self.handle_vote_response(from, term, response, context),
-            Body::TermFence(()) => self.handle_term_fence(term, context),
             Body::Append(_) | Body::Heartbeat(_) if self.is_fenced(term) => {
                 self.send_when_durable(from, Body::TermFence(()), context);
             }
             Body::Append(append) => self.handle_append(from, term, append, context),
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, term, heartbeat, context),
+
+            _ if !is_member && self.leader() != Some(from) => {}
+            Body::VoteResponse(response) => self.handle_vote_response(from, term, response, context),
+            Body::TermFence(()) => self.handle_term_fence(term, context),
+            Body::ChildOpened(()) => self.handle_opened_child(context),
             Body::AppendResponse(response) => self.handle_append_response(from, term, response, context),
 
             // The remaining messages never change the term: a heartbeat does that.
             _ if !is_current_term => {}
             Body::HeartbeatResponse(response) => self.handle_heartbeat_response(from, response, context),
+            Body::ReplicaMissing(()) => self.handle_missing_replica(from, context),
             Body::AlreadyCommitted(position) => self.handle_already_committed(from, position, context),
             Body::ReadIndexRequest(batch_id) => self.handle_read_index_request(from, batch_id),
             Body::SnapshotRequest(request) => self.handle_snapshot_request(from, request, context),
@@ -170,7 +237,8 @@ impl Replica {
         self.send_recovery_requests(context);
         self.raft.ping();
         self.collect_raft_output(context);
-        if self.leader().is_none() && self.raft.state != StateRole::Candidate && node != self.members[0] {
+        let is_first_candidate = self.membership.active.list_voters().next() == Some(node);
+        if self.leader().is_none() && self.raft.state != StateRole::Candidate && !is_first_candidate {
             self.campaign_if_first_candidate(None, context);
         }
     }
@@ -188,10 +256,14 @@ impl Replica {
             ReplicaCompletion::EntriesRead { reader, state_id, first_index, entries } => {
                 self.handle_read_entries(reader, state_id, first_index, entries, context);
             }
-            ReplicaCompletion::CheckpointWritten(checkpoint) => self.handle_written_checkpoint(checkpoint, context),
+            ReplicaCompletion::CheckpointWritten(record) => self.handle_written_checkpoint(record, context),
+            ReplicaCompletion::SplitWritten { parent, child } => self.handle_written_split(parent, child, context),
             ReplicaCompletion::ChunkRead { node, term, chunk } => self.handle_read_chunk(node, term, chunk, context),
             ReplicaCompletion::ChunkWritten { state_id } => self.handle_written_chunk(state_id, context),
-            ReplicaCompletion::SnapshotInstalled(checkpoint) => self.handle_installed_snapshot(checkpoint, context),
+            ReplicaCompletion::SnapshotInstalled { record, children } => {
+                context.new_replicas.extend(children);
+                self.handle_installed_snapshot(record, context);
+            }
         }
     }
 
@@ -205,15 +277,20 @@ impl Replica {
         self.tick_reads(context);
         self.tick_snapshot_receiver(context);
         self.compact_log(context);
+        if self.find_removal().is_some() {
+            context.removable_shards.insert(self.shard);
+        }
     }
 
     /// Does the work that a round of inputs batches. Returns false if committed entries exceeded the apply budget.
     pub fn flush(&mut self, context: &mut Context) -> bool {
+        self.advance_membership(context);
         self.start_read_batch(context);
         self.serve_followers(context);
         let is_finished = self.apply_committed_entries(context);
         self.complete_reads(context);
         self.evict_entries(context);
+        self.report_configuration(context);
         let status = Some((self.raft.term, self.raft.leader_id, self.is_current()));
         if std::mem::replace(&mut self.reported_status, status) != status {
             context.emit(Event::StatusChanged { shard: self.shard });
@@ -241,8 +318,29 @@ impl Replica {
         to_node_id(self.raft.id)
     }
 
-    fn list_other_members(&self) -> impl Iterator<Item = NodeId> {
-        self.members.iter().copied().filter(|&node| node != self.node_id())
+    fn region(&self) -> StateRegion {
+        StateRegion { state_id: self.checkpoint.state_id, range: self.key_range }
+    }
+
+    fn handle_opened_child(&mut self, context: &mut Context) {
+        self.raft.ping();
+        self.collect_raft_output(context);
+        if self.raft.state == StateRole::PreCandidate {
+            self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+        }
+    }
+
+    /// Runs `function` on `queue`, and passes its result to [`Self::handle_completion`].
+    fn run_job(
+        &self,
+        queue: JobQueue,
+        context: &mut Context,
+        function: impl FnOnce(&Storage) -> Result<ReplicaCompletion, StorageError> + Send + 'static,
+    ) {
+        let (shard, replica_id) = (self.shard, self.replica_id);
+        context.run_storage_job(queue, move |storage| {
+            Ok(Completion::Replica { shard, replica_id, completion: Box::new(function(storage)?) })
+        });
     }
 
     /// Whether the epoch of the current term's generation has been applied.

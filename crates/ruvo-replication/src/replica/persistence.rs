@@ -8,8 +8,9 @@ use ruvo_storage::WalPosition;
 
 use super::Replica;
 use crate::context::Context;
+use crate::log::EntryLocation;
 use crate::message::{AppendResponse, Body, ShardMessage};
-use crate::wal_record::{EntryCursor, EntryHeader, ReplicaUpdate};
+use crate::wal_record::{EntryHeader, ReplicaUpdate};
 use crate::{Event, ReplicaCondition};
 
 /// The messages of one replica that wait for a stalled disk. Raft tolerates the loss of further ones.
@@ -31,8 +32,8 @@ pub(super) struct Persistence {
     held_messages: VecDeque<HeldMessage>,
     /// The condition that the replica would have after a crash.
     pub durable_condition: ReplicaCondition,
-    /// The latest record with the hard state.
-    hard_state_record: WalPosition,
+    /// The latest record with the hard state, once there is one.
+    hard_state_record: Option<WalPosition>,
     oldest_record: WalPosition,
 }
 
@@ -43,7 +44,7 @@ struct HeldMessage {
 }
 
 impl Persistence {
-    pub fn new(hard_state: &ReplicaUpdate, last_index: u64, hard_state_record: WalPosition) -> Self {
+    pub fn new(hard_state: &ReplicaUpdate, last_index: u64, hard_state_record: Option<WalPosition>) -> Self {
         Self {
             recorded_vote: (hard_state.term, hard_state.vote),
             written_index: last_index,
@@ -64,7 +65,7 @@ impl Replica {
         let previous = log.get_position(self.persistence.written_index);
         let entries = (previous.index + 1..=log.last_index()).map(|index| {
             let entry = log.get_cached_entry(index).expect("an unwritten entry is not evicted");
-            let header = EntryHeader { term: entry.term, length: entry.data.len() as u32, epoch: entry.epoch };
+            let header = EntryHeader { term: entry.term, length: entry.data.len() as u32, control: entry.control };
             parts.push(entry.data);
             header
         });
@@ -79,18 +80,25 @@ impl Replica {
             condition: self.recovery.condition.into(),
             previous,
             entries,
+            replica_id: self.replica_id,
+            last_recovery: self.recovery.last_completed,
         }
     }
 
-    /// Handles the completed append of `update`, whose entries are the next ones of `cursor`.
-    pub fn handle_durable_update(&mut self, update: &ReplicaUpdate, cursor: &mut EntryCursor, context: &mut Context) {
-        self.persistence.hard_state_record = cursor.record;
+    /// Handles the completed append of `update`, whose entries are at `locations` in `record`.
+    pub fn handle_durable_update(
+        &mut self,
+        update: &ReplicaUpdate,
+        record: WalPosition,
+        locations: Vec<EntryLocation>,
+        context: &mut Context,
+    ) {
+        self.persistence.hard_state_record = Some(record);
         self.persistence.durable_condition = update.condition();
         // A conflict or a snapshot may have replaced entries since the append started.
         let is_same_log = update.state_id == self.checkpoint.state_id;
         let mut durable_index = None;
-        for (index, entry) in (update.previous.index + 1..).zip(&update.entries) {
-            let location = cursor.locate_next(entry);
+        for ((index, entry), location) in (update.previous.index + 1..).zip(&update.entries).zip(locations) {
             context.counters.wal_entry_bytes += u64::from(entry.length);
             if is_same_log && index <= self.persistence.written_index {
                 self.raft.mut_store().set_location(index, location);
@@ -106,11 +114,17 @@ impl Replica {
         while let Some(held) = self.persistence.held_messages.pop_front_if(|held| held.sequence <= durable_sequence) {
             context.peers.send_message(held.to, held.message);
         }
+        self.finish_uncontested_election(context);
     }
 
     /// The first WAL record that a restart or a lagging follower needs.
     pub fn oldest_record(&self) -> WalPosition {
         self.persistence.oldest_record
+    }
+
+    /// The condition for a replica record. Once the WAL has the hard state, a restart that finds none has lost it.
+    pub(super) fn find_initial_condition(&self) -> ReplicaCondition {
+        self.persistence.hard_state_record.map_or(self.persistence.durable_condition, |_| ReplicaCondition::Lost)
     }
 
     pub(super) fn is_durable(&self, context: &Context) -> bool {
@@ -188,7 +202,7 @@ impl Replica {
             && is_entry_old(self.checkpoint.position.index + 1);
         // An idle replica, or one without a quorum, copies what it cannot checkpoint to the end of the WAL.
         let has_old_uncommitted_entry = is_entry_old(self.commit_index() + 1) && self.is_durable(context);
-        let needs_rewrite = has_old_uncommitted_entry || is_old(self.persistence.hard_state_record);
+        let needs_rewrite = has_old_uncommitted_entry || self.persistence.hard_state_record.is_some_and(is_old);
 
         self.raft.mut_store().compact_through(index);
         self.update_oldest_record();
@@ -221,13 +235,16 @@ impl Replica {
         let log = self.raft.store();
         match log.get_location(log.base().index + 1) {
             Some(location) => self.persistence.oldest_record = location.record,
-            None if log.entry_count() == 0 => self.persistence.oldest_record = self.persistence.hard_state_record,
+            None if log.entry_count() == 0 => {
+                self.persistence.oldest_record = self.persistence.hard_state_record.unwrap_or_default()
+            }
             // The first entry is not durable. If it replaces another one, a restart still needs that one.
             None => {}
         }
     }
 
-    fn schedule_write(&mut self, context: &mut Context) {
+    /// Writes the hard state, without holding any message.
+    pub(super) fn schedule_write(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.persistence.is_dirty, true) {
             context.wal_writer.add_dirty_shard(self.shard);
         }

@@ -5,15 +5,15 @@
 
 use std::mem;
 
-use raft::eraftpb::{ConfState, HardState, Message, MessageType};
-use raft::{Config, Raft};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, HardState, Message, MessageType};
+use raft::{Changer, Config, ProgressTracker, Raft};
 use ruvo_protocol::NodeId;
 
 use super::{LEASE_TICKS, Replica};
-use crate::LogPosition;
 use crate::context::Context;
 use crate::log::Log;
 use crate::message::{Append, AppendResponse, Body, Heartbeat, LogEntry, ShardMessage, VoteRequest, VoteResponse};
+use crate::{Configuration, LogPosition};
 
 /// The append messages that a leader sends a follower without a response.
 const MAX_INFLIGHT_MESSAGES: usize = 128;
@@ -27,7 +27,12 @@ pub(super) fn to_node_id(raft_id: u64) -> NodeId {
     NodeId((raft_id - 1) as u32)
 }
 
-pub(super) fn create_raft(members: &[NodeId], mut log: Log, hard_state: HardState, context: &Context) -> Raft<Log> {
+pub(super) fn create_raft(
+    configuration: &Configuration,
+    mut log: Log,
+    hard_state: HardState,
+    context: &Context,
+) -> Raft<Log> {
     let config = Config {
         id: to_raft_id(context.node_id),
         election_tick: LEASE_TICKS,
@@ -42,9 +47,39 @@ pub(super) fn create_raft(members: &[NodeId], mut log: Log, hard_state: HardStat
         batch_append: false,
         ..Config::default()
     };
-    let voters = members.iter().copied().map(to_raft_id).collect();
-    log.initial_state = (hard_state, ConfState { voters, ..ConfState::default() });
-    Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("the configuration is valid")
+    log.initial_state = hard_state;
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    let mut raft = Raft::new(&config, log, &logger).expect("the settings are valid");
+    set_raft_members(&mut raft, configuration);
+    raft
+}
+
+/// Replaces the members. raft-rs only applies changes, but a truncation or a recovery can lead to any configuration.
+pub(super) fn set_raft_members(raft: &mut Raft<Log>, configuration: &Configuration) {
+    let build_change =
+        |change_type, node| ConfChangeSingle { change_type, node_id: to_raft_id(node), ..ConfChangeSingle::default() };
+    let next_index = raft.raft_log.last_index() + 1;
+    let mut tracker = ProgressTracker::new(MAX_INFLIGHT_MESSAGES);
+    let voters = configuration.list_previous_voters().map(|node| build_change(ConfChangeType::AddNode, node));
+    let learners = configuration.list_learners().map(|node| build_change(ConfChangeType::AddLearnerNode, node));
+    for change in voters.chain(learners) {
+        let (members, changes) = Changer::new(&tracker).simple(&[change]).expect("one member is added");
+        tracker.apply_conf(members, changes, next_index);
+    }
+    if configuration.is_joint() {
+        let removals = configuration.list_previous_voters().map(|node| build_change(ConfChangeType::RemoveNode, node));
+        let additions = configuration.list_next_voters().map(|node| build_change(ConfChangeType::AddNode, node));
+        let joint = Changer::new(&tracker).enter_joint(false, &Vec::from_iter(removals.chain(additions)));
+        let (members, changes) = joint.expect("a joint configuration has next voters");
+        tracker.apply_conf(members, changes, next_index);
+    }
+    for (&raft_id, progress) in tracker.iter_mut() {
+        if let Some(previous_progress) = raft.mut_prs().get_mut(raft_id) {
+            mem::swap(progress, previous_progress);
+        }
+    }
+    *raft.mut_prs() = tracker;
+    raft.post_conf_change();
 }
 
 /// Returns a message from `from` for [`Replica::step_raft`].
@@ -79,7 +114,7 @@ impl Replica {
         self.confirm_leader_reads(context);
     }
 
-    fn store_unstable_entries(&mut self, context: &mut Context) {
+    pub(super) fn store_unstable_entries(&mut self, context: &mut Context) {
         let raft_log = &mut self.raft.raft_log;
         let Some(first_index) = raft_log.unstable.entries.first().map(|entry| entry.index) else { return };
         raft_log.store.truncate_after(first_index - 1);
@@ -88,6 +123,7 @@ impl Replica {
         let last_position = raft_log.store.last_position();
         raft_log.stable_entries(last_position.index, last_position.term);
         self.record_new_entries(first_index, entry_bytes, context);
+        self.update_active_configuration(context);
     }
 
     fn send_raft_message(&mut self, mut message: Message, context: &mut Context) {

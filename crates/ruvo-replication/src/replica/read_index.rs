@@ -133,8 +133,9 @@ impl Replica {
     }
 
     pub(super) fn complete_reads(&mut self, context: &mut Context) {
-        // Entries that were applied in an earlier epoch may not be the leader's.
-        if !self.has_current_epoch() {
+        // Entries that were applied in an earlier epoch may not be the leader's. During a split, the node's state
+        // still has the child's hashes, which other nodes may have changed.
+        if !self.has_current_epoch() || self.is_splitting() {
             return;
         }
         let (shard, applied_index) = (self.shard, self.applied.position.index);

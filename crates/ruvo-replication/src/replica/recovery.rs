@@ -1,6 +1,6 @@
 //! The return of a replica that may have forgotten votes and acknowledgements (P7).
 //!
-//! 1. It takes no part in Raft, and asks every other replica for its term and the end of its log.
+//! 1. It takes no part in Raft, and asks the voters for their terms, the ends of their logs and their configurations.
 //! 2. It moves to a term above all of theirs, the fence. Whatever it promised before the restart belongs to an earlier
 //!    term, so Raft itself discards those promises, including the leader's match index and messages in flight.
 //! 3. The best log is its target. It follows a leader, but does not campaign and votes for no log below the target.
@@ -9,7 +9,7 @@
 //! If a whole quorum may have forgotten an entry, the fence starts a new generation, whose leader starts a new epoch.
 //! `docs/replication.md` has the decision table and the safety argument.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 use ruvo_protocol::NodeId;
@@ -18,7 +18,8 @@ use super::Replica;
 use crate::context::Context;
 use crate::message::{Body, RecoveryResponse};
 use crate::position::start_generation;
-use crate::{ForceRecoveryError, LogPosition, RecoveryPlan, ReplicaCondition};
+use crate::wal_record::CompletedRecovery;
+use crate::{Configuration, ForceRecoveryError, LogPosition, RecoveryPlan, ReplicaCondition};
 
 /// After this long without a leader, the replica asks again: the disk that held its target may be gone.
 const SURVEY_INTERVAL_TICKS: u32 = 20;
@@ -31,26 +32,53 @@ pub(super) struct Recovery {
     /// The term that the last recovery adopted.
     fence_term: u64,
     leaderless_ticks: u32,
+    pub last_completed: Option<CompletedRecovery>,
 }
 
 /// One round of questions to the other replicas.
 struct Survey {
     nonce: u64,
+    /// The newest committed configuration. The survey starts again with a newer one, whose added voters may have
+    /// answered before they had the log.
+    configuration: Configuration,
     reports: BTreeMap<NodeId, Report>,
 }
 
 /// The state of one replica, at some time after the survey started.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Report {
     term: u64,
     condition: ReplicaCondition,
     last_position: LogPosition,
     target: Option<LogPosition>,
+    active_configuration: Configuration,
+}
+
+/// The part of a survey that counts.
+struct SurveyResult {
+    /// The committed configuration, and every later one in a report.
+    configurations: Vec<Configuration>,
+    /// The present and next voters of those configurations.
+    voters: BTreeSet<NodeId>,
+    /// From this replica and from those of `voters` that have answered.
+    reports: BTreeMap<NodeId, Report>,
 }
 
 impl Recovery {
-    pub fn new(condition: ReplicaCondition) -> Self {
-        Self { condition, target: None, survey: None, fence_term: 0, leaderless_ticks: 0 }
+    pub fn new(condition: ReplicaCondition, last_completed: Option<CompletedRecovery>) -> Self {
+        Self { condition, target: None, survey: None, fence_term: 0, leaderless_ticks: 0, last_completed }
+    }
+
+    /// Returns the condition of the child of the split at `position`. A replica that has recovered may have applied
+    /// that split before, and has then forgotten what its child promised.
+    pub fn find_inherited_condition(&self, position: LogPosition) -> ReplicaCondition {
+        let completed = self.last_completed.filter(|completed| position <= completed.target);
+        self.condition.max(completed.map_or(ReplicaCondition::Intact, |completed| completed.condition()))
+    }
+
+    /// Whether the last recovery was forced although every log was empty.
+    pub fn has_accepted_empty_log(&self) -> bool {
+        self.last_completed.is_some_and(|completed| completed.target == LogPosition::default())
     }
 
     pub fn is_intact(&self) -> bool {
@@ -74,29 +102,61 @@ impl Report {
     }
 }
 
+impl SurveyResult {
+    fn list_missing_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.iter().copied().filter(|node| !self.reports.contains_key(node))
+    }
+
+    /// Whether the nodes whose reports satisfy `is_included` are a quorum in each configuration.
+    fn list_quorums(&self, is_included: impl Fn(&Report) -> bool) -> impl Iterator<Item = bool> {
+        let configurations = self.configurations.iter();
+        configurations
+            .map(move |configuration| configuration.is_quorum(|node| self.reports.get(&node).is_some_and(&is_included)))
+    }
+
+    /// Returns the most up-to-date log of a replica that can campaign. No commit has counted any other.
+    fn find_best_log(&self) -> Option<(NodeId, LogPosition)> {
+        let committed = &self.configurations[0];
+        let candidates = self.reports.iter().filter(|&(&node, Report { active_configuration: active, .. })| {
+            if active.version() > committed.version() { active } else { committed }.has_voter(node)
+        });
+        candidates.map(|(&node, report)| (node, report.last_position)).max_by_key(|&(_, position)| position)
+    }
+}
+
 impl Replica {
     pub fn force_recovery(&mut self, dry_run: bool, context: &mut Context) -> Result<RecoveryPlan, ForceRecoveryError> {
         let shard = self.shard;
-        let reports = self.collect_reports().ok_or(ForceRecoveryError::NotWaiting { shard })?;
-        let quorum = raft::majority(self.members.len());
-        if reports.len() < quorum {
-            return Err(ForceRecoveryError::NoQuorum { shard, running_count: reports.len(), quorum });
-        }
-        let (source, last_position) = find_best_log(&reports);
-        let abandoned_nodes = self.list_other_members().filter(|node| !reports.contains_key(node)).collect();
+        let result = self.collect_reports().filter(|result| result.voters.contains(&self.node_id()));
+        let result = result.ok_or(ForceRecoveryError::NotWaiting { shard })?;
+        let has_quorums = result.list_quorums(|_| true).all(|is_quorum| is_quorum);
+        let (source, last_position) = result.find_best_log().filter(|_| has_quorums).ok_or({
+            let (running_count, quorum) = (result.reports.len(), raft::majority(result.voters.len()));
+            ForceRecoveryError::NoQuorum { shard, running_count, quorum: quorum.max(running_count + 1) }
+        })?;
+        let abandoned_nodes = result.list_missing_nodes().collect();
         if !dry_run {
             tracing::warn!(%shard, ?abandoned_nodes, "forcing a recovery");
-            self.adopt_fence(&reports, true, context);
+            self.adopt_fence(&result, last_position, true, context);
         }
         Ok(RecoveryPlan { shard, source, last_position, abandoned_nodes })
     }
 
     pub(super) fn start_recovery_if_needed(&mut self, context: &mut Context) {
         if !self.recovery.is_intact() {
+            let configuration = Configuration::clone(self.newest_committed_configuration());
             self.recovery.leaderless_ticks = 0;
-            self.recovery.survey = Some(Survey { nonce: context.random.random(), reports: BTreeMap::new() });
+            self.recovery.survey =
+                Some(Survey { nonce: context.random.random(), configuration, reports: BTreeMap::new() });
             self.send_recovery_requests(context);
             self.evaluate_survey(context);
+        }
+    }
+
+    /// Starts the running survey again, if there is one.
+    pub(super) fn restart_survey(&mut self, context: &mut Context) {
+        if self.recovery.survey.is_some() {
+            self.start_recovery_if_needed(context);
         }
     }
 
@@ -113,18 +173,27 @@ impl Replica {
         }
     }
 
-    /// Asks every other replica, including those that have answered: a later report is as safe and more accurate.
+    /// Asks every voter, including those that have answered: a later report is as safe and more accurate.
     pub(super) fn send_recovery_requests(&self, context: &mut Context) {
-        if let Some(survey) = &self.recovery.survey {
-            self.list_other_members()
-                .for_each(|node| self.send_now(node, Body::RecoveryRequest(survey.nonce), context));
+        let (Some(survey), Some(result)) = (&self.recovery.survey, self.collect_reports()) else { return };
+        for node in result.voters.into_iter().filter(|&node| node != self.node_id()) {
+            // The only log that is left may be older than the configuration, and must campaign in it.
+            self.send_configuration(node, context);
+            self.send_now(node, Body::RecoveryRequest(survey.nonce), context);
         }
     }
 
     pub(super) fn handle_recovery_request(&mut self, from: NodeId, nonce: u64, context: &mut Context) {
-        let Report { condition, last_position, target, .. } = self.build_report();
-        let response = RecoveryResponse { nonce, condition: condition.into(), last_position, target };
-        self.send_when_durable(from, Body::RecoveryResponse(response), context);
+        let Report { condition, last_position, target, active_configuration, .. } = self.build_report();
+        let response = RecoveryResponse {
+            nonce,
+            condition: condition.into(),
+            last_position,
+            target,
+            committed_configuration: Configuration::clone(self.newest_committed_configuration()),
+            active_configuration,
+        };
+        self.send_when_durable(from, Body::RecoveryResponse(Box::new(response)), context);
     }
 
     pub(super) fn handle_recovery_response(
@@ -134,10 +203,11 @@ impl Replica {
         response: RecoveryResponse,
         context: &mut Context,
     ) {
-        let RecoveryResponse { nonce, condition, last_position, target } = response;
+        let RecoveryResponse { nonce, condition, last_position, target, active_configuration, .. } = response;
+        self.observe_configuration(&response.committed_configuration, context);
         if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
             let condition = condition.try_into().unwrap_or(ReplicaCondition::Lost);
-            survey.reports.insert(from, Report { term, condition, last_position, target });
+            survey.reports.insert(from, Report { term, condition, last_position, target, active_configuration });
             self.evaluate_survey(context);
         }
     }
@@ -146,8 +216,12 @@ impl Replica {
         let Some(target) = self.recovery.target else { return };
         if self.log().get_position(self.raft.raft_log.persisted) >= target {
             tracing::info!(shard = %self.shard, condition = ?self.recovery.condition, "the replica has recovered");
+            // The splits that an earlier recovery covers may not have been applied yet.
+            let unapplied = LogPosition { index: self.checkpoint.position.index + 1, ..self.checkpoint.position };
+            let condition = self.recovery.find_inherited_condition(unapplied).into();
+            let completed = Some(CompletedRecovery { target, condition });
             self.recovery =
-                Recovery { fence_term: self.recovery.fence_term, ..Recovery::new(ReplicaCondition::Intact) };
+                Recovery { fence_term: self.recovery.fence_term, ..Recovery::new(ReplicaCondition::Intact, completed) };
             self.require_write(context);
         }
     }
@@ -170,15 +244,24 @@ impl Replica {
     }
 
     pub(super) fn find_awaited_node(&self) -> Option<NodeId> {
-        let survey = self.recovery.survey.as_ref()?;
-        self.list_other_members().find(|node| !survey.reports.contains_key(node))
+        self.collect_reports()?.list_missing_nodes().next()
     }
 
     fn evaluate_survey(&mut self, context: &mut Context) {
-        let Some(reports) = self.collect_reports().filter(|reports| reports.len() == self.members.len()) else {
-            return;
+        let Some(result) = self.collect_reports().filter(|_| self.find_removal().is_none()) else { return };
+        let Some((_, best_position)) = result.find_best_log() else { return };
+        let is_covered = |report: &Report| report.is_covered_by(best_position);
+        let is_voter = result.voters.contains(&self.node_id());
+        let is_complete = if is_voter {
+            result.list_missing_nodes().next().is_none()
+        } else {
+            // No candidate can count a learner's promises, so it need not wait for the dead voter that it replaces.
+            result.configurations[0].has_member(self.node_id())
+                && result.list_quorums(is_covered).all(|is_quorum| is_quorum)
         };
-        let (_, best_position) = find_best_log(&reports);
+        if !is_complete {
+            return;
+        }
         if best_position == LogPosition::default() {
             // Only an operator may start a shard from nothing: the disks may just not be mounted.
             if self.recovery.leaderless_ticks == SURVEY_INTERVAL_TICKS {
@@ -186,48 +269,67 @@ impl Replica {
             }
             return;
         }
-        if reports[&self.node_id()].is_covered_by(best_position) {
+        if is_covered(&result.reports[&self.node_id()]) {
             self.recovery.survey = None;
             return;
         }
-        let uncovered: Vec<_> = reports.values().filter(|report| !report.is_covered_by(best_position)).collect();
-        let may_have_lost_entries = uncovered.len() >= raft::majority(self.members.len())
-            && uncovered.iter().any(|report| report.condition == ReplicaCondition::Lost);
-        self.adopt_fence(&reports, may_have_lost_entries, context);
+        let may_have_lost_entries = is_voter
+            && result.list_quorums(|report| !is_covered(report)).any(|is_quorum| is_quorum)
+            && result.reports.values().any(|report| !is_covered(report) && report.condition == ReplicaCondition::Lost);
+        self.adopt_fence(&result, best_position, may_have_lost_entries, context);
     }
 
-    fn adopt_fence(&mut self, reports: &BTreeMap<NodeId, Report>, starts_generation: bool, context: &mut Context) {
-        let highest_term = reports.values().map(|report| report.term).fold(0, u64::max);
-        let fence_term =
-            if starts_generation { start_generation(highest_term, context.wall_time_ms) } else { highest_term + 1 };
-        let (source, target) = find_best_log(reports);
-        tracing::info!(shard = %self.shard, %source, ?target, fence_term, starts_generation, "the replica catches up");
-        self.recovery = Recovery { target: Some(target), fence_term, ..Recovery::new(self.recovery.condition) };
+    fn adopt_fence(
+        &mut self,
+        result: &SurveyResult,
+        target: LogPosition,
+        starts_generation: bool,
+        context: &mut Context,
+    ) {
+        let highest_term = result.reports.values().map(|report| report.term).fold(0, u64::max);
+        // A configuration's version has the generation that wrote it, which every surviving disk may have forgotten.
+        let fence_term = if starts_generation {
+            start_generation(highest_term.max(result.configurations[0].version()), context.wall_time_ms)
+        } else {
+            highest_term + 1
+        };
+        tracing::info!(shard = %self.shard, ?target, fence_term, starts_generation, "the replica catches up");
+        let Recovery { condition, last_completed, .. } = self.recovery;
+        self.recovery = Recovery { target: Some(target), fence_term, ..Recovery::new(condition, last_completed) };
         self.raft.become_follower(fence_term, raft::INVALID_ID);
         self.collect_raft_output(context);
         self.finish_recovery_if_caught_up(context);
         for node in self.list_other_members().collect::<Vec<_>>() {
             self.send_when_durable(node, Body::TermFence(()), context);
         }
-        if self.members.len() == 1 {
+        if self.is_only_voter() {
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
     }
 
-    /// Returns the reports of the running survey, with this replica's own.
-    fn collect_reports(&self) -> Option<BTreeMap<NodeId, Report>> {
-        let mut reports = self.recovery.survey.as_ref()?.reports.clone();
+    fn collect_reports(&self) -> Option<SurveyResult> {
+        let survey = self.recovery.survey.as_ref()?;
+        let mut reports = survey.reports.clone();
         reports.insert(self.node_id(), self.build_report());
-        Some(reports)
+        let mut configurations = vec![survey.configuration.clone()];
+        let reported = reports.values().map(|report| &report.active_configuration);
+        configurations.extend(reported.filter(|active| active.version() > survey.configuration.version()).cloned());
+        let voters = BTreeSet::from_iter(configurations.iter().flat_map(|configuration| {
+            configuration.list_members().filter(|&node| configuration.has_present_or_next_voter(node))
+        }));
+        reports.retain(|&node, _| node == self.node_id() || voters.contains(&node));
+        Some(SurveyResult { configurations, voters, reports })
     }
 
     fn build_report(&self) -> Report {
         let Recovery { condition, target, .. } = self.recovery;
-        Report { term: self.raft.term, condition, last_position: self.log().last_position(), target }
+        let active_configuration = Configuration::clone(&self.membership.active);
+        Report {
+            term: self.raft.term,
+            condition,
+            last_position: self.log().last_position(),
+            target,
+            active_configuration,
+        }
     }
-}
-
-fn find_best_log(reports: &BTreeMap<NodeId, Report>) -> (NodeId, LogPosition) {
-    let logs = reports.iter().map(|(&node, report)| (node, report.last_position));
-    logs.max_by_key(|&(_, position)| position).expect("the reports include this replica's")
 }

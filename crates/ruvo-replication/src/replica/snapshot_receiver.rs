@@ -1,11 +1,10 @@
 //! The follower's side of a snapshot: it requests one chunk at a time, and writes them under a new state ID.
 //!
-//! The last chunk's batch also replaces the checkpoint record, which switches states atomically. After a crash before
+//! The last chunk's batch also replaces the replica record, which switches states atomically. After a crash before
 //! that, the new state is garbage; after it, the old one is.
 
 use bytes::Bytes;
 use raft::eraftpb::HardState;
-use ruvo_protocol::ShardId;
 use ruvo_storage::JobQueue;
 
 use super::Replica;
@@ -14,18 +13,19 @@ use crate::context::Context;
 use crate::event::ReplicaCompletion;
 use crate::log::Log;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
-use crate::state::{Checkpoint, StateId, StatePrefix};
+use crate::record::{Checkpoint, ReplicaRecord};
+use crate::state::{StateId, StateRegion};
 
 /// How long to wait for a chunk before requesting it again.
 const RETRY_TICKS: u32 = 10;
 /// A transfer ends after this long without an offer, which the leader repeats every tick.
 const OFFER_TIMEOUT_TICKS: u32 = 30;
 
+#[derive(Default)]
 pub(super) struct SnapshotReceiver {
     transfer: Option<IncomingSnapshot>,
     /// The term and the ID of the latest offer that was accepted.
     latest_offer: (u64, u64),
-    last_state_id: StateId,
 }
 
 struct IncomingSnapshot {
@@ -50,18 +50,6 @@ enum Phase {
 }
 
 impl SnapshotReceiver {
-    /// Deletes the states in `stored_ids` other than `current_id`.
-    pub fn new(shard: ShardId, current_id: StateId, stored_ids: Vec<StateId>, context: &mut Context) -> Self {
-        for &state_id in stored_ids.iter().filter(|&&state_id| state_id != current_id) {
-            context.garbage.add_state(StatePrefix { shard, state_id });
-        }
-        Self {
-            transfer: None,
-            latest_offer: (0, 0),
-            last_state_id: stored_ids.into_iter().fold(current_id, StateId::max),
-        }
-    }
-
     pub fn is_receiving(&self) -> bool {
         self.transfer.is_some()
     }
@@ -95,8 +83,7 @@ impl Replica {
         context.budgets.incoming_snapshot_count += 1;
         let receiver = &mut self.snapshot_receiver;
         receiver.latest_offer = (term, offer.snapshot_id);
-        receiver.last_state_id += 1;
-        let (state_id, next_key, phase) = (receiver.last_state_id, Bytes::new(), Phase::Throttled);
+        let (state_id, next_key, phase) = (context.allocate_state_id(), Bytes::new(), Phase::Throttled);
         receiver.transfer = Some(IncomingSnapshot { term, offer, state_id, next_key, phase, ticks_since_offer: 0 });
         self.request_chunk(context);
     }
@@ -117,7 +104,10 @@ impl Replica {
     }
 
     pub(super) fn handle_snapshot_chunk(&mut self, chunk: SnapshotChunk, context: &mut Context) {
-        let SnapshotChunk { request, checkpoint, page } = chunk;
+        let SnapshotChunk { request, checkpoint, page, configuration } = chunk;
+        if !self.apply_splits_before(&configuration) {
+            return;
+        }
         let committed = self.log().get_position(self.commit_index());
         let is_covered = checkpoint.position.index <= committed.index || self.log().contains(checkpoint.position);
         let Some(transfer) = self.snapshot_receiver.transfer.as_mut().filter(|transfer| {
@@ -139,14 +129,17 @@ impl Replica {
         transfer.next_key = page.next_key.map(|key| Bytes::copy_from_slice(&key)).unwrap_or_default();
         context.budgets.snapshot_bytes -=
             page.pairs.iter().map(|pair| (pair.key.len() + pair.value.len()) as i64).sum::<i64>();
-        context.run_replica_job(shard, JobQueue::StoreWrite, move |storage| {
-            let mut batch = StatePrefix { shard, state_id }.build_batch(page.pairs);
+        let children = if is_last { self.claim_skipped_children(&configuration, context) } else { Vec::new() };
+        let mut record = ReplicaRecord::new(self.replica_id, Checkpoint { state_id, ..checkpoint }, configuration);
+        record.set_initial_condition(self.find_initial_condition());
+        self.run_job(JobQueue::StoreWrite, context, move |storage| {
+            let mut batch = record.region().build_batch(page.pairs);
             if !is_last {
                 return storage.store.commit(batch).map(|()| ReplicaCompletion::ChunkWritten { state_id });
             }
-            let checkpoint = Checkpoint { state_id, ..checkpoint };
-            checkpoint.write(shard, &mut batch);
-            storage.store.commit(batch).map(|()| ReplicaCompletion::SnapshotInstalled(checkpoint))
+            record.write(shard, &mut batch);
+            children.iter().for_each(|child| child.record.write(child.shard, &mut batch));
+            storage.store.commit(batch).map(|()| ReplicaCompletion::SnapshotInstalled { record, children })
         });
     }
 
@@ -156,18 +149,19 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_installed_snapshot(&mut self, checkpoint: Checkpoint, context: &mut Context) {
+    pub(super) fn handle_installed_snapshot(&mut self, record: ReplicaRecord, context: &mut Context) {
+        let checkpoint = record.checkpoint;
         tracing::info!(shard = %self.shard, position = ?checkpoint.position, "installed a snapshot");
         self.snapshot_receiver.transfer = None;
         context.budgets.incoming_snapshot_count -= 1;
         context.counters.installed_snapshot_count += 1;
-        context.garbage.add_state(StatePrefix { shard: self.shard, state_id: self.checkpoint.state_id });
+        context.garbage.add_region(self.region());
 
         let (hard_state, leader_id) = (self.raft.hard_state(), self.raft.leader_id);
         let hard_state = HardState { commit: checkpoint.position.index, ..hard_state };
-        self.raft = create_raft(&self.members, Log::new(checkpoint.position), hard_state, context);
+        self.raft = create_raft(&self.membership.active, Log::new(checkpoint.position), hard_state, context);
         self.raft.leader_id = leader_id;
-        self.load_state(checkpoint, context);
+        self.load_state(record, context);
         self.record_new_log(context);
         self.finish_recovery_if_caught_up(context);
         self.report_committed_position(context);
@@ -185,10 +179,10 @@ impl Replica {
         }
     }
 
-    fn cancel_incoming_snapshot(&mut self, context: &mut Context) {
+    pub(super) fn cancel_incoming_snapshot(&mut self, context: &mut Context) {
         if let Some(transfer) = self.snapshot_receiver.transfer.take() {
             context.budgets.incoming_snapshot_count -= 1;
-            context.garbage.add_state(StatePrefix { shard: self.shard, state_id: transfer.state_id });
+            context.garbage.add_region(StateRegion::new_full(transfer.state_id));
         }
     }
 }

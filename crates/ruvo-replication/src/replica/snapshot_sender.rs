@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use ruvo_protocol::NodeId;
-use ruvo_storage::{JobQueue, StoreView};
+use ruvo_storage::{JobQueue, StorageError, StoreView};
 
 use super::Replica;
 use crate::LogPosition;
 use crate::context::Context;
 use crate::event::ReplicaCompletion;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
-use crate::state::{Checkpoint, StatePrefix};
+use crate::record::ReplicaRecord;
 
 /// A store snapshot retains replaced files, so it is dropped after this long without a request.
 pub(super) const IDLE_TIMEOUT_TICKS: u32 = 100;
@@ -30,8 +30,7 @@ pub(super) struct OutgoingSnapshot {
 impl Replica {
     /// Ends finished transfers, and offers a snapshot to each follower that needs entries which were compacted.
     pub(super) fn tick_outgoing_snapshots(&mut self, context: &mut Context) {
-        for rank in 0..self.members.len() {
-            let node = self.members[rank];
+        for node in Arc::clone(&self.membership.active).list_members() {
             let (progress, base_index) = (self.get_progress(node), self.log().base().index);
             let (matched_index, needs_compacted_entry) = (progress.matched, progress.next_idx <= base_index);
             let Some(follower) = self.find_follower(node) else { continue };
@@ -82,14 +81,13 @@ impl Replica {
             return;
         }
         let view = Arc::clone(snapshot.view.get_or_insert_with(|| context.storage.store.snapshot()));
-        context.run_replica_job(shard, JobQueue::StoreRead, move |_| {
-            let checkpoint = Checkpoint::read(&*view, shard)?.unwrap_or_default();
-            let page = StatePrefix { shard, state_id: checkpoint.state_id }.read_page(
-                &*view,
-                &request.start_key,
-                max_bytes,
-            )?;
-            Ok(ReplicaCompletion::ChunkRead { node, term, chunk: SnapshotChunk { request, checkpoint, page } })
+        self.run_job(JobQueue::StoreRead, context, move |_| {
+            let record = ReplicaRecord::read(&*view, shard)?;
+            let record = record.ok_or_else(|| StorageError::corrupt(format!("shard {shard} has no replica record")))?;
+            let page = record.region().read_page(&*view, &request.start_key, max_bytes)?;
+            let ReplicaRecord { checkpoint, configuration, .. } = record;
+            let chunk = SnapshotChunk { request, checkpoint, page, configuration };
+            Ok(ReplicaCompletion::ChunkRead { node, term, chunk })
         });
     }
 

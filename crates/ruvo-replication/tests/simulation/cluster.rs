@@ -7,17 +7,18 @@ use bytes::{BufMut, Bytes};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
-use ruvo_replication::{JobResult, OpenError, Options, ReplicaStatus, Replication};
+use ruvo_replication::{Configuration, JobResult, OpenError, Options, ReplicaStatus, Replication};
 use ruvo_storage::{Job, JobQueue, SimulatedDisk};
 
-use crate::checker::{Checker, History};
+use crate::checker::{Checker, History, build_initial_range, extract_hash};
+use crate::controller::ShardMap;
 use crate::process::{Effect, Process};
 
 pub const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 
 pub struct Cluster {
     pub machines: Vec<Machine>,
-    pub groups: Vec<Vec<NodeId>>,
+    pub map: ShardMap,
     pub options: Options,
     pub network: Network,
     pub checker: Checker,
@@ -83,11 +84,15 @@ impl Cluster {
             deferred_inputs: Vec::new(),
             start_count: 0,
         };
-        let create_group =
-            |first| (first..first + replica_count).map(|node| NodeId((node % node_count) as u32)).collect();
+        let mut map = ShardMap::default();
+        for first in 0..shard_count {
+            let voters = Vec::from_iter((first..first + replica_count).map(|node| NodeId((node % node_count) as u32)));
+            let shard = ShardId(first as u32);
+            map.add_shard(shard, Configuration::new(Some(build_initial_range(shard)), &voters));
+        }
         let mut cluster = Self {
             machines: (0..node_count).map(create_machine).collect(),
-            groups: (0..shard_count).map(create_group).collect(),
+            map,
             options,
             network: Network::default(),
             checker: Checker::default(),
@@ -113,29 +118,46 @@ impl Cluster {
         }
     }
 
-    pub fn list_groups(&self, node: usize) -> Vec<(ShardId, Vec<NodeId>)> {
-        let groups = (0..).map(ShardId).zip(self.groups.iter().cloned());
-        groups.filter(|(_, members)| members.contains(&NodeId(node as u32))).collect()
+    /// Lists the shards whose reported members include `node`.
+    pub fn list_groups(&self, node: usize) -> Vec<(ShardId, Configuration)> {
+        let groups = self.map.shards.iter().map(|(&shard, info)| (shard, info.configuration.clone()));
+        groups.filter(|(_, configuration)| configuration.has_member(NodeId(node as u32))).collect()
+    }
+
+    /// Lists the shards that have a replica on `node`, if it is running.
+    pub fn list_local_shards(&self, node: usize) -> Vec<ShardId> {
+        self.machines[node].process.iter().flat_map(|process| process.replication.list_shards()).collect()
+    }
+
+    /// Lets the controller read the configurations on `node`, and then gives `node` the latest map.
+    pub fn synchronize_map(&mut self, node: usize) {
+        let mut map = std::mem::take(&mut self.map);
+        self.update_node(node, |process, _| {
+            map.record_reports(&process.replication);
+            map.apply(&mut process.replication, true);
+        });
+        self.map = map;
+    }
+
+    /// Starts a process unless one runs, and gives it the latest map.
+    pub fn start_node(&mut self, node: usize) {
+        if self.machines[node].process.is_none() {
+            self.start_node_without_map(node);
+            self.synchronize_map(node);
+        }
     }
 
     /// Starts a process unless one runs. It fails to start if it finds corruption.
-    pub fn start_node(&mut self, node: usize) {
+    pub fn start_node_without_map(&mut self, node: usize) {
         if self.machines[node].process.is_some() {
             return;
         }
-        let (groups, now, seed) = (self.list_groups(node), self.now(), self.random.random());
+        let (now, seed) = (self.now(), self.random.random());
         let machine = &mut self.machines[node];
         machine.start_count += 1;
         let result = machine.disk.open().map_err(OpenError::from).and_then(|storage| {
-            let replication = Replication::open(
-                CLUSTER_ID,
-                NodeId(node as u32),
-                groups,
-                storage.clone(),
-                self.options.clone(),
-                now,
-                seed,
-            )?;
+            let replication =
+                Replication::open(CLUSTER_ID, NodeId(node as u32), storage.clone(), self.options.clone(), now, seed)?;
             Ok(Process::new(replication, storage))
         });
         match result {
@@ -181,7 +203,9 @@ impl Cluster {
     pub fn propose(&mut self, shard: ShardId, length: usize) {
         for node in self.list_leaders(shard) {
             self.last_id += 1;
-            let mut data = self.last_id.to_be_bytes().to_vec();
+            let range = self.get_process(node).shards[&shard].range;
+            let value = extract_hash(self.random.random_range(range.first..=range.last)) | self.last_id;
+            let mut data = value.to_be_bytes().to_vec();
             data.put_bytes(self.last_id as u8, length);
             self.update_node(node, |process, _| process.replication.propose(shard, data.into()));
         }
@@ -189,42 +213,49 @@ impl Cluster {
 
     pub fn request_read(&mut self, node: usize, shard: ShardId) {
         self.last_id += 1;
-        let (request_id, counts) = (self.last_id, self.checker.count_values(shard));
+        let (request_id, counts) = (self.last_id, self.checker.count_values());
         self.update_node(node, |process, _| {
-            process.pending_reads.insert(request_id, counts);
-            process.replication.request_read_index(shard, request_id);
+            if process.shards.contains_key(&shard) {
+                process.pending_reads.insert(request_id, (shard, counts));
+                process.replication.request_read_index(shard, request_id);
+            }
         });
     }
 
     pub fn get_status(&self, node: usize, shard: ShardId) -> Option<ReplicaStatus> {
-        Some(self.machines[node].process.as_ref()?.replication.replica_status(shard))
+        let process = self.machines[node].process.as_ref()?;
+        process.shards.contains_key(&shard).then(|| process.replication.replica_status(shard))
     }
 
     pub fn get_process(&self, node: usize) -> &Process {
         self.machines[node].process.as_ref().expect("the node is running")
     }
 
+    /// Lists the voters that the controller wants, in order of preference.
     pub fn list_members(&self, shard: ShardId) -> Vec<usize> {
-        self.groups[shard.0 as usize].iter().map(|node| node.0 as usize).collect()
+        self.map.shards[&shard].target_voters.iter().map(|node| node.0 as usize).collect()
     }
 
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.groups.len() as u32).map(ShardId)
+        Vec::from_iter(self.map.shards.keys().copied()).into_iter()
     }
 
     pub fn list_leaders(&self, shard: ShardId) -> Vec<usize> {
-        let mut members = self.list_members(shard);
-        members.retain(|&node| self.get_status(node, shard).is_some_and(|status| status.is_leader));
-        members
+        let is_leader = |&node: &usize| self.get_status(node, shard).is_some_and(|status| status.is_leader);
+        (0..self.machines.len()).filter(is_leader).collect()
     }
 
-    /// Returns the history of `shard` if every replica is current and has applied the same whole log.
+    /// Returns the history of `shard` if exactly its target voters are members, and have applied the same whole log.
     pub fn find_converged_history(&self, shard: ShardId) -> Option<&History> {
         let mut histories = self.list_members(shard).into_iter().map(|node| {
             self.get_status(node, shard).filter(|status| {
                 status.is_current && status.leader.is_some() && status.applied_index == status.last_index
             })?;
-            Some(&self.get_process(node).shards[&shard].history)
+            let (process, info) = (self.get_process(node), &self.map.shards[&shard]);
+            let configuration = process.replication.configuration(shard);
+            let is_settled =
+                configuration.is_settled() && configuration.list_voters().eq(info.target_voters.iter().copied());
+            (is_settled && process.shards[&shard].range == info.range()).then_some(&process.shards[&shard].history)
         });
         let history = histories.next()??;
         histories.all(|other| other == Some(history)).then_some(history)
@@ -344,10 +375,13 @@ impl Cluster {
     }
 
     fn format_replicas(&self) -> String {
-        let replicas =
-            self.list_shards().flat_map(|shard| self.list_members(shard).into_iter().map(move |node| (shard, node)));
-        replicas
-            .map(|(shard, node)| format!("shard {shard} node {node}: {:?}\n", self.get_status(node, shard)))
-            .collect()
+        let mut text = format!("{:x?}\n", self.map.shards);
+        for node in 0..self.machines.len() {
+            for shard in self.list_local_shards(node) {
+                let (status, replication) = (self.get_status(node, shard), &self.get_process(node).replication);
+                text += &format!("shard {shard} node {node}: {status:x?} {:x?}\n", replication.configuration(shard));
+            }
+        }
+        text
     }
 }

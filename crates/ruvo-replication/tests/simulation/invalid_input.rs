@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use ruvo_protocol::{ClusterId, NodeId};
-use ruvo_replication::{OpenError, Options, PeerMessageError, Replication};
+use ruvo_replication::{Configuration, OpenError, Options, PeerMessageError, Replication};
 use ruvo_storage::SimulatedDisk;
 
 use crate::cluster::CLUSTER_ID;
@@ -18,7 +18,7 @@ fn bootstrap_refuses_invalid_groups_and_used_disks() {
             &storage,
             CLUSTER_ID,
             NodeId(0),
-            [(SHARD, members.iter().copied().map(NodeId).collect())],
+            [(SHARD, Configuration::new(None, &Vec::from_iter(members.iter().copied().map(NodeId))))],
         )
     };
     assert!(matches!(bootstrap(&[1, 2]), Err(OpenError::InvalidGroup { .. })));
@@ -30,20 +30,17 @@ fn bootstrap_refuses_invalid_groups_and_used_disks() {
 #[test]
 fn the_disk_of_another_cluster_is_refused() {
     let cluster = start_cluster(1, Options::default());
-    let (groups, storage) = (cluster.list_groups(0), cluster.machines[0].disk.open().unwrap());
-    let result =
-        Replication::open(ClusterId([2; 16]), NodeId(0), groups, storage, Options::default(), cluster.now(), [0; 32]);
+    let storage = cluster.machines[0].disk.open().unwrap();
+    let result = Replication::open(ClusterId([2; 16]), NodeId(0), storage, Options::default(), cluster.now(), [0; 32]);
     assert!(matches!(result, Err(OpenError::WrongCluster { .. })));
 }
 
 #[test]
-fn messages_from_other_nodes_are_refused() {
+fn a_message_from_the_node_itself_is_refused() {
     let mut cluster = start_cluster(1, Options::default());
-    for node in [0, 7] {
-        let result = cluster
-            .update_node(0, |process, now| process.replication.handle_peer_message(NodeId(node), Bytes::new(), now));
-        assert!(matches!(result, Some(Err(PeerMessageError::UnknownPeer { .. }))));
-    }
+    let result =
+        cluster.update_node(0, |process, now| process.replication.handle_peer_message(NodeId(0), Bytes::new(), now));
+    assert!(matches!(result, Some(Err(PeerMessageError::OwnMessage { .. }))));
 }
 
 /// The state machine is not checked, since an authenticated peer can make it apply anything.

@@ -6,6 +6,7 @@
 
 mod checker;
 mod cluster;
+mod controller;
 mod invalid_input;
 mod process;
 mod random_faults;

@@ -4,30 +4,31 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::{Buf, Bytes};
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId};
 use ruvo_replication::{CheckpointPosition, Event, JobResult, MAX_PEER_MESSAGE_BYTES, Replication, StateReader};
 use ruvo_storage::{Job, JobQueue, Storage, StorageError};
 
-use crate::checker::{Checker, History};
+use crate::checker::{BUCKET_SHIFT, Checker, History, ValueCounts, extract_hash, sum_counts};
 
 pub struct Process {
     pub replication: Replication,
     pub storage: Storage,
     pub shards: BTreeMap<ShardId, ShardState>,
-    /// For each read, what had been applied anywhere when it was requested.
-    pub pending_reads: BTreeMap<u64, BTreeMap<u64, usize>>,
+    /// For each read, its shard and what had been applied anywhere when it was requested.
+    pub pending_reads: BTreeMap<u64, (ShardId, ValueCounts)>,
     /// When each ordered queue has finished its jobs.
     pub queue_end_ms: BTreeMap<JobQueue, u64>,
     commit_indexes: BTreeMap<ShardId, u64>,
 }
 
-#[derive(Default)]
 pub struct ShardState {
     pub history: History,
+    pub range: HashRange,
+    pub stored_count: usize,
     last_index: u64,
-    checked_count: usize,
-    stored_count: usize,
+    checked_counts: ValueCounts,
     checkpoint: CheckpointPhase,
+    is_splitting: bool,
 }
 
 #[derive(Default)]
@@ -66,10 +67,19 @@ impl Process {
                     effects.push(Effect::Send(node, message));
                 }
                 Event::RunJob(job) => effects.push(Effect::Run(job)),
-                Event::StateLoaded { shard, state, epoch } => {
-                    let history = History { epoch, values: read_values(&state)? };
-                    let stored_count = history.values.len();
-                    self.shards.insert(shard, ShardState { history, stored_count, ..ShardState::default() });
+                Event::StateLoaded { shard, state, epoch, range } => {
+                    let (values, range) = (read_values(&state)?, range.unwrap());
+                    assert!(values.iter().all(|&value| range.contains(value)), "shard {shard} has another's keys");
+                    let state = ShardState {
+                        stored_count: values.len(),
+                        history: History { epoch, values },
+                        range,
+                        last_index: 0,
+                        checked_counts: ValueCounts::new(),
+                        checkpoint: CheckpointPhase::Idle,
+                        is_splitting: false,
+                    };
+                    self.shards.insert(shard, state);
                 }
                 Event::Committed { shard, index, mut data } => {
                     let state = self.get_shard(shard);
@@ -77,24 +87,40 @@ impl Process {
                     let value = data.get_u64();
                     assert!(data.iter().all(|&byte| byte == value as u8), "the data of entry {index} is damaged");
                     state.last_index = index;
-                    state.history.values.push(value);
+                    assert!(!state.is_splitting, "entry {index} was applied during a split");
+                    state.history.values.extend(Some(value).filter(|&value| state.range.contains(value)));
                 }
                 Event::EpochChanged { shard, epoch } => {
                     let state = self.get_shard(shard);
-                    (state.history.epoch, state.checked_count) = (epoch, 0);
+                    (state.history.epoch, state.checked_counts) = (epoch, ValueCounts::new());
                 }
                 Event::ReadIndexReached { shard, request_id } => {
-                    let counts = self.pending_reads.remove(&request_id).expect("a read completes once");
-                    let history = &self.shards[&shard].history;
-                    let expected_count = counts.get(&history.epoch).copied().unwrap_or(0);
+                    let (_, counts) = self.pending_reads.remove(&request_id).expect("a read completes once");
+                    let ShardState { history, range, .. } = &self.shards[&shard];
+                    let expected_count = sum_counts(&counts, *range, history.epoch);
                     assert!(history.values.len() >= expected_count, "a read of shard {shard} is stale");
                 }
                 Event::CheckpointRequired { shard } => (0..2).for_each(|_| self.advance_checkpoint(shard)),
                 Event::CheckpointCompleted { shard } => {
                     let phase = std::mem::take(&mut self.get_shard(shard).checkpoint);
                     assert!(matches!(phase, CheckpointPhase::Writing), "shard {shard} has no checkpoint running");
+                    if self.get_shard(shard).is_splitting {
+                        (0..2).for_each(|_| self.advance_checkpoint(shard));
+                    }
                 }
-                Event::StatusChanged { .. } => {}
+                Event::SplitCommitted { shard, .. } => {
+                    self.get_shard(shard).is_splitting = true;
+                    (0..2).for_each(|_| self.advance_checkpoint(shard));
+                }
+                Event::ConfigurationChanged { shard } => {
+                    checker.check_configuration(shard, self.replication.configuration(shard));
+                }
+                Event::ReplicaRemoved { shard } => {
+                    self.shards.remove(&shard).expect("StateLoaded is a shard's first event");
+                    self.commit_indexes.remove(&shard);
+                    self.pending_reads.retain(|_, (read_shard, _)| *read_shard != shard);
+                }
+                Event::StatusChanged { .. } | Event::PeersChanged => {}
             }
         }
         for (&shard, state) in &mut self.shards {
@@ -103,8 +129,9 @@ impl Process {
             assert!(status.commit_index >= previous_index || checker.permits_epoch_change, "commit_index decreased");
             // The entries that precede an epoch change may differ from those that lost disks had.
             if !checker.permits_epoch_change || status.is_current {
-                checker.check_history(shard, &state.history, state.checked_count);
-                state.checked_count = state.history.values.len();
+                let History { epoch, values } = &state.history;
+                let checked_count = state.checked_counts.values().sum();
+                checker.check_values(shard, *epoch, &values[checked_count..], &mut state.checked_counts);
             }
         }
         Ok(effects)
@@ -119,13 +146,14 @@ impl Process {
                 state.checkpoint = CheckpointPhase::Begun(position, state.history.values.len());
             }
             CheckpointPhase::Begun(position, count) => {
-                let new_values = Vec::from_iter(
-                    (state.stored_count as u64..).zip(state.history.values[state.stored_count..count].to_vec()),
-                );
+                let new_values = state.history.values[state.stored_count..count].to_vec();
                 (state.checkpoint, state.stored_count) = (CheckpointPhase::Writing, count);
                 let build = Box::new(move |_: &_, writer: &mut ruvo_replication::StateWriter| {
-                    for (ordinal, value) in new_values {
-                        writer.put(&ordinal.to_be_bytes(), value.to_be_bytes().to_vec());
+                    for value in new_values {
+                        let table = [0, 1, u8::MAX - 1][value as usize % 3];
+                        let number = (value as u32).to_be_bytes();
+                        let key = [&[table][..], &extract_hash(value).to_be_bytes(), &number].concat();
+                        writer.put(&key, number[1..].to_vec());
                     }
                     Ok(())
                 });
@@ -142,10 +170,13 @@ impl Process {
 
 fn read_values(state: &StateReader) -> Result<Vec<u64>, StorageError> {
     let mut values = Vec::new();
-    state.scan(&[], &[u8::MAX], &mut |mut key, mut value| {
-        assert_eq!(key.get_u64(), values.len() as u64, "the state has a hole");
-        values.push(value.get_u64());
+    state.scan(&[], &[u8::MAX], &mut |key, value| {
+        assert!(key.ends_with(&value) && !value.is_empty(), "the value of {key:x?} is damaged");
+        let mut fields = &key[1..];
+        values.push(fields.get_u64() | u64::from(fields.get_u32()));
         ControlFlow::Continue(())
     })?;
+    // Entries are numbered in the order of their proposal.
+    values.sort_unstable_by_key(|value| value << (u64::BITS - BUCKET_SHIFT));
     Ok(values)
 }

@@ -1,19 +1,20 @@
 //! Random faults under load, then a check of liveness.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::panic;
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use ruvo_protocol::ShardId;
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{Options, ReplicaCondition};
 use ruvo_storage::DiskImage;
 
-use crate::checker::History;
+use crate::checker::{History, extract_hash, sum_counts};
 use crate::cluster::{Cluster, Network};
+use crate::controller::ShardMap;
 
 const DEFAULT_SEEDS: Range<u64> = 0..64;
 /// The first three lose appends while the next entry is only in the WAL. The others lose the end of a WAL,
@@ -24,15 +25,33 @@ const FAULT_PHASE_MS: u64 = 30_000;
 const SETTLE_MS: u64 = 2500;
 
 #[test]
-fn random_faults_lose_nothing_and_end_in_convergence() {
+fn random_faults_with_fixed_shards_lose_nothing_and_end_in_convergence() {
+    run_seeds(&REGRESSION_SEEDS, false);
+}
+
+#[test]
+fn random_faults_with_moves_and_splits_lose_nothing_and_end_in_convergence() {
+    run_seeds(&[], true);
+}
+
+#[test]
+fn equal_seeds_give_equal_runs() {
+    assert_eq!(run_seed(1, true), run_seed(1, true));
+}
+
+fn run_seeds(regression_seeds: &[u64], changes_shards: bool) {
     let seeds = std::env::var("RUVO_SEEDS").map_or(DEFAULT_SEEDS, |text| {
         let (start, end) = text.split_once("..").expect("RUVO_SEEDS has the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
     let failed_seeds: Vec<_> = seeds
         .into_par_iter()
-        .chain(REGRESSION_SEEDS)
-        .filter(|&seed| panic::catch_unwind(|| run_seed(seed)).is_err())
+        .chain(regression_seeds.to_vec())
+        .filter(|&seed| {
+            panic::catch_unwind(|| run_seed(seed, changes_shards))
+                .inspect_err(|_| eprintln!("seed {seed} failed"))
+                .is_err()
+        })
         .collect();
     assert!(
         failed_seeds.is_empty(),
@@ -42,16 +61,12 @@ fn random_faults_lose_nothing_and_end_in_convergence() {
     );
 }
 
-#[test]
-fn equal_seeds_give_equal_runs() {
-    assert_eq!(run_seed(1), run_seed(1));
-}
-
 /// Odd seeds may lose a majority of the disks. Even seeds never do, so they must never change an epoch.
-fn run_seed(seed: u64) -> Vec<History> {
+fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let &(node_count, replica_count) =
         [(3, 3), (3, 3), (3, 3), (4, 3), (5, 5), (2, 2), (1, 1)].choose(&mut random).unwrap();
+    let node_count = node_count + if changes_shards { random.random_range(0..=3) } else { 0 };
     let mut choose_size = |sizes: &[u64]| *sizes.choose(&mut random).unwrap();
     let options = Options {
         max_cached_bytes: choose_size(&[0, 4 << 10, 1 << 20]),
@@ -70,7 +85,9 @@ fn run_seed(seed: u64) -> Vec<History> {
     let mut cluster = Cluster::new(seed, node_count, random.random_range(1..=4), replica_count, options);
     cluster.checker.permits_epoch_change = seed % 2 == 1;
     let fault_probability = *[0.005, 0.02, 0.08].choose(&mut random).unwrap();
-    let mut run = Run { cluster, random, images: vec![Vec::new(); node_count], damages: BTreeMap::new() };
+    let change_probability = if changes_shards { *[0.003, 0.01, 0.05].choose(&mut random).unwrap() } else { 0.0 };
+    let (maps, images) = (vec![cluster.map.clone()], vec![Vec::new(); node_count]);
+    let mut run = Run { cluster, random, replica_count, maps, images, damages: BTreeMap::new() };
     while run.cluster.time_ms < FAULT_PHASE_MS {
         run.generate_load();
         run.update_damages();
@@ -79,8 +96,12 @@ fn run_seed(seed: u64) -> Vec<History> {
         }
         let node = run.random.random_range(0..node_count);
         if run.random.random_bool(0.05) {
-            run.cluster.start_node(node);
+            run.start_node(node);
         }
+        if run.random.random_bool(change_probability) {
+            run.change_shard();
+        }
+        run.distribute_map();
         run.cluster.run_for(run.random.random_range(0..20));
     }
     run.check_liveness()
@@ -89,6 +110,9 @@ fn run_seed(seed: u64) -> Vec<History> {
 struct Run {
     cluster: Cluster,
     random: ChaCha8Rng,
+    replica_count: usize,
+    /// Earlier maps, any of which a node may get.
+    maps: Vec<ShardMap>,
     images: Vec<Vec<DiskImage>>,
     /// The nodes that have not recovered yet, and when that was last seen.
     damages: BTreeMap<usize, (Damage, u64)>,
@@ -104,8 +128,8 @@ enum Damage {
 
 impl Run {
     fn generate_load(&mut self) {
-        let shard = ShardId(self.random.random_range(0..self.cluster.groups.len() as u32));
-        let node = *self.cluster.list_members(shard).choose(&mut self.random).unwrap();
+        let node = self.random.random_range(0..self.cluster.machines.len());
+        let Some(&shard) = self.cluster.list_local_shards(node).choose(&mut self.random) else { return };
         let is_enabled = self.random.random_bool(0.2);
         match self.random.random_range(0..100) {
             // The third shard is mostly idle.
@@ -122,6 +146,56 @@ impl Run {
             }
             _ => self.images[node].push(self.cluster.machines[node].disk.save_image()),
         }
+    }
+
+    fn start_node(&mut self, node: usize) {
+        if self.is_controller_running() {
+            self.cluster.start_node(node);
+        } else {
+            self.cluster.start_node_without_map(node);
+        }
+    }
+
+    /// The controller is down in every third period of five seconds.
+    fn is_controller_running(&self) -> bool {
+        self.cluster.time_ms / 5000 % 3 != 2
+    }
+
+    /// Gives one node the latest map, or any earlier one.
+    fn distribute_map(&mut self) {
+        let node = self.random.random_range(0..self.cluster.machines.len());
+        if self.random.random_bool(0.3) && self.is_controller_running() {
+            self.cluster.synchronize_map(node);
+        } else if self.random.random_bool(0.2) {
+            self.maps.push(self.cluster.map.clone());
+            let map = self.maps.choose(&mut self.random).unwrap();
+            self.cluster.update_node(node, |process, _| map.apply(&mut process.replication, false));
+        }
+    }
+
+    /// Splits a shard, replaces one of its voters, reorders them, or draws new ones.
+    fn change_shard(&mut self) {
+        let Self { cluster, random, .. } = self;
+        let (&shard, info) = cluster.map.shards.iter().choose(random).unwrap();
+        let (mut voters, range) = (info.target_voters.clone(), info.range());
+        let mut nodes = Vec::from_iter((0..cluster.machines.len() as u32).map(NodeId));
+        nodes.shuffle(random);
+        match random.random_range(0..8) {
+            0 | 1 => {
+                let first_hash = extract_hash(random.random_range(range.first..=range.last));
+                if first_hash > range.first && cluster.map.shards.len() < 10 {
+                    cluster.map.request_split(shard, first_hash);
+                }
+                return;
+            }
+            2 => voters.shuffle(random),
+            3 => voters = nodes.into_iter().take(self.replica_count + 2 * random.random_range(0..2)).collect(),
+            _ => {
+                let rank = random.random_range(0..voters.len());
+                voters[rank] = nodes.into_iter().find(|node| !voters.contains(node)).unwrap_or(voters[rank]);
+            }
+        }
+        cluster.map.set_target(shard, voters);
     }
 
     fn inject_fault(&mut self) {
@@ -165,7 +239,7 @@ impl Run {
 
     fn damage_disk(&mut self, node: usize) {
         let permits_loss = self.cluster.checker.permits_epoch_change;
-        let is_tolerated = self.cluster.groups[0].len() > 1 && !self.has_other_damage(node, Damage::Reboot);
+        let is_tolerated = self.replica_count > 1 && !self.has_other_damage(node, Damage::Reboot);
         // Only a node that has started since its last reboot has a sync counter.
         if self.cluster.machines[node].process.is_none() || !(permits_loss || is_tolerated) {
             return;
@@ -179,7 +253,7 @@ impl Run {
             1 => disk.truncate_random_file(),
             2 if permits_loss => disk.flip_random_bit(),
             // Nothing can detect a whole quorum of these.
-            3 if self.cluster.groups[0].len() > 1 && !self.has_other_damage(node, Damage::UndetectedLoss) => {
+            3 if self.replica_count > 1 && !self.has_other_damage(node, Damage::UndetectedLoss) => {
                 disk.restore_image(&image);
                 disk.reboot();
                 damage = Damage::UndetectedLoss;
@@ -187,11 +261,11 @@ impl Run {
             _ => disk.restore_image(&image),
         }
         self.record_damage(node, damage);
-        self.cluster.start_node(node);
+        self.start_node(node);
     }
 
     fn force_recoveries(&mut self, node: usize) {
-        for (shard, _) in self.cluster.list_groups(node) {
+        for shard in self.cluster.list_local_shards(node) {
             self.cluster.update_node(node, |process, now| process.replication.force_recovery(shard, false, now));
         }
     }
@@ -208,11 +282,14 @@ impl Run {
     fn update_damages(&mut self) {
         let cluster = &self.cluster;
         self.damages.retain(|&node, (_, last_seen_ms)| {
-            let is_intact = |&(shard, _): &(ShardId, _)| {
+            let is_intact = |shard| {
                 cluster.get_status(node, shard).is_some_and(|status| status.condition == ReplicaCondition::Intact)
             };
-            if cluster.machines[node].paused_until_ms > cluster.time_ms
-                || !cluster.list_groups(node).iter().all(is_intact)
+            let configurations = cluster.checker.configurations.iter();
+            let mut shards = configurations.filter(|(_, configuration)| configuration.has_member(NodeId(node as u32)));
+            if cluster.machines[node].process.is_none()
+                || cluster.machines[node].paused_until_ms > cluster.time_ms
+                || !shards.all(|(&shard, _)| is_intact(shard))
             {
                 *last_seen_ms = cluster.time_ms;
             }
@@ -228,32 +305,45 @@ impl Run {
             if cluster.machines[node].will_exit {
                 cluster.stop_node(node, true);
             }
-            let shards = cluster.list_groups(node);
+            let shards = cluster.list_local_shards(node);
             let machine = &mut cluster.machines[node];
             machine.max_job_ms = 2;
             if let Some(process) = &mut machine.process {
-                shards.iter().for_each(|&(shard, _)| process.replication.set_apply_paused(shard, false));
+                shards.iter().for_each(|&shard| process.replication.set_apply_paused(shard, false));
             }
         }
         // Delayed messages arrive.
         cluster.run_for(5000);
         cluster.run_until(60_000, |cluster| {
             (0..cluster.machines.len()).for_each(|node| cluster.start_node(node));
+            (0..cluster.machines.len()).for_each(|node| cluster.synchronize_map(node));
             cluster.list_shards().for_each(|shard| restart_if_empty(cluster, shard));
             let has_preferred_leader = |shard| cluster.list_leaders(shard) == cluster.list_members(shard)[..1];
             cluster.is_converged()
+                && cluster.map.shards.values().all(|info| info.pending_split.is_none())
                 && cluster.list_shards().all(has_preferred_leader)
-                && cluster
-                    .machines
-                    .iter()
-                    .flat_map(|machine| &machine.process)
-                    .all(|process| process.pending_reads.is_empty())
+                && cluster.machines.iter().all(|machine| machine.process.is_some())
+        });
+        if cluster.checker.permits_epoch_change {
+            let map = cluster.map.clone();
+            for node in 0..cluster.machines.len() {
+                cluster.update_node(node, |process, _| map.retire_orphans(&mut process.replication));
+            }
+        }
+        cluster.run_until(5000, |cluster| {
+            (0..cluster.machines.len()).all(|node| {
+                let expected_shards = cluster.list_groups(node).into_iter().map(|(shard, _)| shard);
+                expected_shards.eq(cluster.list_local_shards(node))
+                    && cluster.get_process(node).pending_reads.is_empty()
+            })
         });
 
         let mut histories = Vec::new();
         for shard in cluster.list_shards() {
             let history = cluster.find_converged_history(shard).unwrap().clone();
-            assert_eq!(history.values.len(), cluster.checker.count_values(shard)[&history.epoch], "entries were lost");
+            let expected_count =
+                sum_counts(&cluster.checker.count_values(), cluster.map.shards[&shard].range(), history.epoch);
+            assert_eq!(history.values.len(), expected_count, "entries were lost");
             cluster.propose(shard, 0);
             cluster.run_until(2000, |cluster| {
                 cluster.find_converged_history(shard).is_some_and(|latest| latest.values.len() > history.values.len())
@@ -267,7 +357,7 @@ impl Run {
 
 /// Acts as the operator of a shard whose disks are all empty.
 fn restart_if_empty(cluster: &mut Cluster, shard: ShardId) {
-    let members = cluster.list_members(shard);
+    let members = Vec::from_iter(cluster.map.shards[&shard].configuration.list_voters().map(|node| node.0 as usize));
     if members.iter().all(|&node| cluster.get_status(node, shard).is_some_and(|status| status.last_index == 0)) {
         assert!(cluster.checker.permits_epoch_change, "shard {shard} lost every entry");
         for node in members {
@@ -276,14 +366,14 @@ fn restart_if_empty(cluster: &mut Cluster, shard: ShardId) {
     }
 }
 
-/// Whether a shard has keys under two state prefixes.
+/// Whether the store has keys that belong to no replica.
 fn has_garbage(cluster: &Cluster, node: usize) -> bool {
-    let mut prefixes = BTreeSet::new();
     let Some(process) = &cluster.machines[node].process else { return false };
+    let mut key_count = 0_usize;
     // A damaged key ends the scan early.
-    let _ = process.storage.store.scan(b"s", b"t", &mut |key, _| {
-        prefixes.insert((key[1..5].to_vec(), key[5..9].to_vec()));
+    let _ = process.storage.store.scan(b"s", b"t", &mut |_, _| {
+        key_count += 1;
         ControlFlow::Continue(())
     });
-    prefixes.iter().map(|(shard, _)| shard).collect::<BTreeSet<_>>().len() < prefixes.len()
+    key_count > process.shards.values().map(|state| state.stored_count).sum()
 }

@@ -6,6 +6,7 @@ use ruvo_replication::{
 };
 use ruvo_storage::{SimulatedDisk, WalPosition};
 
+use crate::checker::{build_initial_range, sum_counts};
 use crate::cluster::Cluster;
 
 pub const SHARD: ShardId = ShardId(0);
@@ -28,7 +29,7 @@ fn run_load(cluster: &mut Cluster, entry_count: usize) {
 }
 
 fn count_committed(cluster: &Cluster) -> usize {
-    cluster.checker.count_values(SHARD).into_values().max().unwrap()
+    sum_counts(&cluster.checker.count_values(), build_initial_range(SHARD), 0)
 }
 
 /// Returns the milliseconds until an entry that is proposed from now on is committed.

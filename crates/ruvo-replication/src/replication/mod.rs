@@ -1,5 +1,7 @@
 //! The interface of the crate: routes inputs to replicas, and batches their outputs.
 
+mod lifecycle;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
@@ -10,22 +12,23 @@ use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
 use ruvo_storage::Storage;
 
-use crate::context::{Budgets, Context, Output};
+use crate::context::{Budgets, Context, Output, ShardClaim};
 use crate::event::Completion;
 use crate::message::PeerMessage;
 use crate::peers::Peers;
 use crate::replica::{LEASE_TICKS, Replica};
 use crate::wal_writer::WalWriter;
 use crate::{
-    CheckpointBuilder, CheckpointPosition, Counters, Event, ForceRecoveryError, JobResult, MAX_ENTRY_BYTES, OpenError,
-    Options, PeerMessageError, ProposeError, RecoveryPlan, ReplicaStatus, startup,
+    CheckpointBuilder, CheckpointPosition, Configuration, Counters, Event, ForceRecoveryError, JobResult,
+    MAX_ENTRY_BYTES, OpenError, Options, PeerMessageError, ProposeError, RecoveryPlan, ReplicaStatus, startup,
 };
 
 /// The replicas of one node.
 ///
 /// Call it in rounds: any number of inputs, then [`Self::flush`], then [`Self::poll_event`] until it returns `None`.
-/// A longer round makes larger batches. Methods that take a shard panic if the node has no replica of it, unless they
-/// return an error for that.
+/// A longer round makes larger batches. A replica exists from its first [`Event::StateLoaded`] until its
+/// [`Event::ReplicaRemoved`] is polled. For a shard without one, a method does nothing or returns an error, and a getter
+/// panics.
 pub struct Replication {
     replicas: BTreeMap<ShardId, Replica>,
     /// The replicas that the next flush visits.
@@ -42,27 +45,24 @@ impl Replication {
         storage: &Storage,
         cluster_id: ClusterId,
         node_id: NodeId,
-        groups: impl IntoIterator<Item = (ShardId, Vec<NodeId>)>,
+        groups: impl IntoIterator<Item = (ShardId, Configuration)>,
     ) -> Result<(), OpenError> {
-        startup::bootstrap_replicas(storage, cluster_id, startup::validate_groups(node_id, groups)?.into_keys())
+        startup::bootstrap_replicas(storage, cluster_id, node_id, groups)
     }
 
-    /// Reads the disk, in any condition, and emits [`Event::StateLoaded`] for each group. It blocks.
+    /// Reads the disk, in any condition, and emits [`Event::StateLoaded`] for each replica on it. It blocks.
     ///
-    /// A group lists its nodes in order of preference for leadership. `seed` must differ between starts.
+    /// `seed` must differ between starts.
     pub fn open(
         cluster_id: ClusterId,
         node_id: NodeId,
-        groups: impl IntoIterator<Item = (ShardId, Vec<NodeId>)>,
         storage: Storage,
         options: Options,
         now: Now,
         seed: [u8; 32],
     ) -> Result<Self, OpenError> {
-        let groups = startup::validate_groups(node_id, groups)?;
         startup::claim_disk(&storage, cluster_id)?;
-        let stored_replicas = startup::load_replicas(&storage, groups.keys().copied())
-            .inspect_err(|error| storage.record_failure(error))?;
+        let stored = startup::load_node(&storage).inspect_err(|error| storage.record_failure(error))?;
         let next_tick = now.instant + options.tick_interval;
         let mut context = Context {
             node_id,
@@ -70,20 +70,31 @@ impl Replication {
             random: ChaCha8Rng::from_seed(seed),
             wall_time_ms: now.wall_time_ms,
             is_shutting_down: false,
-            peers: Peers::new(groups.values().flatten().copied().filter(|&node| node != node_id)),
+            peers: Peers::default(),
             wal_writer: WalWriter::new(storage.wal.clone()),
             storage,
             garbage: Default::default(),
             outputs: VecDeque::new(),
             counters: Counters::default(),
-            budgets: Budgets { replica_count: groups.len(), ..Budgets::default() },
+            budgets: Budgets::default(),
+            last_state_id: stored.last_state_id,
+            claims: BTreeMap::new(),
+            new_replicas: Vec::new(),
+            removable_shards: Default::default(),
+            have_members_changed: false,
         };
-        let replicas = (stored_replicas.into_iter().zip(groups.into_values()))
-            .map(|((shard, stored), members)| (shard, Replica::open(shard, members, stored, &mut context)))
-            .collect();
+        stored.garbage.into_iter().for_each(|region| context.garbage.add_region(region));
+        context
+            .claims
+            .extend(stored.tombstones.into_iter().map(|(shard, removal)| (shard, ShardClaim::Removed(removal))));
+        let (replicas, touched_shards) = (BTreeMap::new(), VecDeque::new());
         let mut replication =
-            Self { replicas, touched_shards: VecDeque::new(), context, next_tick, unfinished_flush: Some(now.instant) };
-        replication.update_all_replicas(|_, _| {});
+            Self { replicas, touched_shards, context, next_tick, unfinished_flush: Some(now.instant) };
+        for (shard, replica) in stored.replicas {
+            replication
+                .open_replica(shard, replica, |replica, context| replica.campaign_if_first_candidate(None, context));
+        }
+        replication.update_peers();
         Ok(replication)
     }
 
@@ -91,16 +102,18 @@ impl Replication {
     pub fn handle_peer_message(&mut self, from: NodeId, message: Bytes, now: Now) -> Result<(), PeerMessageError> {
         self.context.wall_time_ms = now.wall_time_ms;
         let PeerMessage { wall_time_ms, messages } = PeerMessage::decode(message)?;
-        if !self.context.peers.record_contact(from, wall_time_ms, now) {
-            return Err(PeerMessageError::UnknownPeer { node: from });
+        if from == self.context.node_id {
+            return Err(PeerMessageError::OwnMessage { node: from });
         }
+        self.context.peers.record_contact(from, wall_time_ms, now);
         for message in messages {
-            let (shard, Some(body)) = (ShardId(message.shard), message.body) else { continue };
-            if !self.replicas.get(&shard).is_some_and(|replica| replica.has_member(from)) {
-                return Err(PeerMessageError::UnknownShard { shard, node: from });
+            let (shard, term, Some(body)) = (ShardId(message.shard), message.term, message.body) else { continue };
+            body.validate(term).map_err(|reason| PeerMessageError::Invalid { shard, reason })?;
+            if self.replicas.contains_key(&shard) {
+                self.update_replica(shard, |replica, context| replica.handle_message(from, term, body, context));
+            } else {
+                self.handle_message_without_replica(shard, from, term, body);
             }
-            body.validate(message.term).map_err(|reason| PeerMessageError::Invalid { shard, reason })?;
-            self.update_replica(shard, |replica, context| replica.handle_message(from, message.term, body, context));
         }
         Ok(())
     }
@@ -124,17 +137,26 @@ impl Replication {
                 self.context.counters.wal_append_count += 1;
                 let (updates, mut cursor) = self.context.wal_writer.finish_append(position);
                 for update in updates {
+                    let locations = Vec::from_iter(update.entries.iter().map(|entry| cursor.locate_next(entry)));
                     self.update_replica(ShardId(update.shard), |replica, context| {
-                        replica.handle_durable_update(&update, &mut cursor, context);
+                        if replica.replica_id == update.replica_id {
+                            replica.handle_durable_update(&update, position, locations, context);
+                        }
                     });
                 }
             }
             Completion::WalReleased => self.context.wal_writer.finish_release(),
             Completion::GarbageDeleted { next_key } => self.context.garbage.finish_batch(next_key),
-            Completion::Replica(shard, completion) => {
-                self.update_replica(shard, |replica, context| replica.handle_completion(completion, context));
+            Completion::RecordsWritten(children) => self.context.new_replicas.extend(children),
+            Completion::Replica { shard, replica_id, completion } => {
+                self.update_replica(shard, |replica, context| {
+                    if replica.replica_id == replica_id {
+                        replica.handle_completion(*completion, context);
+                    }
+                });
             }
         }
+        self.open_new_replicas();
     }
 
     /// Runs one tick if it is due. Missed ticks are skipped, so a node that was stalled blames no other node.
@@ -148,16 +170,15 @@ impl Replication {
         budgets.snapshot_bytes = budgets.snapshot_bytes.min(0) + tick_bytes;
         budgets.retained_entry_count = self.replicas.values().map(Replica::entry_count).sum();
         self.context.wall_time_ms = now.wall_time_ms;
-        self.context.peers.mark_all_due();
+        self.context.peers.mark_waiting_messages_due();
         self.update_all_replicas(Replica::tick);
         for node in self.context.peers.take_late_disconnections(now, self.context.options.tick_interval) {
             self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
         }
 
-        if let Some(position) = self.replicas.values().map(Replica::oldest_record).min() {
-            let job = self.context.wal_writer.start_release(position);
-            self.context.run_job(job);
-        }
+        let oldest_record = self.replicas.values().map(Replica::oldest_record).min();
+        let job = self.context.wal_writer.start_release(oldest_record.unwrap_or(self.context.wal_writer.last_record()));
+        self.context.run_job(job);
     }
 
     /// When to call [`Self::handle_timeout`] and [`Self::flush`]. It is in the past while entries wait to be applied.
@@ -171,6 +192,7 @@ impl Replication {
     pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<(), ProposeError> {
         assert!((1..=MAX_ENTRY_BYTES).contains(&data.len()), "entry length {} is out of range", data.len());
         self.update_replica(shard, |replica, context| replica.propose(data, context))
+            .unwrap_or(Err(ProposeError::NotLeader))
     }
 
     /// Requests an [`Event::ReadIndexReached`], on any replica. It is retried until a leader confirms it.
@@ -195,8 +217,8 @@ impl Replication {
 
     /// Commits the writes of `build`, which must produce the state as of `position`.
     ///
-    /// [`Event::CheckpointCompleted`] follows, or [`Event::StateLoaded`] if a snapshot replaces the state. Wait for
-    /// one of them before the shard's next checkpoint.
+    /// [`Event::CheckpointCompleted`] follows, or [`Event::StateLoaded`] if a snapshot or a split replaces the
+    /// state. Wait for one of them before the shard's next checkpoint.
     pub fn write_checkpoint(&mut self, shard: ShardId, position: CheckpointPosition, build: CheckpointBuilder) {
         self.update_replica(shard, |replica, context| replica.write_checkpoint(position.0, build, context));
     }
@@ -216,11 +238,9 @@ impl Replication {
         dry_run: bool,
         now: Now,
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
-        if !self.replicas.contains_key(&shard) {
-            return Err(ForceRecoveryError::UnknownShard { shard });
-        }
         self.context.wall_time_ms = now.wall_time_ms;
         self.update_replica(shard, |replica, context| replica.force_recovery(dry_run, context))
+            .unwrap_or(Err(ForceRecoveryError::UnknownShard { shard }))
     }
 
     /// Applies committed entries, sends one message to each peer that has any, and starts at most one WAL append.
@@ -256,12 +276,14 @@ impl Replication {
         context.outputs.make_contiguous()[output_count..].rotate_left(applied_output_count);
         let deletion = context.garbage.start_batch(&context.storage.store, context.options.snapshot_chunk_bytes);
         context.run_job(deletion);
+        self.update_peers();
     }
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event> {
         loop {
-            match self.context.outputs.pop_front()? {
+            let Some(output) = self.context.outputs.pop_front() else { return self.destroy_removed_replica() };
+            match output {
                 Output::Event(event) => return Some(event),
                 Output::Applied(shard, state, event) => {
                     find_replica(&mut self.replicas, shard).polled = state;
@@ -278,7 +300,19 @@ impl Replication {
         self.replicas[&shard].status()
     }
 
-    /// Estimates the wall clock of `node`. Returns `None` if it has been silent for ten ticks.
+    /// Returns the last configuration that the replica of `shard` has applied, including events not yet polled. An
+    /// empty replica has the one that it was created with.
+    pub fn configuration(&self, shard: ShardId) -> &Configuration {
+        self.replicas[&shard].applied_configuration()
+    }
+
+    /// Lists the shards that have a replica on this node.
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.replicas.keys().copied()
+    }
+
+    /// Estimates the wall clock of `node`, a leader or a follower of this one. Returns `None` if it has been silent for
+    /// ten ticks.
     pub fn peer_wall_time_ms(&self, node: NodeId, now: Now) -> Option<u64> {
         self.context.peers.estimate_wall_time_ms(node, now, self.context.options.tick_interval * LEASE_TICKS as u32)
     }
@@ -293,10 +327,10 @@ impl Replication {
         self.context.counters
     }
 
-    fn update_replica<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Replica, &mut Context) -> T) -> T {
-        let replica = find_replica(&mut self.replicas, shard);
+    fn update_replica<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Replica, &mut Context) -> T) -> Option<T> {
+        let replica = self.replicas.get_mut(&shard)?;
         mark_touched(shard, replica, &mut self.touched_shards);
-        update(replica, &mut self.context)
+        Some(update(replica, &mut self.context))
     }
 
     fn update_all_replicas(&mut self, mut update: impl FnMut(&mut Replica, &mut Context)) {

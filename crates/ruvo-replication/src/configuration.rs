@@ -1,0 +1,298 @@
+//! The members and the hash range of a shard, and the steps from one set of voters to another.
+
+use std::collections::BTreeSet;
+
+use prost::Message;
+use ruvo_protocol::{HashRange, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::LogPosition;
+use crate::position::{MAX_NUMBER, find_generation_start};
+
+/// The most voters that a shard can have.
+pub const MAX_VOTER_COUNT: usize = 9;
+
+/// The members and the hash range of one shard. It is replicated through the shard's log.
+#[derive(Clone, PartialEq, Eq, Message, Serialize, Deserialize)]
+pub struct Configuration {
+    #[prost(uint64, tag = "1")]
+    version: u64,
+    #[prost(message, optional, tag = "2")]
+    range: Option<Range>,
+    /// In order of preference for leadership.
+    #[prost(uint32, repeated, tag = "3")]
+    voters: Vec<u32>,
+    /// The other members.
+    #[prost(uint32, repeated, tag = "4")]
+    learners: Vec<u32>,
+    /// The members that replace `voters`. They are committed before `is_joint` lets them vote, so that a recovery
+    /// survey finds every node that may have campaigned.
+    #[prost(uint32, repeated, tag = "5")]
+    next_voters: Vec<u32>,
+    /// A quorum needs a majority of `next_voters` too.
+    #[prost(bool, tag = "6")]
+    is_joint: bool,
+    #[prost(uint32, repeated, tag = "7")]
+    target_voters: Vec<u32>,
+    #[prost(uint64, tag = "8")]
+    target_version: u64,
+    /// The splits of this shard, without those of its children, from the first to the last.
+    #[prost(message, repeated, tag = "9")]
+    splits: Vec<Split>,
+}
+
+/// A [`HashRange`] in Protobuf.
+#[derive(Clone, Copy, PartialEq, Eq, Message, Serialize, Deserialize)]
+pub(crate) struct Range {
+    #[prost(fixed64, tag = "1")]
+    pub first: u64,
+    #[prost(fixed64, tag = "2")]
+    pub last: u64,
+}
+
+/// The creation of a child shard.
+#[derive(Clone, PartialEq, Eq, Message, Serialize, Deserialize)]
+pub(crate) struct Split {
+    #[prost(uint32, tag = "1")]
+    pub child: u32,
+    /// The entry in the parent's log. The child's log starts after it.
+    #[prost(message, required, tag = "2")]
+    pub position: LogPosition,
+    #[prost(uint64, tag = "3")]
+    version: u64,
+    #[prost(message, required, tag = "4")]
+    pub range: Range,
+    #[prost(uint32, repeated, tag = "5")]
+    voters: Vec<u32>,
+}
+
+impl Configuration {
+    /// Creates the first configuration of a shard. `voters` are in order of preference for leadership. `range` is
+    /// `None` for a group that owns no hashes, and cannot split.
+    pub fn new(range: Option<HashRange>, voters: &[NodeId]) -> Self {
+        let voters = to_numbers(voters);
+        Self { version: 1, range: range.map(Range::from), target_voters: voters.clone(), voters, ..Self::default() }
+    }
+
+    /// Creates the configuration of a shard that no longer exists. It is newer than any other, and has no members.
+    pub fn new_retired() -> Self {
+        Self { version: u64::MAX, ..Self::default() }
+    }
+
+    /// Increases with each change, also across epochs.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The hashes that the shard owns.
+    pub fn range(&self) -> Option<HashRange> {
+        self.range.map(HashRange::from)
+    }
+
+    /// The version of the latest target that a leader adopted, or 0.
+    pub fn target_version(&self) -> u64 {
+        self.target_version
+    }
+
+    /// Whether the members are exactly the voters of the target, in its order.
+    pub fn is_settled(&self) -> bool {
+        self.voters == self.target_voters && self.learners.is_empty() && self.next_voters.is_empty()
+    }
+
+    /// Whether `node` is a voter or a learner.
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.voters.contains(&node.0) || self.learners.contains(&node.0)
+    }
+
+    /// Whether `node` counts toward a quorum.
+    pub fn has_voter(&self, node: NodeId) -> bool {
+        self.voters.contains(&node.0) || (self.is_joint && self.next_voters.contains(&node.0))
+    }
+
+    /// Lists the nodes that count toward a quorum, in order of preference for leadership.
+    pub fn list_voters(&self) -> impl Iterator<Item = NodeId> {
+        let incoming = if self.is_joint { &self.next_voters[..] } else { &[] };
+        incoming.iter().chain(self.voters.iter().filter(|node| !incoming.contains(node))).copied().map(NodeId)
+    }
+
+    /// Lists the members that are not voters.
+    pub fn list_learners(&self) -> impl Iterator<Item = NodeId> {
+        to_nodes(&self.learners).filter(|&node| !self.has_voter(node))
+    }
+
+    /// Lists the voters, then the learners.
+    pub fn list_members(&self) -> impl Iterator<Item = NodeId> {
+        self.list_voters().chain(self.list_learners())
+    }
+
+    /// Lists the shards that were split from this one, each with its first configuration.
+    pub fn list_children(&self) -> impl Iterator<Item = (ShardId, Self)> {
+        self.splits.iter().map(|split| (ShardId(split.child), split.build_child_configuration()))
+    }
+
+    /// Whether a shard can run with this configuration. Check it after decoding.
+    pub fn is_valid(&self) -> bool {
+        let is_valid_split = |split: &Split| {
+            split.position.is_valid() && split.position.index > 0 && split.build_child_configuration().is_valid()
+        };
+        (1..=MAX_NUMBER).contains(&self.version)
+            && self.range.is_none_or(|range| range.first <= range.last)
+            && is_valid_voter_list(&self.voters)
+            && is_valid_voter_list(&self.target_voters)
+            && (self.learners.is_empty() || is_valid_voter_list(&self.learners))
+            && self.learners.iter().all(|node| !self.voters.contains(node))
+            && ((self.next_voters.is_empty() && !self.is_joint) || is_valid_voter_list(&self.next_voters))
+            && to_nodes(&self.next_voters).all(|node| self.has_member(node))
+            && self.splits.iter().all(is_valid_split)
+    }
+
+    pub(crate) fn is_joint(&self) -> bool {
+        self.is_joint
+    }
+
+    /// The voters before the change that is under way, if any.
+    pub(crate) fn list_previous_voters(&self) -> impl Iterator<Item = NodeId> {
+        to_nodes(&self.voters)
+    }
+
+    /// The voters after the change that is under way. Empty if there is none.
+    pub(crate) fn list_next_voters(&self) -> impl Iterator<Item = NodeId> {
+        to_nodes(&self.next_voters)
+    }
+
+    /// Whether `node` is a voter, or becomes one in the change that is under way.
+    pub(crate) fn has_present_or_next_voter(&self, node: NodeId) -> bool {
+        self.voters.contains(&node.0) || self.next_voters.contains(&node.0)
+    }
+
+    pub(crate) fn splits(&self) -> &[Split] {
+        &self.splits
+    }
+
+    /// Whether the nodes that satisfy `is_included` are a quorum.
+    pub(crate) fn is_quorum(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
+        count_spare_nodes(&self.voters, &is_included) >= 0
+            && (!self.is_joint || count_spare_nodes(&self.next_voters, &is_included) >= 0)
+    }
+
+    /// Returns the configuration after this one, for a leader of `term` to modify.
+    fn build_successor(&self, term: u64) -> Self {
+        Self { version: (self.version + 1).max(find_generation_start(term)), ..self.clone() }
+    }
+
+    /// Returns a successor with these members, and the range of the `logged` configuration, which describes the state.
+    pub(crate) fn build_recovered(&self, logged: &Self, term: u64) -> Self {
+        Self { range: logged.range, splits: logged.splits.clone(), ..self.build_successor(term) }
+    }
+
+    /// Returns the successor whose entry, at `position`, moves the hashes from `first_hash` on to `child`.
+    pub(crate) fn build_split(&self, child: ShardId, first_hash: u64, position: LogPosition) -> Option<Self> {
+        let Range { first, last } = self.range.filter(|range| range.first < first_hash && first_hash <= range.last)?;
+        let mut successor = self.build_successor(position.term);
+        successor.range = Some(Range { first, last: first_hash - 1 });
+        let (version, range, voters) = (successor.version, Range { first: first_hash, last }, self.voters.clone());
+        successor.splits.push(Split { child: child.0, position, version, range, voters });
+        Some(successor)
+    }
+
+    /// Returns the next step toward the newer of `target` and the adopted target, unless this is joint.
+    ///
+    /// `is_healthy` tells whether a member is current and keeps up.
+    pub(crate) fn plan_step(&self, target: &Target, term: u64, is_healthy: impl Fn(NodeId) -> bool) -> Option<Self> {
+        let is_new_target = target.version > self.target_version;
+        if self.is_joint || (self.is_settled() && !is_new_target) {
+            return None;
+        }
+        let mut successor = self.build_successor(term);
+        if is_new_target {
+            (successor.target_version, successor.target_voters) = (target.version, target.voters.clone());
+        }
+        let target_voters = &successor.target_voters;
+        successor.learners = target_voters.iter().copied().filter(|node| !self.voters.contains(node)).collect();
+        successor.next_voters.clear();
+        if successor.learners.is_empty() && target_voters.len() == self.voters.len() {
+            successor.voters = target_voters.clone();
+            return Some(successor);
+        }
+        if is_new_target || successor.learners != self.learners {
+            return Some(successor);
+        }
+        let is_ready = to_nodes(&self.learners).all(&is_healthy) && self.keeps_tolerance(target_voters, &is_healthy);
+        if is_ready {
+            (successor.next_voters, successor.is_joint) = (target_voters.clone(), !self.next_voters.is_empty());
+        }
+        (is_ready || !self.next_voters.is_empty()).then_some(successor)
+    }
+
+    /// Whether the next voters of this joint configuration tolerate as many more failures as the previous ones.
+    pub(crate) fn can_complete_change(&self, is_healthy: impl Fn(NodeId) -> bool) -> bool {
+        self.keeps_tolerance(&self.next_voters, &is_healthy)
+    }
+
+    /// Returns the successor of this joint configuration, with only the next voters or only the previous ones.
+    ///
+    /// No voter becomes a learner: it could have the longest log without being able to campaign.
+    pub(crate) fn leave_joint(&self, is_completed: bool, term: u64) -> Self {
+        let voters = if is_completed { &self.next_voters } else { &self.voters }.clone();
+        Self { voters, learners: Vec::new(), next_voters: Vec::new(), is_joint: false, ..self.build_successor(term) }
+    }
+
+    /// Whether `next_voters` tolerate as many more failures as the voters, or as many as their number permits.
+    fn keeps_tolerance(&self, next_voters: &[u32], is_healthy: &impl Fn(NodeId) -> bool) -> bool {
+        let max_spare_count = count_spare_nodes(next_voters, &|_| true);
+        count_spare_nodes(next_voters, is_healthy)
+            >= count_spare_nodes(&self.voters, is_healthy).clamp(0, max_spare_count)
+    }
+}
+
+impl Split {
+    pub fn build_child_configuration(&self) -> Configuration {
+        let voters = Vec::from_iter(to_nodes(&self.voters));
+        Configuration { version: self.version, ..Configuration::new(Some(self.range.into()), &voters) }
+    }
+}
+
+/// The voters that the node wants a shard to have. The default is older than any configuration's.
+#[derive(Default)]
+pub(crate) struct Target {
+    pub version: u64,
+    voters: Vec<u32>,
+}
+
+impl Target {
+    /// Panics unless `voters` are 1 to [`MAX_VOTER_COUNT`] distinct nodes.
+    pub fn new(version: u64, voters: &[NodeId]) -> Self {
+        let target = Self { version, voters: to_numbers(voters) };
+        assert!(is_valid_voter_list(&target.voters), "voters {voters:?} are not 1 to {MAX_VOTER_COUNT} distinct nodes");
+        target
+    }
+}
+
+impl From<HashRange> for Range {
+    fn from(HashRange { first, last }: HashRange) -> Self {
+        Self { first, last }
+    }
+}
+
+impl From<Range> for HashRange {
+    fn from(Range { first, last }: Range) -> Self {
+        Self { first, last }
+    }
+}
+
+/// Returns by how many the included `voters` exceed a majority.
+fn count_spare_nodes(voters: &[u32], is_included: &impl Fn(NodeId) -> bool) -> isize {
+    to_nodes(voters).filter(|&node| is_included(node)).count() as isize - raft::majority(voters.len()) as isize
+}
+
+fn is_valid_voter_list(voters: &[u32]) -> bool {
+    (1..=MAX_VOTER_COUNT).contains(&voters.len()) && BTreeSet::from_iter(voters).len() == voters.len()
+}
+
+fn to_nodes(numbers: &[u32]) -> impl Iterator<Item = NodeId> {
+    numbers.iter().copied().map(NodeId)
+}
+
+fn to_numbers(nodes: &[NodeId]) -> Vec<u32> {
+    nodes.iter().map(|node| node.0).collect()
+}

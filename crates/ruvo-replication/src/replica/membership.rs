@@ -1,0 +1,225 @@
+//! Which configuration a replica follows, how a leader changes it, and when a replica is removed.
+//!
+//! A configuration takes effect when it is appended. A leader appends one only after it has committed an entry of its
+//! term and the previous configuration, and it never removes itself.
+
+use std::sync::Arc;
+
+use ruvo_protocol::NodeId;
+
+use super::Replica;
+use super::raft_adapter::set_raft_members;
+use crate::configuration::Target;
+use crate::context::Context;
+use crate::message::{Body, Control};
+use crate::{Configuration, Event};
+
+/// How long a leader stays in a joint configuration whose next voters are unhealthy, before it reverts the change.
+const JOINT_TIMEOUT_TICKS: u32 = 10;
+
+pub(super) struct Membership {
+    /// The configuration that decides elections and commits: the newer of the last logged one and `observed`.
+    pub active: Arc<Configuration>,
+    /// The configuration as of the durable checkpoint.
+    pub checkpointed: Arc<Configuration>,
+    /// The newest configuration with this member that the node or a peer knew to be committed. A log that lacks it
+    /// wins an election only after a loss, and then the shard continues with the members that it last had.
+    observed: Option<Arc<Configuration>>,
+    /// A newer committed configuration without this member.
+    removal: Option<Configuration>,
+    target: Target,
+    /// The last configuration that a flush found committed in the log.
+    committed: Arc<Configuration>,
+    /// The version of the last [`Event::ConfigurationChanged`].
+    reported_version: Option<u64>,
+}
+
+impl Membership {
+    pub fn new(configuration: Configuration) -> Self {
+        let configuration = Arc::new(configuration);
+        Self {
+            active: Arc::clone(&configuration),
+            checkpointed: Arc::clone(&configuration),
+            observed: None,
+            removal: None,
+            target: Target::default(),
+            committed: configuration,
+            reported_version: None,
+        }
+    }
+}
+
+impl Replica {
+    /// The configuration of the state that the node has once it has polled every event.
+    pub fn applied_configuration(&self) -> &Arc<Configuration> {
+        self.find_configuration(self.applied.position.index - u64::from(self.is_splitting()))
+    }
+
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.membership.active.has_member(node)
+    }
+
+    pub fn list_other_members(&self) -> impl Iterator<Item = NodeId> {
+        self.membership.active.list_members().filter(|&node| node != self.node_id())
+    }
+
+    pub fn set_target(&mut self, target: Target) {
+        if target.version > self.membership.target.version {
+            self.membership.target = target;
+        }
+    }
+
+    /// Handles a `configuration` that was committed at some time. It ignores an invalid one.
+    pub fn observe_configuration(&mut self, configuration: &Configuration, context: &mut Context) {
+        let removal_version = self.membership.removal.as_ref().map_or(0, Configuration::version);
+        if configuration.version() <= self.newest_committed_configuration().version().max(removal_version)
+            || !(configuration.is_valid() || *configuration == Configuration::new_retired())
+        {
+            return;
+        }
+        if !configuration.has_member(self.node_id()) {
+            self.membership.removal = Some(configuration.clone());
+            context.removable_shards.insert(self.shard);
+        } else if !self.is_leader() {
+            (self.membership.observed, self.membership.removal) = (Some(Arc::new(configuration.clone())), None);
+            self.update_active_configuration(context);
+            self.collect_raft_output(context);
+            self.restart_survey(context);
+        }
+    }
+
+    /// Returns the committed configuration that has removed this replica, unless the replica knows a later one.
+    pub fn find_removal(&self) -> Option<&Configuration> {
+        // An uncommitted configuration with the same version lost against it.
+        self.membership.removal.as_ref().filter(|removal| {
+            removal.version() >= self.membership.active.version()
+                && removal.version() > self.newest_committed_configuration().version()
+        })
+    }
+
+    /// Returns the configuration as of `index`, which must not precede the checkpoint.
+    pub(super) fn find_configuration(&self, index: u64) -> &Arc<Configuration> {
+        let logged = self.log().find_configuration(self.checkpoint.position.index, index);
+        logged.unwrap_or(&self.membership.checkpointed)
+    }
+
+    pub(super) fn newest_committed_configuration(&self) -> &Arc<Configuration> {
+        self.select_newer_configuration(self.find_configuration(self.commit_index()))
+    }
+
+    /// Call it after the log or the observed configuration has changed.
+    pub(super) fn update_active_configuration(&mut self, context: &mut Context) {
+        let active = self.select_newer_configuration(self.find_configuration(self.log().last_index()));
+        if Arc::ptr_eq(active, &self.membership.active) {
+            return;
+        }
+        self.membership.active = Arc::clone(active);
+        context.have_members_changed = true;
+        if !self.is_leader() && self.raft.state != raft::StateRole::Follower {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        self.update_followers();
+        set_raft_members(&mut self.raft, &self.membership.active);
+    }
+
+    /// Makes a new leader log an epoch if its generation has none, and the members if its log has older ones.
+    pub(super) fn append_recovery_entry(&mut self, epoch: u64, context: &mut Context) {
+        let (active, logged) = (&self.membership.active, self.find_configuration(self.log().last_index()));
+        if epoch != 0 || !Arc::ptr_eq(active, logged) {
+            let configuration = active.build_recovered(logged, self.raft.term);
+            self.append_control_entry(Control { epoch, configuration }, context);
+        }
+    }
+
+    /// Whether this is a leader that may append a configuration.
+    pub(super) fn can_change_configuration(&self) -> bool {
+        self.is_leader()
+            && self.raft.lead_transferee.is_none()
+            && self.raft.commit_to_current_term()
+            && Arc::ptr_eq(self.find_configuration(self.commit_index()), &self.membership.active)
+    }
+
+    /// Whether the members differ from a target that this replica knows.
+    pub(super) fn is_changing_members(&self) -> bool {
+        let Membership { active, target, .. } = &self.membership;
+        !active.is_settled() || target.version > active.target_version()
+    }
+
+    /// Reacts to a newly committed configuration, and on a leader starts the next step toward the target.
+    pub(super) fn advance_membership(&mut self, context: &mut Context) {
+        let committed = self.find_configuration(self.commit_index());
+        if committed.version() != self.membership.committed.version() {
+            let committed = Arc::clone(committed);
+            let previous = std::mem::replace(&mut self.membership.committed, committed);
+            self.announce_committed_configuration(&previous, context);
+        }
+        if self.is_changing_members() && self.can_change_configuration() {
+            let successor = if self.membership.active.is_joint() {
+                self.plan_joint_step(context)
+            } else {
+                self.membership.active.plan_step(&self.membership.target, self.raft.term, |node| self.is_healthy(node))
+            };
+            if let Some(configuration) = successor {
+                tracing::info!(shard = %self.shard, ?configuration, "changing the members");
+                self.append_control_entry(Control { epoch: 0, configuration }, context);
+                self.collect_raft_output(context);
+            }
+        }
+    }
+
+    pub(super) fn report_configuration(&mut self, context: &mut Context) {
+        let version = Some(self.applied_configuration().version());
+        if std::mem::replace(&mut self.membership.reported_version, version) != version {
+            context.emit(Event::ConfigurationChanged { shard: self.shard });
+        }
+    }
+
+    /// Tells `node` the newest committed configuration, which may have removed it.
+    pub(super) fn send_configuration(&self, node: NodeId, context: &mut Context) {
+        let configuration = Box::new(Configuration::clone(self.newest_committed_configuration()));
+        self.send_now(node, Body::CommittedConfiguration(configuration), context);
+    }
+
+    /// Only a leader invites: a replica that was removed without knowing it cannot be elected.
+    pub(super) fn handle_missing_replica(&self, node: NodeId, context: &mut Context) {
+        let configuration = self.newest_committed_configuration();
+        if self.is_leader() && self.raft.commit_to_current_term() && configuration.has_member(node) {
+            self.send_now(node, Body::Invitation(Box::new(Configuration::clone(configuration))), context);
+        }
+    }
+
+    fn announce_committed_configuration(&mut self, previous: &Configuration, context: &mut Context) {
+        // After a reboot, the commit index decides which nodes a survey waits for.
+        self.schedule_write(context);
+        if self.is_leader() {
+            for node in previous.list_members().filter(|&node| !self.membership.committed.has_member(node)) {
+                self.send_configuration(node, context);
+            }
+            self.raft.bcast_append();
+            self.collect_raft_output(context);
+        }
+    }
+
+    /// Leaves the joint configuration, or first transfers the leadership to one of the next voters.
+    fn plan_joint_step(&mut self, context: &mut Context) -> Option<Configuration> {
+        let (active, term) = (Arc::clone(&self.membership.active), self.raft.term);
+        if !active.can_complete_change(|node| self.is_healthy(node)) {
+            if self.count_joint_ticks() < JOINT_TIMEOUT_TICKS {
+                return None;
+            }
+            if active.list_previous_voters().any(|node| node == self.node_id()) {
+                return Some(active.leave_joint(false, term));
+            }
+        }
+        if active.list_next_voters().any(|node| node == self.node_id()) {
+            return Some(active.leave_joint(true, term));
+        }
+        let successor = active.list_next_voters().find(|&node| self.is_healthy(node))?;
+        self.transfer_leadership(successor, context);
+        None
+    }
+
+    fn select_newer_configuration<'a>(&'a self, logged: &'a Arc<Configuration>) -> &'a Arc<Configuration> {
+        self.membership.observed.as_ref().filter(|observed| observed.version() > logged.version()).unwrap_or(logged)
+    }
+}

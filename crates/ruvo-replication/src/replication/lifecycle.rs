@@ -1,0 +1,149 @@
+//! Creates and removes replicas, and answers the messages for shards that have none.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_storage::WriteBatch;
+
+use super::Replication;
+use crate::configuration::Target;
+use crate::context::{Context, NewReplica, ShardClaim};
+use crate::message::{Body, ShardMessage};
+use crate::record::{Checkpoint, ReplicaRecord};
+use crate::replica::Replica;
+use crate::startup::StoredReplica;
+use crate::{Configuration, Event, SplitError};
+
+impl Replication {
+    /// Makes `voters`, in order of preference for leadership, the goal of `shard`, unless it has one whose
+    /// `target_version` is at least as high. Only a leader acts on it, and then replicates it.
+    ///
+    /// Panics unless `voters` are 1 to [`crate::MAX_VOTER_COUNT`] distinct nodes.
+    pub fn set_target_members(&mut self, shard: ShardId, target_version: u64, voters: Vec<NodeId>) {
+        let target = Target::new(target_version, &voters);
+        self.update_replica(shard, |replica, _| replica.set_target(target));
+    }
+
+    /// Proposes to move the hashes from `first_hash` on to the new shard `child`, if the configuration of `shard`
+    /// still has `configuration_version`. [`Event::SplitCommitted`] follows on every replica, unless the term changes.
+    ///
+    /// Repeat it as often as needed, but use `child` for no other `shard` or `configuration_version`.
+    pub fn propose_split(
+        &mut self,
+        shard: ShardId,
+        configuration_version: u64,
+        child: ShardId,
+        first_hash: u64,
+    ) -> Result<(), SplitError> {
+        self.update_replica(shard, |replica, context| {
+            replica.propose_split(configuration_version, child, first_hash, context)
+        })
+        .unwrap_or(Err(SplitError::NotLeader))
+    }
+
+    /// Tells the replica of `shard`, if there is one, of a `configuration` that some replica has reported, however long
+    /// ago. [`Event::ReplicaRemoved`] follows if it excludes this node and the replica knows no later one.
+    pub fn observe_configuration(&mut self, shard: ShardId, configuration: &Configuration) {
+        self.update_replica(shard, |replica, context| replica.observe_configuration(configuration, context));
+    }
+
+    /// Like [`Self::observe_configuration`], but creates an empty, lost replica if this node is a member without one.
+    /// A leader does that for its members, so it is only needed for a shard that cannot elect one.
+    ///
+    /// It creates nothing if the node left the shard later, or has a replica that has yet to split it off. A wiped
+    /// node does not remember that it left, so `configuration` must be recent: if most members of an old one believe
+    /// that they lost their replicas, they start a new epoch from any stale replica that they find.
+    pub fn create_replica(&mut self, shard: ShardId, configuration: &Configuration) {
+        let is_vacant = match self.context.claims.get(&shard) {
+            None => true,
+            Some(ShardClaim::Removed(removal)) => removal.version() < configuration.version(),
+            Some(ShardClaim::Present) => false,
+        };
+        if !is_vacant {
+            return self.observe_configuration(shard, configuration);
+        }
+        if !configuration.is_valid()
+            || !configuration.has_member(self.context.node_id)
+            || self.replicas.values().any(|replica| is_unsplit_ancestor(replica, configuration))
+        {
+            return;
+        }
+        tracing::info!(%shard, ?configuration, "creating an empty replica");
+        let checkpoint = Checkpoint { state_id: self.context.allocate_state_id(), ..Checkpoint::default() };
+        let record = ReplicaRecord::new(self.context.random.random(), checkpoint, configuration.clone());
+        // It need not wait for the record: a crash leaves it as lost as it is now.
+        let mut batch = WriteBatch::new();
+        record.write(shard, &mut batch);
+        self.context.commit_records(batch, Vec::new());
+        self.open_replica(shard, StoredReplica::new(shard, record), |_, _| {});
+        self.update_peers();
+    }
+
+    pub(super) fn handle_message_without_replica(&mut self, shard: ShardId, from: NodeId, term: u64, body: Body) {
+        let response = match (body, self.context.claims.get(&shard)) {
+            (_, Some(ShardClaim::Present)) => return,
+            (Body::Invitation(configuration), _) => return self.create_replica(shard, &configuration),
+            (Body::Heartbeat(_), _) => Body::ReplicaMissing(()),
+            (
+                Body::VoteRequest(_) | Body::RecoveryRequest(_) | Body::ConfigurationRequest(()),
+                Some(ShardClaim::Removed(removal)),
+            ) => Body::CommittedConfiguration(Box::new(removal.clone())),
+            _ => return,
+        };
+        self.context.peers.send_message(from, ShardMessage { shard: shard.0, term, body: Some(response) });
+    }
+
+    /// Opens the children whose records have become durable.
+    pub(super) fn open_new_replicas(&mut self) {
+        for NewReplica { shard, record, starts_election } in std::mem::take(&mut self.context.new_replicas) {
+            self.open_replica(shard, StoredReplica::new(shard, record), |replica, context| {
+                replica.start_child(starts_election, context);
+            });
+        }
+    }
+
+    pub(super) fn open_replica(
+        &mut self,
+        shard: ShardId,
+        stored: StoredReplica,
+        start: impl FnOnce(&mut Replica, &mut Context),
+    ) {
+        self.context.claims.insert(shard, ShardClaim::Present);
+        self.context.have_members_changed = true;
+        self.replicas.insert(shard, Replica::open(shard, stored, &mut self.context));
+        self.context.budgets.replica_count = self.replicas.len();
+        self.update_replica(shard, start);
+    }
+
+    /// Destroys one replica that has been removed. No event of any shard may be queued.
+    pub(super) fn destroy_removed_replica(&mut self) -> Option<Event> {
+        while let Some(shard) = self.context.removable_shards.pop_first() {
+            if self.update_replica(shard, |replica, _| replica.prepare_removal()) == Some(true) {
+                self.replicas.remove(&shard)?.destroy(&mut self.context);
+                self.touched_shards.retain(|&touched_shard| touched_shard != shard);
+                self.context.budgets.replica_count = self.replicas.len();
+                self.context.have_members_changed = true;
+                return Some(Event::ReplicaRemoved { shard });
+            }
+        }
+        None
+    }
+
+    pub(super) fn update_peers(&mut self) {
+        if std::mem::take(&mut self.context.have_members_changed) {
+            let members = BTreeSet::from_iter(self.replicas.values().flat_map(Replica::list_other_members));
+            if self.context.peers.set_members(&members) {
+                self.context.emit(Event::PeersChanged);
+            }
+        }
+    }
+}
+
+/// Whether `replica` has the keys of the shard with `configuration`, and has not applied the split yet.
+fn is_unsplit_ancestor(replica: &Replica, configuration: &Configuration) -> bool {
+    let ancestor = replica.applied_configuration();
+    !replica.is_empty()
+        && ancestor.version() < configuration.version()
+        && ancestor.range().zip(configuration.range()).is_some_and(|(outer, inner)| outer.contains_range(inner))
+}
