@@ -60,13 +60,17 @@ pub(crate) struct ReplicaRecord {
     /// The condition if the WAL has no update of this replica.
     #[prost(enumeration = "ReplicaCondition", tag = "5")]
     pub initial_condition: i32,
+    /// A committed configuration that is newer than `configuration`. A snapshot may be older than the replica's
+    /// membership, and name it as a voter in a group that no longer exists.
+    #[prost(message, optional, tag = "6")]
+    pub observed_configuration: Option<Configuration>,
 }
 
 impl ReplicaRecord {
     /// Describes a replica that owns all keys of its state, and is lost unless the WAL shows otherwise.
     pub fn new(replica_id: u64, checkpoint: Checkpoint, configuration: Configuration) -> Self {
         let (key_range, initial_condition) = (Some(HashRange::FULL.into()), ReplicaCondition::Lost.into());
-        Self { replica_id, checkpoint, configuration, key_range, initial_condition }
+        Self { replica_id, checkpoint, configuration, key_range, initial_condition, observed_configuration: None }
     }
 
     pub fn new_tombstone(configuration: Configuration) -> Self {
@@ -105,7 +109,9 @@ impl ReplicaRecord {
 
     fn decode_value(shard: ShardId, value: Bytes) -> Result<Self, StorageError> {
         let is_valid = |record: &Self| {
-            record.is_tombstone() || (record.configuration.is_valid() && record.checkpoint.position.is_valid())
+            let mut configurations = record.observed_configuration.iter().chain([&record.configuration]);
+            record.is_tombstone()
+                || (configurations.all(Configuration::is_valid) && record.checkpoint.position.is_valid())
         };
         let record = Self::decode(value).ok().filter(is_valid);
         record.ok_or_else(|| StorageError::corrupt(format!("the replica record of shard {shard} is invalid")))

@@ -43,10 +43,18 @@ impl Replica {
     /// Returns the record for a `checkpoint` of the current state.
     pub(super) fn build_record(&self, checkpoint: Checkpoint) -> ReplicaRecord {
         let configuration = Configuration::clone(self.find_configuration(checkpoint.position.index));
-        let key_range = Some(self.key_range.into());
-        let mut record = ReplicaRecord { key_range, ..ReplicaRecord::new(self.replica_id, checkpoint, configuration) };
-        record.set_initial_condition(self.find_initial_condition());
-        record
+        ReplicaRecord { key_range: Some(self.key_range.into()), ..self.build_full_record(checkpoint, configuration) }
+    }
+
+    /// Returns the record for a state that this replica shares with no other.
+    pub(super) fn build_full_record(&self, checkpoint: Checkpoint, configuration: Configuration) -> ReplicaRecord {
+        let committed = self.newest_committed_configuration();
+        ReplicaRecord {
+            initial_condition: self.find_initial_condition().into(),
+            observed_configuration: (committed.version() > configuration.version())
+                .then(|| Configuration::clone(committed)),
+            ..ReplicaRecord::new(self.replica_id, checkpoint, configuration)
+        }
     }
 
     pub(super) fn handle_written_checkpoint(&mut self, record: ReplicaRecord, context: &mut Context) {

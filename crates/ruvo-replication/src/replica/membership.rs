@@ -12,6 +12,7 @@ use super::raft_adapter::set_raft_members;
 use crate::configuration::Target;
 use crate::context::Context;
 use crate::message::{Body, Control};
+use crate::record::ReplicaRecord;
 use crate::{Configuration, Event};
 
 /// How long a leader stays in a joint configuration whose next voters are unhealthy, before it reverts the change.
@@ -35,12 +36,12 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    pub fn new(configuration: Configuration) -> Self {
-        let configuration = Arc::new(configuration);
+    pub fn new(record: &ReplicaRecord) -> Self {
+        let configuration = Arc::new(record.configuration.clone());
         Self {
             active: Arc::clone(&configuration),
             checkpointed: Arc::clone(&configuration),
-            observed: None,
+            observed: record.observed_configuration.clone().map(Arc::new),
             removal: None,
             target: Target::default(),
             committed: configuration,
@@ -103,8 +104,13 @@ impl Replica {
         logged.unwrap_or(&self.membership.checkpointed)
     }
 
-    pub(super) fn newest_committed_configuration(&self) -> &Arc<Configuration> {
+    pub fn newest_committed_configuration(&self) -> &Arc<Configuration> {
         self.select_newer_configuration(self.find_configuration(self.commit_index()))
+    }
+
+    /// Keeps the newest committed configuration when a snapshot, which may be older, replaces the state.
+    pub(super) fn retain_committed_configuration(&mut self) {
+        self.membership.observed = Some(Arc::clone(self.newest_committed_configuration()));
     }
 
     /// Call it after the log or the observed configuration has changed.
@@ -168,7 +174,7 @@ impl Replica {
     }
 
     pub(super) fn report_configuration(&mut self, context: &mut Context) {
-        let version = Some(self.applied_configuration().version());
+        let version = Some(self.newest_committed_configuration().version());
         if std::mem::replace(&mut self.membership.reported_version, version) != version {
             context.emit(Event::ConfigurationChanged { shard: self.shard });
         }

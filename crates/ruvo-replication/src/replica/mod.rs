@@ -97,7 +97,7 @@ impl Replica {
                 context,
             ),
             replica_id: record.replica_id,
-            membership: Membership::new(record.configuration.clone()),
+            membership: Membership::new(&record),
             is_touched: false,
 
             applied: checkpoint,

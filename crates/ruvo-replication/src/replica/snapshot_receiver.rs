@@ -130,8 +130,7 @@ impl Replica {
         context.budgets.snapshot_bytes -=
             page.pairs.iter().map(|pair| (pair.key.len() + pair.value.len()) as i64).sum::<i64>();
         let children = if is_last { self.claim_skipped_children(&configuration, context) } else { Vec::new() };
-        let mut record = ReplicaRecord::new(self.replica_id, Checkpoint { state_id, ..checkpoint }, configuration);
-        record.set_initial_condition(self.find_initial_condition());
+        let record = self.build_full_record(Checkpoint { state_id, ..checkpoint }, configuration);
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
             let mut batch = record.region().build_batch(page.pairs);
             if !is_last {
@@ -157,6 +156,7 @@ impl Replica {
         context.counters.installed_snapshot_count += 1;
         context.garbage.add_region(self.region());
 
+        self.retain_committed_configuration();
         let (hard_state, leader_id) = (self.raft.hard_state(), self.raft.leader_id);
         let hard_state = HardState { commit: checkpoint.position.index, ..hard_state };
         self.raft = create_raft(&self.membership.active, Log::new(checkpoint.position), hard_state, context);

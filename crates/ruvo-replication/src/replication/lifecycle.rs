@@ -13,7 +13,7 @@ use crate::message::{Body, ShardMessage};
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::replica::Replica;
 use crate::startup::StoredReplica;
-use crate::{Configuration, Event, SplitError};
+use crate::{Configuration, Event, ReplicaCondition, SplitError};
 
 impl Replication {
     /// Makes `voters`, in order of preference for leadership, the goal of `shard`, unless it has one whose
@@ -140,10 +140,11 @@ impl Replication {
     }
 }
 
-/// Whether `replica` has the keys of the shard with `configuration`, and has not applied the split yet.
+/// Whether `replica` will create the shard with `configuration`, once it applies or skips a split.
 fn is_unsplit_ancestor(replica: &Replica, configuration: &Configuration) -> bool {
     let ancestor = replica.applied_configuration();
-    !replica.is_empty()
+    // The range of a replica that is both empty and lost is only as recent as its creator knew.
+    (!replica.is_empty() || replica.status().condition != ReplicaCondition::Lost)
         && ancestor.version() < configuration.version()
         && ancestor.range().zip(configuration.range()).is_some_and(|(outer, inner)| outer.contains_range(inner))
 }

@@ -300,10 +300,10 @@ impl Replication {
         self.replicas[&shard].status()
     }
 
-    /// Returns the last configuration that the replica of `shard` has applied, including events not yet polled. An
-    /// empty replica has the one that it was created with.
+    /// Returns the newest configuration that the replica of `shard` knows to be committed. Its state may not have got
+    /// that far: the hashes of the state are those of the last [`Event::StateLoaded`].
     pub fn configuration(&self, shard: ShardId) -> &Configuration {
-        self.replicas[&shard].applied_configuration()
+        self.replicas[&shard].newest_committed_configuration()
     }
 
     /// Lists the shards that have a replica on this node.

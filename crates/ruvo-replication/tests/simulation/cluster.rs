@@ -152,6 +152,7 @@ impl Cluster {
         if self.machines[node].process.is_some() {
             return;
         }
+        let _span = tracing::info_span!("start", node, self.time_ms).entered();
         let (now, seed) = (self.now(), self.random.random());
         let machine = &mut self.machines[node];
         machine.start_count += 1;
@@ -193,6 +194,7 @@ impl Cluster {
 
     /// Calls `update` as one round of inputs, unless the node is stopped or paused.
     pub fn update_node<T>(&mut self, node: usize, update: impl FnOnce(&mut Process, Now) -> T) -> Option<T> {
+        let _span = tracing::info_span!("node", node, self.time_ms).entered();
         let (now, machine) = (self.now(), &mut self.machines[node]);
         let result = update(machine.process.as_mut().filter(|_| machine.paused_until_ms <= self.time_ms)?, now);
         self.flush_node(node);
@@ -304,6 +306,7 @@ impl Cluster {
     }
 
     fn handle_input(&mut self, node: usize, input: Input) {
+        let _span = tracing::info_span!("node", node, self.time_ms).entered();
         let (now, machine) = (self.now(), &mut self.machines[node]);
         let Some(process) = &mut machine.process else { return };
         if machine.paused_until_ms > self.time_ms {

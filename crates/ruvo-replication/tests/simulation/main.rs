@@ -1,6 +1,7 @@
 //! Runs the production replication code on simulated disks, under a seeded clock and network.
 //!
-//! `RUVO_SEEDS=0..20000 cargo test -p ruvo-replication random_faults` runs more seeds than the default.
+//! `RUVO_SEEDS=0..20000 cargo test -p ruvo-replication random_faults` runs more seeds than the default. Add
+//! `RUVO_TRACE=1` and `-- --nocapture` to print the log.
 
 #![allow(clippy::unwrap_used)]
 

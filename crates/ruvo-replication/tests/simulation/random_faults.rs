@@ -44,6 +44,9 @@ fn run_seeds(regression_seeds: &[u64], changes_shards: bool) {
         let (start, end) = text.split_once("..").expect("RUVO_SEEDS has the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
+    if std::env::var_os("RUVO_TRACE").is_some() {
+        _ = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false).try_init();
+    }
     let failed_seeds: Vec<_> = seeds
         .into_par_iter()
         .chain(regression_seeds.to_vec())
@@ -118,7 +121,7 @@ struct Run {
     damages: BTreeMap<usize, (Damage, u64)>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Damage {
     Reboot,
     DetectedLoss,
@@ -275,6 +278,7 @@ impl Run {
     }
 
     fn record_damage(&mut self, node: usize, damage: Damage) {
+        tracing::info!(node, self.cluster.time_ms, ?damage, "damaged a disk");
         let previous_damage = self.damages.get(&node).map_or(damage, |&(previous_damage, _)| previous_damage);
         self.damages.insert(node, (damage.max(previous_damage), self.cluster.time_ms));
     }
@@ -355,9 +359,10 @@ impl Run {
     }
 }
 
-/// Acts as the operator of a shard whose disks are all empty.
+/// Acts as the operator of a shard whose voters are all empty.
 fn restart_if_empty(cluster: &mut Cluster, shard: ShardId) {
-    let members = Vec::from_iter(cluster.map.shards[&shard].configuration.list_voters().map(|node| node.0 as usize));
+    let voters = cluster.map.shards[&shard].configuration.list_voters();
+    let members = Vec::from_iter(voters.map(|node| node.0 as usize));
     if members.iter().all(|&node| cluster.get_status(node, shard).is_some_and(|status| status.last_index == 0)) {
         assert!(cluster.checker.permits_epoch_change, "shard {shard} lost every entry");
         for node in members {
