@@ -7,7 +7,7 @@ use ruvo_protocol::{HashRange, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::LogPosition;
-use crate::position::{MAX_NUMBER, find_generation_start};
+use crate::position::MAX_NUMBER;
 
 /// The most voters that a shard can have.
 pub const MAX_VOTER_COUNT: usize = 9;
@@ -175,20 +175,22 @@ impl Configuration {
             && (!self.is_joint || count_spare_nodes(&self.next_voters, &is_included) >= 0)
     }
 
-    /// Returns the configuration after this one, for a leader of `term` to modify.
-    fn build_successor(&self, term: u64) -> Self {
-        Self { version: (self.version + 1).max(find_generation_start(term)), ..self.clone() }
+    /// Returns the configuration after this one, to be modified.
+    fn build_successor(&self) -> Self {
+        Self { version: self.version + 1, ..self.clone() }
     }
 
     /// Returns a successor with these members, and the range of the `logged` configuration, which describes the state.
+    ///
+    /// The `term` of a new generation puts the version above those of any lost history.
     pub(crate) fn build_recovered(&self, logged: &Self, term: u64) -> Self {
-        Self { range: logged.range, splits: logged.splits.clone(), ..self.build_successor(term) }
+        Self { version: term.max(self.version + 1), range: logged.range, splits: logged.splits.clone(), ..self.clone() }
     }
 
     /// Returns the successor whose entry, at `position`, moves the hashes from `first_hash` on to `child`.
     pub(crate) fn build_split(&self, child: ShardId, first_hash: u64, position: LogPosition) -> Option<Self> {
         let Range { first, last } = self.range.filter(|range| range.first < first_hash && first_hash <= range.last)?;
-        let mut successor = self.build_successor(position.term);
+        let mut successor = self.build_successor();
         successor.range = Some(Range { first, last: first_hash - 1 });
         let (version, range, voters) = (successor.version, Range { first: first_hash, last }, self.voters.clone());
         successor.splits.push(Split { child: child.0, position, version, range, voters });
@@ -198,12 +200,12 @@ impl Configuration {
     /// Returns the next step toward the newer of `target` and the adopted target, unless this is joint.
     ///
     /// `is_healthy` tells whether a member is current and keeps up.
-    pub(crate) fn plan_step(&self, target: &Target, term: u64, is_healthy: impl Fn(NodeId) -> bool) -> Option<Self> {
+    pub(crate) fn plan_step(&self, target: &Target, is_healthy: impl Fn(NodeId) -> bool) -> Option<Self> {
         let is_new_target = target.version > self.target_version;
         if self.is_joint || (self.is_settled() && !is_new_target) {
             return None;
         }
-        let mut successor = self.build_successor(term);
+        let mut successor = self.build_successor();
         if is_new_target {
             (successor.target_version, successor.target_voters) = (target.version, target.voters.clone());
         }
@@ -232,9 +234,9 @@ impl Configuration {
     /// Returns the successor of this joint configuration, with only the next voters or only the previous ones.
     ///
     /// No voter becomes a learner: it could have the longest log without being able to campaign.
-    pub(crate) fn leave_joint(&self, is_completed: bool, term: u64) -> Self {
+    pub(crate) fn leave_joint(&self, is_completed: bool) -> Self {
         let voters = if is_completed { &self.next_voters } else { &self.voters }.clone();
-        Self { voters, learners: Vec::new(), next_voters: Vec::new(), is_joint: false, ..self.build_successor(term) }
+        Self { voters, learners: Vec::new(), next_voters: Vec::new(), is_joint: false, ..self.build_successor() }
     }
 
     /// Whether `next_voters` tolerate as many more failures as the voters, or as many as their number permits.

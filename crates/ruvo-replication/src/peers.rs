@@ -7,6 +7,7 @@ use prost::Message;
 use ruvo_protocol::{NodeId, Now};
 
 use crate::message::{Body, PeerMessage, ShardMessage};
+use crate::replica::LEASE_TICKS;
 use crate::{Event, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES};
 
 /// Messages are combined up to this size. A larger one travels alone.
@@ -26,6 +27,10 @@ struct Peer {
     is_due: bool,
     /// Whether it shares a shard with this node. Any other peer is forgotten once its messages are sent.
     is_member: bool,
+    /// The ticks since this node last sent it a heartbeat, up to [`LEASE_TICKS`].
+    heartbeat_age_ticks: Option<usize>,
+    /// The ticks since it last sent anything, while it gets heartbeats.
+    unanswered_ticks: u32,
     /// When the last message arrived, and the peer's wall clock in it.
     last_contact: Option<(Instant, u64)>,
     /// When its connection closed, until that has been checked again.
@@ -52,6 +57,9 @@ impl Peers {
         let can_wait =
             matches!(&message.body, Some(Body::HeartbeatResponse(response)) if response.read_context.is_empty());
         let peer = self.peers.entry(node).or_default();
+        if matches!(message.body, Some(Body::Heartbeat(_))) {
+            peer.heartbeat_age_ticks = Some(0);
+        }
         peer.messages.push(message);
         if !can_wait || !peer.is_member {
             self.mark_due(node);
@@ -67,11 +75,20 @@ impl Peers {
     }
 
     /// Makes the next flush send the messages that have waited. Two followers of one leader exchange none.
-    pub fn mark_waiting_messages_due(&mut self) {
-        for (&node, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_due && !peer.messages.is_empty()) {
-            peer.is_due = true;
-            self.due_nodes.push(node);
+    pub fn tick(&mut self) {
+        for (&node, peer) in &mut self.peers {
+            if !peer.messages.is_empty() && !std::mem::replace(&mut peer.is_due, true) {
+                self.due_nodes.push(node);
+            }
+            peer.unanswered_ticks = peer.heartbeat_age_ticks.map_or(0, |_| peer.unanswered_ticks.saturating_add(1));
+            peer.heartbeat_age_ticks = peer.heartbeat_age_ticks.map(|age| age + 1).filter(|&age| age <= LEASE_TICKS);
         }
+    }
+
+    /// Lists the peers that get heartbeats from this node, each with the ticks since it last sent anything.
+    pub fn list_unanswered_ticks(&self) -> impl Iterator<Item = (NodeId, u32)> {
+        let followers = self.peers.iter().filter(|(_, peer)| peer.heartbeat_age_ticks.is_some());
+        followers.map(|(&node, peer)| (node, peer.unanswered_ticks))
     }
 
     /// Encodes the messages of the peers that are due.
@@ -100,7 +117,7 @@ impl Peers {
 
     pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.last_contact = Some((now.instant, wall_time_ms));
+            (peer.last_contact, peer.unanswered_ticks) = (Some((now.instant, wall_time_ms)), 0);
         }
     }
 

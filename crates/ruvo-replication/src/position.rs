@@ -1,5 +1,7 @@
 //! Positions in a log, and the generation that is part of each term.
 
+use rand::RngExt;
+
 /// A term's bits above this shift are its generation. The bits below count elections.
 const GENERATION_SHIFT: u32 = 32;
 
@@ -35,14 +37,10 @@ pub(crate) fn extract_generation(term: u64) -> u64 {
     term >> GENERATION_SHIFT
 }
 
-/// Returns the first term of the generation of `term`.
-pub(crate) fn find_generation_start(term: u64) -> u64 {
-    extract_generation(term) << GENERATION_SHIFT
-}
-
-/// Returns the first term of a generation after that of `term`. The wall clock keeps it above generations that only
-/// lost disks knew; a wrong clock affects nothing else.
-pub(crate) fn start_generation(term: u64, wall_time_ms: u64) -> u64 {
+/// Returns a term in a generation after that of `term`. The wall clock keeps it above generations that only lost disks
+/// knew; a wrong clock affects nothing else. The random part orders two recoveries that do not know of each other.
+pub(crate) fn start_generation(term: u64, wall_time_ms: u64, random: &mut impl RngExt) -> u64 {
     let clock_generation = (wall_time_ms / 1000).min(MAX_CLOCK_GENERATION);
-    clock_generation.max(extract_generation(term) + 1) << GENERATION_SHIFT
+    let generation = clock_generation.max(extract_generation(term) + 1);
+    generation << GENERATION_SHIFT | random.random_range(0..1 << (GENERATION_SHIFT - 1))
 }

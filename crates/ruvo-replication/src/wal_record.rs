@@ -41,19 +41,20 @@ pub(crate) struct ReplicaUpdate {
     /// The update is ignored unless the shard's record has this ID.
     #[prost(uint64, tag = "9")]
     pub replica_id: u64,
-    #[prost(message, optional, tag = "10")]
-    pub last_recovery: Option<CompletedRecovery>,
+    #[prost(message, required, tag = "10")]
+    pub fences: Fences,
 }
 
-/// What a replica may have forgotten about its children, even though it is intact again.
+/// The latest fences of a replica. It may have applied the splits of earlier terms once before, and have forgotten what
+/// their children promised, even if it is intact again.
 #[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct CompletedRecovery {
-    /// The replica may have applied the splits up to this position before the recovery.
-    #[prost(message, required, tag = "1")]
-    pub target: LogPosition,
-    /// The condition in which those children start.
-    #[prost(enumeration = "ReplicaCondition", tag = "2")]
-    pub condition: i32,
+pub(crate) struct Fences {
+    /// The fence of the last recovery, or 0.
+    #[prost(uint64, tag = "1")]
+    pub recovery_term: u64,
+    /// The fence of the last recovery from [`ReplicaCondition::Lost`], or 0.
+    #[prost(uint64, tag = "2")]
+    pub loss_term: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -157,7 +157,7 @@ impl Replica {
     fn can_campaign(&self) -> bool {
         self.recovery.is_intact()
             && self.membership.active.has_voter(self.node_id())
-            && (!self.is_empty() || self.recovery.has_accepted_empty_log())
+            && (!self.is_empty() || self.recovery.fences.recovery_term > 0)
     }
 
     pub(super) fn is_only_voter(&self) -> bool {

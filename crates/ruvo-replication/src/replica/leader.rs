@@ -51,6 +51,8 @@ pub(super) struct Follower {
     stable_ticks: u32,
     can_lead: bool,
     needs_commit_notification: bool,
+    /// The end of the log when it became a follower. What it says before it has that may be from an earlier replica.
+    initial_last_index: u64,
     sent_commit_index: u64,
     is_wal_read_running: bool,
 }
@@ -123,7 +125,9 @@ impl Replica {
         let Some(mut leadership) = self.leadership.take() else { return };
         leadership.followers.retain(|&node, _| self.has_member(node));
         for node in self.list_other_members() {
-            let create_follower = || Follower { needs_commit_notification: true, ..Follower::default() };
+            let initial_last_index = self.log().last_index();
+            let create_follower =
+                || Follower { needs_commit_notification: true, initial_last_index, ..Follower::default() };
             leadership.followers.entry(node).or_insert_with(create_follower);
         }
         self.leadership = Some(leadership);
@@ -145,8 +149,8 @@ impl Replica {
         for (&node, follower) in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
             let matched_index = self.raft.prs().get(to_raft_id(node)).map_or(0, |progress| progress.matched);
-            let is_stable =
-                follower.can_lead && follower.is_responsive() && matched_index >= leadership.previous_commit_index;
+            let required_index = leadership.previous_commit_index.max(follower.initial_last_index);
+            let is_stable = follower.can_lead && follower.is_responsive() && matched_index >= required_index;
             follower.is_rebuilding &= !is_stable && follower.silent_ticks < IDLE_TIMEOUT_TICKS;
             follower.stable_ticks = if is_stable { follower.stable_ticks.saturating_add(1) } else { 0 };
         }

@@ -163,7 +163,7 @@ impl Replica {
             let successor = if self.membership.active.is_joint() {
                 self.plan_joint_step(context)
             } else {
-                self.membership.active.plan_step(&self.membership.target, self.raft.term, |node| self.is_healthy(node))
+                self.membership.active.plan_step(&self.membership.target, |node| self.is_healthy(node))
             };
             if let Some(configuration) = successor {
                 tracing::info!(shard = %self.shard, ?configuration, "changing the members");
@@ -208,17 +208,17 @@ impl Replica {
 
     /// Leaves the joint configuration, or first transfers the leadership to one of the next voters.
     fn plan_joint_step(&mut self, context: &mut Context) -> Option<Configuration> {
-        let (active, term) = (Arc::clone(&self.membership.active), self.raft.term);
+        let active = Arc::clone(&self.membership.active);
         if !active.can_complete_change(|node| self.is_healthy(node)) {
             if self.count_joint_ticks() < JOINT_TIMEOUT_TICKS {
                 return None;
             }
             if active.list_previous_voters().any(|node| node == self.node_id()) {
-                return Some(active.leave_joint(false, term));
+                return Some(active.leave_joint(false));
             }
         }
         if active.list_next_voters().any(|node| node == self.node_id()) {
-            return Some(active.leave_joint(true, term));
+            return Some(active.leave_joint(true));
         }
         let successor = active.list_next_voters().find(|&node| self.is_healthy(node))?;
         self.transfer_leadership(successor, context);

@@ -115,7 +115,7 @@ impl Replica {
             leadership: None,
             needs_commit_notification: false,
             reads: ReadQueue::default(),
-            recovery: Recovery::new(hard_state.condition(), hard_state.last_recovery),
+            recovery: Recovery::new(hard_state.condition(), hard_state.fences),
             snapshot_receiver: SnapshotReceiver::default(),
             observed_leader: (term, raft::INVALID_ID),
             reported_status: None,

@@ -81,7 +81,7 @@ impl Replica {
             previous,
             entries,
             replica_id: self.replica_id,
-            last_recovery: self.recovery.last_completed,
+            fences: self.recovery.fences,
         }
     }
 

@@ -18,7 +18,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::message::{Body, RecoveryResponse};
 use crate::position::start_generation;
-use crate::wal_record::CompletedRecovery;
+use crate::wal_record::Fences;
 use crate::{Configuration, ForceRecoveryError, LogPosition, RecoveryPlan, ReplicaCondition};
 
 /// After this long without a leader, the replica asks again: the disk that held its target may be gone.
@@ -29,10 +29,8 @@ pub(super) struct Recovery {
     /// Bounds what the replica may have acknowledged and forgotten. `None` if it is intact or does not know yet.
     target: Option<LogPosition>,
     survey: Option<Survey>,
-    /// The term that the last recovery adopted.
-    fence_term: u64,
     leaderless_ticks: u32,
-    pub last_completed: Option<CompletedRecovery>,
+    pub fences: Fences,
 }
 
 /// One round of questions to the other replicas.
@@ -65,20 +63,17 @@ struct SurveyResult {
 }
 
 impl Recovery {
-    pub fn new(condition: ReplicaCondition, last_completed: Option<CompletedRecovery>) -> Self {
-        Self { condition, target: None, survey: None, fence_term: 0, leaderless_ticks: 0, last_completed }
+    pub fn new(condition: ReplicaCondition, fences: Fences) -> Self {
+        Self { condition, target: None, survey: None, leaderless_ticks: 0, fences }
     }
 
-    /// Returns the condition of the child of the split at `position`. A replica that has recovered may have applied
-    /// that split before, and has then forgotten what its child promised.
+    /// Returns the condition in which the child of the split at `position` starts.
     pub fn find_inherited_condition(&self, position: LogPosition) -> ReplicaCondition {
-        let completed = self.last_completed.filter(|completed| position <= completed.target);
-        self.condition.max(completed.map_or(ReplicaCondition::Intact, |completed| completed.condition()))
-    }
-
-    /// Whether the last recovery was forced although every log was empty.
-    pub fn has_accepted_empty_log(&self) -> bool {
-        self.last_completed.is_some_and(|completed| completed.target == LogPosition::default())
+        self.condition.max(match position.term {
+            term if term < self.fences.loss_term => ReplicaCondition::Lost,
+            term if term < self.fences.recovery_term => ReplicaCondition::Recovering,
+            _ => ReplicaCondition::Intact,
+        })
     }
 
     pub fn is_intact(&self) -> bool {
@@ -216,19 +211,14 @@ impl Replica {
         let Some(target) = self.recovery.target else { return };
         if self.log().get_position(self.raft.raft_log.persisted) >= target {
             tracing::info!(shard = %self.shard, condition = ?self.recovery.condition, "the replica has recovered");
-            // The splits that an earlier recovery covers may not have been applied yet.
-            let unapplied = LogPosition { index: self.checkpoint.position.index + 1, ..self.checkpoint.position };
-            let condition = self.recovery.find_inherited_condition(unapplied).into();
-            let completed = Some(CompletedRecovery { target, condition });
-            self.recovery =
-                Recovery { fence_term: self.recovery.fence_term, ..Recovery::new(ReplicaCondition::Intact, completed) };
+            self.recovery = Recovery::new(ReplicaCondition::Intact, self.recovery.fences);
             self.require_write(context);
         }
     }
 
     /// Whether `term` precedes a fence after which no leader has been elected yet.
     pub(super) fn is_fenced(&self, term: u64) -> bool {
-        term < self.raft.term && self.raft.term == self.recovery.fence_term && self.leader().is_none()
+        term < self.raft.term && self.raft.term == self.recovery.fences.recovery_term && self.leader().is_none()
     }
 
     /// Moves to the fence. A leader is elected again at once, without waiting for its followers' leases.
@@ -289,13 +279,19 @@ impl Replica {
         let highest_term = result.reports.values().map(|report| report.term).fold(0, u64::max);
         // A configuration's version has the generation that wrote it, which every surviving disk may have forgotten.
         let fence_term = if starts_generation {
-            start_generation(highest_term.max(result.configurations[0].version()), context.wall_time_ms)
+            start_generation(
+                highest_term.max(result.configurations[0].version()),
+                context.wall_time_ms,
+                &mut context.random,
+            )
         } else {
             highest_term + 1
         };
         tracing::info!(shard = %self.shard, ?target, fence_term, starts_generation, "the replica catches up");
-        let Recovery { condition, last_completed, .. } = self.recovery;
-        self.recovery = Recovery { target: Some(target), fence_term, ..Recovery::new(condition, last_completed) };
+        let Recovery { condition, fences, .. } = self.recovery;
+        let loss_term = if condition == ReplicaCondition::Lost { fence_term } else { fences.loss_term };
+        let fences = Fences { recovery_term: fence_term, loss_term };
+        self.recovery = Recovery { target: Some(target), ..Recovery::new(condition, fences) };
         self.raft.become_follower(fence_term, raft::INVALID_ID);
         self.collect_raft_output(context);
         self.finish_recovery_if_caught_up(context);

@@ -80,6 +80,14 @@ impl Replication {
         self.update_peers();
     }
 
+    /// Returns the committed configuration that removed this node's replica of `shard`, unless it has a new one.
+    pub fn find_removal(&self, shard: ShardId) -> Option<&Configuration> {
+        match self.context.claims.get(&shard)? {
+            ShardClaim::Removed(removal) => Some(removal),
+            ShardClaim::Present => None,
+        }
+    }
+
     pub(super) fn handle_message_without_replica(&mut self, shard: ShardId, from: NodeId, term: u64, body: Body) {
         let response = match (body, self.context.claims.get(&shard)) {
             (_, Some(ShardClaim::Present)) => return,

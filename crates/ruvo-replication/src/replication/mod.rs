@@ -3,7 +3,7 @@
 mod lifecycle;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message;
@@ -170,7 +170,7 @@ impl Replication {
         budgets.snapshot_bytes = budgets.snapshot_bytes.min(0) + tick_bytes;
         budgets.retained_entry_count = self.replicas.values().map(Replica::entry_count).sum();
         self.context.wall_time_ms = now.wall_time_ms;
-        self.context.peers.mark_waiting_messages_due();
+        self.context.peers.tick();
         self.update_all_replicas(Replica::tick);
         for node in self.context.peers.take_late_disconnections(now, self.context.options.tick_interval) {
             self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
@@ -320,6 +320,13 @@ impl Replication {
     /// Lists the other nodes that have a replica of one of this node's shards.
     pub fn list_peers(&self) -> impl Iterator<Item = NodeId> {
         self.context.peers.list_nodes()
+    }
+
+    /// Lists the followers of the shards that this node leads, each with how long it has been silent. Time in which
+    /// this node was stalled does not count. Followers expect nothing from each other, so they report nothing.
+    pub fn list_follower_silences(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        let tick_interval = self.context.options.tick_interval;
+        self.context.peers.list_unanswered_ticks().map(move |(node, tick_count)| (node, tick_interval * tick_count))
     }
 
     /// Returns the totals since the node opened.

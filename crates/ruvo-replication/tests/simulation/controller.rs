@@ -48,14 +48,19 @@ impl ShardMap {
 
     /// Adopts the newer configurations of one node's replicas.
     pub fn record_reports(&mut self, replication: &Replication) {
-        for shard in replication.list_shards() {
-            let configuration = replication.configuration(shard);
+        let removals = self.shards.keys().filter_map(|&shard| Some((shard, replication.find_removal(shard)?)));
+        let replicas = replication.list_shards().map(|shard| (shard, replication.configuration(shard)));
+        for (shard, configuration) in Vec::from_iter(replicas.chain(removals)) {
             let Some(info) = self.shards.get_mut(&shard) else { continue };
             if configuration.version() <= info.configuration.version() {
                 continue;
             }
             let previous = std::mem::replace(&mut info.configuration, configuration.clone());
             info.pending_split = None;
+            if configuration.target_version() > info.target_version {
+                // The shard was taken for an orphan, and its target was forgotten.
+                self.set_target(shard, configuration.list_voters().collect());
+            }
             // A recovery may have lost splits. Their children are orphans.
             let new_children =
                 configuration.list_children().filter(|new| previous.list_children().all(|old| old != *new));
