@@ -153,11 +153,9 @@ impl Replica {
         self.list_preferred_voters().any(|voter| voter == node)
     }
 
-    /// A replica that skipped its shard's split is intact and empty. Only a forced recovery may start from nothing.
+    /// A replica that skipped its shard's split is intact and empty.
     fn can_campaign(&self) -> bool {
-        self.recovery.is_intact()
-            && self.membership.active.has_voter(self.node_id())
-            && (!self.is_empty() || self.recovery.fences.recovery_term > 0)
+        self.recovery.is_intact() && self.membership.active.has_voter(self.node_id()) && !self.is_empty()
     }
 
     pub(super) fn is_only_voter(&self) -> bool {

@@ -287,6 +287,8 @@ impl Replica {
         } else {
             highest_term + 1
         };
+        let starts_empty = target == LogPosition::default();
+        let target = if starts_empty { LogPosition { term: fence_term, index: 1 } } else { target };
         tracing::info!(shard = %self.shard, ?target, fence_term, starts_generation, "the replica catches up");
         let Recovery { condition, fences, .. } = self.recovery;
         let loss_term = if condition == ReplicaCondition::Lost { fence_term } else { fences.loss_term };
@@ -294,6 +296,9 @@ impl Replica {
         self.recovery = Recovery { target: Some(target), ..Recovery::new(condition, fences) };
         self.raft.become_follower(fence_term, raft::INVALID_ID);
         self.collect_raft_output(context);
+        if starts_empty && !self.snapshot_receiver.is_installing() {
+            self.install_empty_state(target, context);
+        }
         self.finish_recovery_if_caught_up(context);
         for node in self.list_other_members().collect::<Vec<_>>() {
             self.send_when_durable(node, Body::TermFence(()), context);

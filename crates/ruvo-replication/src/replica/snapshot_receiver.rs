@@ -9,12 +9,13 @@ use ruvo_storage::JobQueue;
 
 use super::Replica;
 use super::raft_adapter::create_raft;
-use crate::context::Context;
+use crate::context::{Context, NewReplica};
 use crate::event::ReplicaCompletion;
 use crate::log::Log;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::record::{Checkpoint, ReplicaRecord};
-use crate::state::{StateId, StateRegion};
+use crate::state::{KeyValue, StateId, StateRegion};
+use crate::{Configuration, LogPosition};
 
 /// How long to wait for a chunk before requesting it again.
 const RETRY_TICKS: u32 = 10;
@@ -124,18 +125,47 @@ impl Replica {
             return self.report_committed_position(context);
         }
 
-        let (shard, state_id, is_last) = (self.shard, transfer.state_id, page.next_key.is_none());
+        let (state_id, is_last) = (transfer.state_id, page.next_key.is_none());
         transfer.phase = if is_last { Phase::Installing } else { Phase::Writing };
         transfer.next_key = page.next_key.map(|key| Bytes::copy_from_slice(&key)).unwrap_or_default();
         context.budgets.snapshot_bytes -=
             page.pairs.iter().map(|pair| (pair.key.len() + pair.value.len()) as i64).sum::<i64>();
-        let children = if is_last { self.claim_skipped_children(&configuration, context) } else { Vec::new() };
-        let record = self.build_full_record(Checkpoint { state_id, ..checkpoint }, configuration);
+        if is_last {
+            let children = self.claim_skipped_children(&configuration, context);
+            let record = self.build_full_record(Checkpoint { state_id, ..checkpoint }, configuration);
+            return self.install_state(record, page.pairs, children, context);
+        }
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
-            let mut batch = record.region().build_batch(page.pairs);
-            if !is_last {
-                return storage.store.commit(batch).map(|()| ReplicaCompletion::ChunkWritten { state_id });
-            }
+            let batch = StateRegion::new_full(state_id).build_batch(page.pairs);
+            storage.store.commit(batch).map(|()| ReplicaCompletion::ChunkWritten { state_id })
+        });
+    }
+
+    /// Starts the shard from nothing, as if a snapshot at `position` had no keys. The other replicas then get it as a
+    /// snapshot, so that all have the same range.
+    pub(super) fn install_empty_state(&mut self, position: LogPosition, context: &mut Context) {
+        self.cancel_incoming_snapshot(context);
+        context.budgets.incoming_snapshot_count += 1;
+        let (term, state_id) = (self.raft.term, context.allocate_state_id());
+        let (offer, next_key, phase) = (SnapshotOffer::default(), Bytes::new(), Phase::Installing);
+        self.snapshot_receiver.transfer =
+            Some(IncomingSnapshot { term, offer, state_id, next_key, phase, ticks_since_offer: 0 });
+        let configuration = Configuration::clone(self.newest_committed_configuration());
+        let record = self.build_full_record(Checkpoint { state_id, position, ..Checkpoint::default() }, configuration);
+        self.install_state(record, Vec::new(), Vec::new(), context);
+    }
+
+    /// Commits the last `pairs` of a state, with the `record` that makes it current.
+    fn install_state(
+        &self,
+        record: ReplicaRecord,
+        pairs: Vec<KeyValue>,
+        children: Vec<NewReplica>,
+        context: &mut Context,
+    ) {
+        let shard = self.shard;
+        self.run_job(JobQueue::StoreWrite, context, move |storage| {
+            let mut batch = record.region().build_batch(pairs);
             record.write(shard, &mut batch);
             children.iter().for_each(|child| child.record.write(child.shard, &mut batch));
             storage.store.commit(batch).map(|()| ReplicaCompletion::SnapshotInstalled { record, children })
