@@ -9,7 +9,7 @@ use crate::Step;
 use crate::cluster::{bootstrap_disk, build_config, read_start_time};
 use crate::node::PEER_NODE_COUNT;
 
-pub const BACKUP_MAGIC: &[u8] = b"RUVOBK01";
+pub const BACKUP_MAGIC: &[u8] = b"RUVOBK02";
 
 /// Each step is the payload of a record.
 pub fn check_wal_records(steps: &[Step]) {

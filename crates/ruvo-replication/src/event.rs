@@ -72,7 +72,7 @@ pub(crate) enum Completion {
 pub(crate) enum ReplicaCompletion {
     EntriesRead { reader: EntryReader, state_id: StateId, first_index: u64, entries: Vec<Bytes> },
     CheckpointWritten(ReplicaRecord),
-    SplitWritten { parent: ReplicaRecord, child: Option<NewReplica> },
+    SplitWritten { parent: ReplicaRecord, child: Option<Box<NewReplica>> },
     ChunkRead { node: NodeId, term: u64, chunk: SnapshotChunk },
     ChunkWritten { state_id: StateId },
     SnapshotInstalled { record: ReplicaRecord, children: Vec<NewReplica> },

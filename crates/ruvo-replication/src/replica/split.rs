@@ -69,7 +69,7 @@ impl Replica {
         let parent = ReplicaRecord { key_range: Some(parent_range.into()), ..self.build_record(self.applied) };
         let child = self.claim_child(split, self.applied, context).map(|mut child| {
             child.record.key_range = Some(child_range.into());
-            child
+            Box::new(child)
         });
         let (shard, reader) = (self.shard, self.create_state_reader(context));
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
@@ -83,13 +83,13 @@ impl Replica {
     pub(super) fn handle_written_split(
         &mut self,
         parent: ReplicaRecord,
-        child: Option<NewReplica>,
+        child: Option<Box<NewReplica>>,
         context: &mut Context,
     ) {
         let split = self.pending_split.take().expect("a split stays pending until its checkpoint is written");
         tracing::info!(shard = %self.shard, child = split.child, range = ?split.range, "the shard has split");
         match child {
-            Some(child) => context.new_replicas.push(NewReplica { starts_election: self.is_leader(), ..child }),
+            Some(child) => context.new_replicas.push(NewReplica { starts_election: self.is_leader(), ..*child }),
             None => {
                 let range = HashRange { first: split.range.first, ..self.key_range };
                 context.garbage.add_region(StateRegion { state_id: self.checkpoint.state_id, range });
