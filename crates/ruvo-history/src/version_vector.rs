@@ -40,6 +40,11 @@ impl VersionVector {
         }
     }
 
+    /// Adds `dot`.
+    pub fn insert_dot(&mut self, dot: Dot) {
+        self.0.entry(dot.stream).or_default().insert(dot.counter..=dot.counter);
+    }
+
     /// Removes `dot`.
     pub fn remove(&mut self, dot: Dot) {
         if let Some(counters) = self.0.get_mut(&dot.stream) {

@@ -204,7 +204,9 @@ impl Device {
         let Some(batch) = self.session_state.inbox.batches.pop_front_if(|batch| batch.messages.is_some()) else {
             return Ok(false);
         };
-        self.apply_decrypted_messages(batch.messages.unwrap_or_default())?;
+        let messages = batch.messages.unwrap_or_default();
+        self.record_delivered_operations(&messages);
+        self.apply_decrypted_messages(messages)?;
         self.progress.cursor = Some(batch.cursor);
         session.mark_stored(batch.cursor.sequence, now);
         Ok(true)

@@ -39,6 +39,7 @@ impl Device {
         let mut session = Session::new(build_session_config(&self.config), credentials, now, rand::random());
         self.requeue_sends(&mut session)?;
         self.hold_outbox()?;
+        self.resume_transfers()?;
         session.prefer_addresses(self.progress.replica_addresses.clone());
         session.connect(now);
         Ok(session)

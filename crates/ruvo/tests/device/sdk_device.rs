@@ -8,7 +8,7 @@ use std::time::Duration;
 use ruvo_client::{Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, SyncReport};
 use ruvo_cluster::Administrator;
 
-use crate::fixture::{TIMEOUT, TestCluster, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, wait_for_value, wait_until};
 
 /// Long enough for the rounds of a sync on a loaded machine.
 const SHORT_RETENTION: Duration = Duration::from_secs(6);
@@ -157,6 +157,13 @@ pub fn wait_for_trim(cluster: &TestCluster, device: &SdkDevice) {
             status.mailboxes.iter().all(|mailbox| mailbox.trimmed_sequence == mailbox.last_sequence)
         })
     });
+}
+
+/// Returns the number of envelopes that the mailboxes of the account of `device` have ever received.
+pub fn count_envelopes(cluster: &TestCluster, device: &SdkDevice) -> u64 {
+    let administrator = Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap();
+    let status = wait_for_value("the account's status", || administrator.inspect_account(device.account_id()).ok());
+    status.mailboxes.iter().map(|mailbox| mailbox.last_sequence).sum()
 }
 
 /// Lets each device sync once per round, one at a time, so that no two are online together. The order alternates, which

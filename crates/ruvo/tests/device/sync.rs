@@ -6,8 +6,8 @@ use ruvo_client::{Change, Event};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::sdk_device::{
-    DELETED, SdkDevice, assert_converged, generate_texts, run_sync_rounds, start_cluster_with_short_retention,
-    wait_for_expiry,
+    DELETED, SdkDevice, assert_converged, count_envelopes, generate_texts, run_sync_rounds,
+    start_cluster_with_short_retention, wait_for_expiry,
 };
 
 #[test]
@@ -227,6 +227,28 @@ fn answer_includes_a_conversation_that_arrives_together_with_the_request() {
     let phone = laptop.link_device(&cluster);
     run_sync_rounds(&[&phone, &laptop]);
     assert_converged(&[&phone, &laptop], conversation_id, &["before the link"]);
+}
+
+#[test]
+fn answer_leaves_out_the_backlog_that_follows_its_request() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    friend.send(conversation_id, "before the link");
+    let phone = laptop.link_device(&cluster);
+    phone.sync_once();
+    // Each would fill a page of the answer.
+    let mut texts = generate_texts(&"x".repeat(90_000), 100);
+    friend.send_all(conversation_id, &texts);
+
+    let old_envelope_count = count_envelopes(&cluster, &phone);
+    laptop.sync_once();
+    // The download's first batch, of 1 MiB, contains the request, and counts as preceding it.
+    let envelope_count = count_envelopes(&cluster, &phone) - old_envelope_count;
+    assert!(envelope_count < 20, "the answer has {envelope_count} envelopes");
+    run_sync_rounds(&[&phone, &laptop]);
+    texts.insert(0, "before the link".to_owned());
+    assert_converged(&[&phone, &laptop], conversation_id, &texts);
 }
 
 /// As in element-meta #2421.

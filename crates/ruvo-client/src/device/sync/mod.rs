@@ -4,7 +4,9 @@
 //! - `review` decides which devices to ask.
 //! - `requester` sends requests and takes their answers.
 //! - `responder` takes requests and sends the missing operations.
+//! - `delivered` records the operations that an answer may leave out.
 
+mod delivered;
 mod gaps;
 mod peers;
 mod requester;
@@ -20,6 +22,7 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 use ruvo_session::Session;
 
 use super::Device;
+use super::decryption::DecryptedMessage;
 use super::key_distribution::build_recipient;
 use crate::Result;
 use crate::wire::{body, device_message};
@@ -43,6 +46,7 @@ pub struct SyncState {
     has_transfers: bool,
     /// The mailbox sequence of the last request. An answer must include everything that arrived before its request.
     last_request_sequence: u64,
+    delivered_dots: delivered::DeliveredDots,
 }
 
 /// Whether a sync message can be sent to a device.
@@ -94,6 +98,23 @@ impl Device {
             Some(device_message::Kind::MegolmKey(key)) => self.install_key(peer, &key),
             None => self.handle_undecryptable_sync_message(peer),
         }
+    }
+
+    /// Prepares a new session to continue the stored transfers.
+    pub(super) fn resume_transfers(&mut self) -> Result<()> {
+        for peer in self.list_transfer_peers()? {
+            self.session_state.sync.delivered_dots.add_request(peer, self.progress.olm_sequence);
+        }
+        Ok(())
+    }
+
+    /// Takes note of the Megolm messages that follow the stored cursor, before they are applied.
+    pub(super) fn record_delivered_operations(&mut self, messages: &[DecryptedMessage]) {
+        let headers = messages.iter().flat_map(|message| {
+            let headers = message.result.iter().flatten().flatten().map(|operation| &*operation.header);
+            headers.filter(|header| header.device() == message.session.sender)
+        });
+        self.session_state.sync.delivered_dots.add_operations(self.progress.stored_sequence() + 1, headers);
     }
 
     /// Starts the exchanges again whose messages were discarded with an incarnation's sends. The rest of an answer

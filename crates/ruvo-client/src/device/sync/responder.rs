@@ -88,7 +88,9 @@ impl Device {
             "INSERT INTO sync_transfers (account_id, device_index, request) VALUES (?, ?, ?)",
             (peer.account_id.0, peer.device_index.0, request.encode_to_vec()),
         )?;
-        self.session_state.sync.has_transfers = true;
+        let state = &mut self.session_state.sync;
+        state.delivered_dots.add_request(peer, state.last_request_sequence);
+        state.has_transfers = true;
         if !request.is_reply {
             outbound_megolm::mark_keys_lost(&self.store, peer)?;
             let requested_at = self.progress.advance_sync_clock(self.relay_time_ms);
@@ -192,6 +194,7 @@ impl Device {
                     None => self.store.execute("DELETE FROM sync_transfers WHERE id = ?", [id])?,
                 };
             }
+            self.session_state.sync.delivered_dots.remove_request(peer);
         }
         Ok(())
     }
@@ -218,7 +221,8 @@ impl Device {
             }
         };
         let build_error = |error| Error::build_corruption("sync transfer", error);
-        let known = VersionVector::decode(version_vector.into()).map_err(build_error)?;
+        let mut known = VersionVector::decode(version_vector.into()).map_err(build_error)?;
+        self.session_state.sync.delivered_dots.extend_vector(peer, conversation_id, &mut known);
         let cursor = cursor.as_deref().map(SyncCursor::decode).transpose().map_err(build_error)?;
         let own_account_id = self.account_id();
         let page = self.history.run(&self.store, |history| {
