@@ -171,7 +171,8 @@ pub fn has_revocation_after(store: &Store, account_id: AccountId, version: u32) 
     Ok(count_revoked(&entries)? > count_revoked(&entries[..entries.len().min(version as usize)])?)
 }
 
-fn load_entries(store: &Store, account_id: AccountId) -> Result<Vec<DeviceListEntry>> {
+/// Returns the signed entries of the stored list.
+pub fn load_entries(store: &Store, account_id: AccountId) -> Result<Vec<DeviceListEntry>> {
     let record =
         store.query_optional("SELECT entries FROM device_lists WHERE account_id = ?", [account_id.0], |row| {
             row.get(0)

@@ -60,6 +60,10 @@ pub enum Error {
     DeviceRevoked,
     #[error("another copy of this device has replaced it; resume this copy to replace the other, or link it anew")]
     DeviceSuperseded,
+    #[error("the relay no longer has this account, as after its restore from a backup; register it again")]
+    AccountLost,
+    #[error("the relay's device list lacks this device; sync on the device that approved it, or link it anew")]
+    DeviceUnlisted,
     #[error("the relay refused the request: {0}")]
     Refused(wire::Error),
     #[error("the relay cannot be used: {0}")]
@@ -95,6 +99,8 @@ impl Error {
             Self::Send(_) => "limit_exceeded",
             Self::DeviceRevoked => "device_revoked",
             Self::DeviceSuperseded => "device_superseded",
+            Self::AccountLost => "account_lost",
+            Self::DeviceUnlisted => "device_unlisted",
             Self::Refused(error) if error.code() == ErrorCode::InvalidToken => "invalid_token",
             Self::Refused(_) => "refused",
             Self::IncompatibleRelay(_) | Self::InvalidResponse { .. } => "incompatible_relay",

@@ -186,6 +186,7 @@ impl Node {
             cluster_id: self.cluster_map.cluster_id.to_bytes(),
             min_protocol_version: PROTOCOL_VERSION,
             max_protocol_version: PROTOCOL_VERSION,
+            relay_time_ms: now.wall_time_ms,
         };
         self.connections.queue_message(connection_id, server_message::Kind::Challenge(challenge));
     }

@@ -1,9 +1,9 @@
 //! Login. After each read-index check, it either completes or commits the one thing that it still lacks: the account,
-//! or the incarnation.
+//! a device list entry that a restore lost, or the incarnation.
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use ed25519_dalek::VerifyingKey;
-use ruvo_protocol::wire::{Error, ErrorCode, Login, SignUp, Welcome, server_message};
+use ruvo_protocol::wire::{AppendDeviceList, Error, ErrorCode, Login, SignUp, Welcome, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
 use ruvo_shard::format::{CreateAccount, RedeemToken, StartIncarnation, shard_request};
 use ruvo_shard::{build_revoked_error, build_unknown_account_error};
@@ -119,8 +119,18 @@ impl Node {
         let (shard_id, device, incarnation) = (pending.shard_id, pending.device, pending.login.incarnation);
         let shard = &mut self.replicas.get_mut(&shard_id).expect("a login's shard is local").shard;
         let epoch = shard.epoch();
+        if let Some(sign_up) = pending.login.sign_up.as_ref().filter(|sign_up| !sign_up.later_entries.is_empty())
+            && shard.load_account(device.account_id)?.is_some()
+            && let Some(entry) = shard.find_next_list_entry(device.account_id, &sign_up.later_entries)?
+        {
+            let append = AppendDeviceList { entry: Some(entry), fallback_key: sign_up.fallback_key.clone() };
+            append.fallback_key.iter().try_for_each(check_prekey)?;
+            self.send_login_request(connection_id, shard_request::Kind::AppendDeviceList(append));
+            return Ok(());
+        }
         let Some(account) = shard.load_account(device.account_id)? else {
-            let sign_up = pending.login.sign_up.take().ok_or_else(|| build_unknown_account_error(device.account_id))?;
+            let sign_up =
+                pending.login.sign_up.clone().ok_or_else(|| build_unknown_account_error(device.account_id))?;
             return Ok(self.start_sign_up(connection_id, sign_up)?);
         };
         let mut welcome = Welcome {
@@ -193,7 +203,12 @@ impl Node {
 
     /// Verifies everything before it commits anything, so that an invalid sign-up does not use up its token.
     fn start_sign_up(&mut self, connection_id: ConnectionId, sign_up: SignUp) -> Result<(), Error> {
-        let SignUp { token: Some(token), first_entry: Some(first_entry), fallback_key: Some(fallback_key) } = sign_up
+        let SignUp {
+            token: Some(token),
+            first_entry: Some(first_entry),
+            fallback_key: Some(fallback_key),
+            later_entries,
+        } = sign_up
         else {
             return Err(Error::new(ErrorCode::Malformed, "sign_up needs token, first_entry and fallback_key"));
         };
@@ -204,8 +219,11 @@ impl Node {
         let pending = self.get_pending_login(connection_id).expect("only a pending login signs up");
         let mut list = DeviceList::new(pending.device.account_id);
         list.append(&first_entry).map_err(|error| Error::new(ErrorCode::Malformed, error.to_string()))?;
-        let other_device = || Error::new(ErrorCode::Malformed, "device_index must be 1 in a sign-up");
-        pending.verify(&list.find_device(pending.device.device_index).ok_or_else(other_device)?.signing_key)?;
+        // A later device is authenticated once its entry is restored.
+        if later_entries.is_empty() {
+            let other_device = || Error::new(ErrorCode::Malformed, "device_index must be 1 in a sign-up");
+            pending.verify(&list.find_device(pending.device.device_index).ok_or_else(other_device)?.signing_key)?;
+        }
 
         let create = CreateAccount { first_entry: Some(first_entry), fallback_key: Some(fallback_key) };
         let mut request = shard_request::Kind::CreateAccount(create);

@@ -114,7 +114,7 @@ pub enum StopReason {
     Refused(wire::Error),
     /// Start a new incarnation that replaces this one. Its incomplete sends may or may not be delivered.
     #[error("the relay accepted send_sequence {accepted_sequence} from another copy of this device")]
-    CloneDetected { accepted_sequence: u64 },
+    CloneDetected { accepted_sequence: u64, accepted_send_id: u64 },
     /// Start a new incarnation that replaces this one. Its sends may or may not be delivered.
     #[error("the home shard may have lost data, and has the new epoch {epoch:#x}")]
     EpochChanged { epoch: u64 },

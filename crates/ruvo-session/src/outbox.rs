@@ -143,7 +143,10 @@ impl Outbox {
             None => Some(self.completed_send_id),
         };
         if own_send_id != Some(ack.accepted_send_id) {
-            return Err(StopReason::CloneDetected { accepted_sequence: ack.accepted_sequence });
+            return Err(StopReason::CloneDetected {
+                accepted_sequence: ack.accepted_sequence,
+                accepted_send_id: ack.accepted_send_id,
+            });
         }
 
         ack.results.sort_by_key(|result| result.send_sequence);

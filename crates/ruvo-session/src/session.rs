@@ -242,7 +242,7 @@ impl Session {
         self.requests.count()
     }
 
-    /// Returns the relay's wall clock in Unix milliseconds, once a `Welcome` has reported it.
+    /// Returns the relay's wall clock in Unix milliseconds, once a `Challenge` has reported it.
     pub fn estimate_relay_time_ms(&self, now: Instant) -> Option<u64> {
         let (time_ms, received_at) = self.relay_time?;
         Some(time_ms.saturating_add(now.saturating_duration_since(received_at).as_millis() as u64))

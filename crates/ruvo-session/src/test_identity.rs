@@ -51,7 +51,12 @@ impl TestAccount {
     /// Returns the value of [`crate::Credentials::sign_up`] for the first device.
     pub fn build_sign_up(&self, token: SignUpToken) -> Box<SignUp> {
         let first_entry = Some(self.first_entry.clone());
-        Box::new(SignUp { token: Some(token), first_entry, fallback_key: Some(build_fallback_key()) })
+        Box::new(SignUp {
+            token: Some(token),
+            first_entry,
+            fallback_key: Some(build_fallback_key()),
+            later_entries: Vec::new(),
+        })
     }
 
     /// Returns the identity of a device. Without revocations, the devices have the indexes 1, 2, 3 and so on.

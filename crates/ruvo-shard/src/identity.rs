@@ -66,6 +66,19 @@ impl Shard {
         self.execute_request(request)
     }
 
+    /// Returns the one of `entries` that validly continues the device list of `account_id`.
+    pub fn find_next_list_entry(
+        &self,
+        account_id: AccountId,
+        entries: &[wire::DeviceListEntry],
+    ) -> Result<Option<wire::DeviceListEntry>, StorageError> {
+        let (_, mut list) = self.read_device_list(account_id)?;
+        let mut results = entries.iter().map(|entry| (entry, list.append(entry)));
+        // Only an entry at the right position has its signature verified, and the first such entry decides.
+        let result = results.find(|(_, result)| !matches!(result, Err(DeviceListError::Conflict { .. })));
+        Ok(result.filter(|(_, result)| result.is_ok()).map(|(entry, _)| entry.clone()))
+    }
+
     /// Returns the key that verifies a recovery login of `account_id`.
     pub fn read_recovery_key(&self, account_id: AccountId) -> Result<Option<[u8; 32]>, StorageError> {
         Ok(self.read_device_list(account_id)?.1.recovery_key().copied())

@@ -74,6 +74,13 @@ impl Invocation<'_> {
                 self.open_client()?.approve_link(&code, self.compute_remaining_time())?;
                 json!({"device_id": code.device_id()})
             }
+            DeviceCommand::RegisterAgain { relay, token } => {
+                let config = relay.as_deref().map(read_config).transpose()?;
+                let token = token.or(config.and_then(|config| config.sign_up_token)).ok_or(Error::MissingToken)?;
+                let client = self.open_client()?;
+                client.register_again(&token, self.compute_remaining_time())?;
+                json!({"account_id": client.account_id(), "device_id": client.device_id()})
+            }
             DeviceCommand::RevokeDevice { device_id } => {
                 self.open_client()?.revoke_device(device_id, self.compute_remaining_time())?;
                 json!({"device_id": device_id})

@@ -25,6 +25,7 @@ const MAX_SLEEP: Duration = Duration::from_secs(600);
 /// What a caller waits for.
 pub enum Call {
     Request(request::Kind),
+    Login,
     Acknowledgement(Receipt),
     UploadIdle,
     Sync,
@@ -324,6 +325,7 @@ impl Worker {
         self.calls.retain(|pending| {
             let is_complete = match &pending.call {
                 Call::Request(_) => Ok(false),
+                Call::Login => Ok(self.session.is_established()),
                 Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
                 Call::UploadIdle => Ok(device.is_upload_idle(&self.session)),
                 Call::Sync => Ok(device.is_synced(&self.session, pending.session_id)),
@@ -343,6 +345,6 @@ fn start_call(session: &mut Session, call: &Call) -> u64 {
     match call {
         Call::Request(kind) => session.send_request(kind.clone()),
         Call::Sync => session.check_mailbox(),
-        Call::Acknowledgement(_) | Call::UploadIdle => 0,
+        Call::Login | Call::Acknowledgement(_) | Call::UploadIdle => 0,
     }
 }

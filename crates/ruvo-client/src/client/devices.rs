@@ -47,6 +47,14 @@ impl Client {
         }
     }
 
+    /// After [`Error::AccountLost`], creates the account again with all of its devices, using the sign-up `token`. Any
+    /// of its devices may do that. Lost links and revocations need no call: each device restores them when it connects.
+    pub fn register_again(&self, token: &str, timeout: Duration) -> Result<()> {
+        self.disconnect();
+        self.shared.lock_device().allow_registration(token.parse()?);
+        self.wait_for_call(Call::Login, timeout)
+    }
+
     /// Fails with [`Error::UnknownAccount`] unless all of `account_ids` exist. Call it before adding accounts that a
     /// user typed, because operations for an account that does not exist are acknowledged without reaching anyone.
     pub fn verify_accounts(&self, account_ids: &[AccountId], timeout: Duration) -> Result<()> {

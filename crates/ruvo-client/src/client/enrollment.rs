@@ -60,6 +60,7 @@ impl Client {
             token: Some(token),
             first_entry: Some(first_entry.clone()),
             fallback_key: Some(device.identity.sign_fallback_key()),
+            later_entries: Vec::new(),
         };
         let credentials = Credentials {
             sign_up: Some(Box::new(sign_up)),

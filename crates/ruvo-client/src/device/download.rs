@@ -319,7 +319,7 @@ impl Device {
             // Another copy has used this incarnation, and may have published one-time keys that this one lacks.
             self.events.push(Event::RestoreDetected);
             self.start_incarnation(self.progress.incarnation.id)?;
-            return Ok(Some(SessionEnd::NewIncarnation));
+            return Ok(Some(SessionEnd::Restart));
         }
         session.confirm_resync();
         Ok(None)

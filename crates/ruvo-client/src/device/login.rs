@@ -33,6 +33,7 @@ impl Device {
             confirmed_sequence: incarnation.confirmed_sequence,
             confirmed_send_id: incarnation.confirmed_send_id,
             cursor: self.progress.cursor.map(|cursor| cursor.to_wire(self.config.cluster_id)),
+            sign_up: self.registration.sign_up.take(),
             subscribe: false,
             ..Credentials::new(self.identity.build_login(self.address()), incarnation.id)
         };
@@ -83,6 +84,15 @@ impl Device {
             StopReason::Refused(error) if error.code() == ErrorCode::DeviceSuperseded => {
                 self.progress.superseding_incarnation = Some(error.current_incarnation);
                 return Ok(Some(error.into()));
+            }
+            // Envelopes for a device that the relay does not have were acknowledged without being stored.
+            StopReason::Refused(error) if error.code() == ErrorCode::UnknownAccount => {
+                self.open_unbounded_gap(false)?;
+                return Ok((!self.offer_account()?).then_some(Error::AccountLost));
+            }
+            StopReason::Refused(error) if error.code() == ErrorCode::Unauthenticated => {
+                self.open_unbounded_gap(false)?;
+                return Ok((!self.offer_entries(1, None)?).then_some(Error::DeviceUnlisted));
             }
             reason => return Ok(Some(reason.into())),
         }

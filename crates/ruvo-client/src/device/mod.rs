@@ -13,6 +13,7 @@ mod key_distribution;
 mod login;
 mod outbox;
 mod query;
+mod registration;
 mod requests;
 mod sends;
 mod step;
@@ -62,6 +63,7 @@ pub struct Device {
     /// Whether the write-ahead log may contain erased text.
     must_truncate_log: bool,
     refusals: outbox::Refusals,
+    registration: registration::Registration,
 }
 
 /// What the device keeps in memory about its current session. A new session starts again from the store.
@@ -100,6 +102,7 @@ impl Device {
             events: Vec::new(),
             must_truncate_log: false,
             refusals: outbox::Refusals::default(),
+            registration: registration::Registration::default(),
         })
     }
 

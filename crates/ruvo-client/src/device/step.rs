@@ -30,7 +30,8 @@ pub struct Counters {
 
 /// Why the current session ends.
 pub(super) enum SessionEnd {
-    NewIncarnation,
+    /// The next session has a new incarnation, or offers device list entries.
+    Restart,
     Failure(Error),
 }
 
@@ -42,7 +43,7 @@ impl Device {
         self.session_state.has_more_work = false;
         match self.run_transaction(|device| device.run_step(session, input, now))? {
             None => Ok(true),
-            Some(SessionEnd::NewIncarnation) => Ok(false),
+            Some(SessionEnd::Restart) => Ok(false),
             Some(SessionEnd::Failure(error)) => Err(error),
         }
     }
@@ -101,7 +102,13 @@ impl Device {
 
     fn handle_session_event(&mut self, session: &mut Session, event: SessionEvent) -> Result<Option<SessionEnd>> {
         match event {
-            SessionEvent::LoggedIn(welcome) => self.handle_welcome(*welcome)?,
+            SessionEvent::LoggedIn(welcome) => {
+                let relay_version = welcome.device_list_version;
+                self.handle_welcome(*welcome)?;
+                if self.offer_entries(relay_version, None)? {
+                    return Ok(Some(SessionEnd::Restart));
+                }
+            }
             SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
             SessionEvent::Disconnected(reason) => {
                 self.events.push(Event::Disconnected(reason));
@@ -109,7 +116,7 @@ impl Device {
             }
             SessionEvent::Stopped(reason) => {
                 self.confirm_sends(session)?;
-                return Ok(Some(self.handle_stop(reason)?.map_or(SessionEnd::NewIncarnation, SessionEnd::Failure)));
+                return Ok(Some(self.handle_stop(reason)?.map_or(SessionEnd::Restart, SessionEnd::Failure)));
             }
             SessionEvent::Envelopes { envelopes, cursor, .. } => self.queue_envelopes(envelopes, &cursor)?,
             SessionEvent::CaughtUp { sequence, check_id } => self.session_state.inbox.add_check(sequence, check_id),

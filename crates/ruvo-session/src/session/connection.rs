@@ -230,6 +230,7 @@ impl Session {
         if !(min_version..=max_version).contains(&PROTOCOL_VERSION) {
             return Err(StopReason::UnsupportedVersion { min_version, max_version }.into());
         }
+        self.relay_time = Some((challenge.relay_time_ms, now));
         let Some(login) = &self.login else {
             self.enter_established_state(0, now);
             return Ok(());

@@ -28,7 +28,13 @@ pub fn build_config() -> Arc<SessionConfig> {
 
 pub fn build_challenge() -> Challenge {
     let nonce = Bytes::from_static(b"nonce");
-    Challenge { nonce, cluster_id: CLUSTER_ID.to_bytes(), min_protocol_version: 1, max_protocol_version: 1 }
+    Challenge {
+        nonce,
+        cluster_id: CLUSTER_ID.to_bytes(),
+        min_protocol_version: 1,
+        max_protocol_version: 1,
+        relay_time_ms: 0,
+    }
 }
 
 pub fn build_welcome(send_state: SendAck) -> Server {

@@ -64,7 +64,10 @@ fn unknown_send_reveals_a_clone_and_completes_nothing() {
     for accepted_sequence in [1, 2, u64::MAX] {
         let (mut fixture, _) = start_with_sends(1);
         fixture.receive(Server::SendAck(SendAck { accepted_sequence, accepted_send_id: 99, ..SendAck::default() }));
-        assert_eq!(fixture.take_events(), [Event::Stopped(StopReason::CloneDetected { accepted_sequence })]);
+        assert_eq!(
+            fixture.take_events(),
+            [Event::Stopped(StopReason::CloneDetected { accepted_sequence, accepted_send_id: 99 })]
+        );
     }
 }
 

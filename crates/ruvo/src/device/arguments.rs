@@ -52,6 +52,15 @@ pub enum DeviceCommand {
         /// The key, or - to read it from standard input.
         recovery_key: String,
     },
+    /// Create the account again on a relay that lost it in a restore. Then run `sync`.
+    RegisterAgain {
+        /// The cluster's client.toml, for its sign-up token.
+        #[arg(long, value_name = "FILE", required_unless_present = "token")]
+        relay: Option<PathBuf>,
+        /// The sign-up token, instead of the one in client.toml.
+        #[arg(long, allow_hyphen_values = true)]
+        token: Option<String>,
+    },
     /// Revoke one of the account's devices.
     RevokeDevice { device_id: DeviceId },
     /// Make this copy of a device replace the copy that superseded it.

@@ -105,25 +105,12 @@ fn devices_recover_what_a_restored_relay_lost() {
     let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let conversation_id = friend.open_conversation(&laptop);
     laptop.sync_once();
-    let backup_path = cluster.directory().join("backup");
-    let backup_directory = backup_path.to_str().unwrap();
-    cluster.run_admin(&["backup", "--output", backup_directory]);
+    back_up_relay(&cluster);
     friend.send(conversation_id, "received");
     laptop.sync_once();
     friend.send(conversation_id, "lost by the relay");
 
-    for node in cluster.nodes() {
-        node.wipe_disk().unwrap();
-        run_successfully(&[
-            "admin",
-            "restore",
-            "--backup",
-            backup_directory,
-            "--relay-config",
-            node.config_path().to_str().unwrap(),
-        ]);
-    }
-    cluster.start_stopped_nodes();
+    restore_relay(&cluster);
     let new_conversation_id = colleague.open_conversation(&laptop);
     colleague.send(new_conversation_id, "after the restore");
 
@@ -131,4 +118,79 @@ fn devices_recover_what_a_restored_relay_lost() {
     run_sync_rounds(&[&laptop, &friend, &colleague]);
     assert_converged(&[&laptop, &friend], conversation_id, &["received", "lost by the relay"]);
     assert_converged(&[&laptop, &colleague], new_conversation_id, &["after the restore"]);
+}
+
+#[test]
+fn device_restores_the_links_and_revocations_that_a_restored_relay_lost() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    back_up_relay(&cluster);
+    // The entries need several logins.
+    for _ in 0..12 {
+        laptop.revoke_device(laptop.link_device(&cluster).device_id(), TIMEOUT).unwrap();
+    }
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    phone.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+    phone.disconnect();
+
+    restore_relay(&cluster);
+    friend.send(conversation_id, "while the link was lost");
+    run_sync_rounds(&[&phone, &friend]);
+    assert_converged(&[&phone, &friend], conversation_id, &["while the link was lost"]);
+    // The laptop's own list lacks the revocation, and cannot undo it.
+    assert!(matches!(laptop.sync(TIMEOUT), Err(Error::DeviceRevoked)));
+}
+
+#[test]
+fn listed_device_restores_a_revocation_that_a_restored_relay_lost() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let stolen_phone = laptop.link_device(&cluster);
+    back_up_relay(&cluster);
+    laptop.revoke_device(stolen_phone.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+
+    restore_relay(&cluster);
+    laptop.sync_once();
+    assert!(matches!(stolen_phone.sync(TIMEOUT), Err(Error::DeviceRevoked)));
+}
+
+#[test]
+fn any_device_registers_an_account_that_a_restored_relay_lost() {
+    let cluster = TestCluster::start();
+    let friend = SdkDevice::create_account(&cluster);
+    back_up_relay(&cluster);
+    let [laptop, single_device] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let conversation_id =
+        friend.upload(friend.create_group(&[laptop.account_id(), single_device.account_id()])).conversation_id;
+    let devices = [&phone, &laptop, &single_device, &friend];
+    run_sync_rounds(&devices);
+
+    restore_relay(&cluster);
+    friend.send(conversation_id, "while the accounts were lost");
+    for device in [&phone, &single_device] {
+        assert!(matches!(device.sync(TIMEOUT), Err(Error::AccountLost)));
+        device.register_again(cluster.client_config().sign_up_token.as_ref().unwrap(), TIMEOUT).unwrap();
+    }
+    phone.send(conversation_id, "registered");
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &["while the accounts were lost", "registered"]);
+}
+
+fn back_up_relay(cluster: &TestCluster) {
+    cluster.run_admin(&["backup", "--output", cluster.directory().join("backup").to_str().unwrap()]);
+}
+
+fn restore_relay(cluster: &TestCluster) {
+    let backup_path = cluster.directory().join("backup");
+    for node in cluster.nodes() {
+        node.wipe_disk().unwrap();
+        let config_path = node.config_path();
+        let paths = ["--backup", backup_path.to_str().unwrap(), "--relay-config", config_path.to_str().unwrap()];
+        run_successfully(&[&["admin", "restore"][..], &paths].concat());
+    }
+    cluster.start_stopped_nodes();
 }

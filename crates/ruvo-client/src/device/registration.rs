@@ -1,0 +1,55 @@
+//! Gives the relay the device list entries that it lost in a restore: the account itself, links and revocations.
+
+use prost::Message;
+use ruvo_protocol::wire::{SignUp, SignUpToken};
+
+use super::Device;
+use crate::Result;
+use crate::directory::load_entries;
+
+/// The entries that one login offers. With the other fields, it stays within `MAX_LOGIN_FRAME_BYTES`.
+const MAX_OFFERED_BYTES: usize = 2 << 10;
+
+/// The progress of a registration, which takes several logins for a long list.
+#[derive(Default)]
+pub struct Registration {
+    /// What the next session's login offers.
+    pub sign_up: Option<Box<SignUp>>,
+    /// The version through which entries were offered. No entry is offered twice, since the relay may refuse it.
+    offered_version: usize,
+    token: Option<SignUpToken>,
+}
+
+impl Device {
+    /// Lets the next connection create the account again, if the relay does not have it. There must be no session.
+    pub fn allow_registration(&mut self, token: SignUpToken) {
+        self.registration = Registration { token: Some(token), ..Registration::default() };
+    }
+
+    /// Prepares a login that creates the account, and returns false if there is no token.
+    pub(super) fn offer_account(&mut self) -> Result<bool> {
+        let Some(token) = self.registration.token.take() else { return Ok(false) };
+        self.registration.offered_version = 0;
+        self.offer_entries(0, Some(token))
+    }
+
+    /// Prepares a login that offers the entries after `relay_version`, and returns false if there are no more.
+    pub(super) fn offer_entries(&mut self, relay_version: u32, token: Option<SignUpToken>) -> Result<bool> {
+        let entries = load_entries(&self.store, self.account_id())?;
+        let known_version = self.registration.offered_version.max(relay_version as usize);
+        if known_version >= entries.len() {
+            self.registration = Registration::default();
+            return Ok(false);
+        }
+        let (first_index, mut byte_count) = (known_version.max(1), 0);
+        let later_entries = entries[first_index..].iter().take_while(|entry| {
+            byte_count += entry.encoded_len();
+            byte_count <= MAX_OFFERED_BYTES
+        });
+        let later_entries: Vec<_> = later_entries.cloned().collect();
+        self.registration.offered_version = first_index + later_entries.len();
+        let (first_entry, fallback_key) = (entries.first().cloned(), Some(self.identity.sign_fallback_key()));
+        self.registration.sign_up = Some(Box::new(SignUp { token, first_entry, fallback_key, later_entries }));
+        Ok(true)
+    }
+}
