@@ -72,6 +72,8 @@ pub struct Incarnation {
     /// The outcome of every send through this sequence is stored.
     pub confirmed_sequence: u64,
     pub confirmed_send_id: u64,
+    /// The operations outside the private lane that this incarnation has encrypted.
+    pub shared_operation_count: u64,
 }
 
 impl Incarnation {
@@ -80,15 +82,26 @@ impl Incarnation {
     }
 }
 
-/// The properties of the gap in the device's own account. All are false while there is none.
+/// The properties of the gap in the device's own account. All have their defaults while there is none.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct OwnGap {
     /// Operations of any author may be missing, even in unknown conversations.
     pub is_unbounded: bool,
     /// Operations that this device wrote may be missing.
     pub is_restored: bool,
+    /// What the other copy wrote, if that is known. Once the device has all of it, `is_restored` ends.
+    pub replaced_copy: Option<ReplacedCopy>,
     /// Other accounts are asked too, instead of only the account's own devices.
     pub asks_correspondents: bool,
+}
+
+/// What the relay's last accepted send revealed about another copy of the device.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct ReplacedCopy {
+    pub incarnation: u64,
+    pub last_send_id: u64,
+    /// The relay's time at which that was its last send.
+    pub detected_at_ms: u64,
 }
 
 /// The serializable form of a [`Cursor`].

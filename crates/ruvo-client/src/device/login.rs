@@ -10,7 +10,7 @@ use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReas
 use super::{Device, SessionState};
 use crate::crypto::{olm, outbound_megolm};
 use crate::directory::Directory;
-use crate::profile::Incarnation;
+use crate::profile::{Incarnation, ReplacedCopy};
 use crate::{Error, Event, Result};
 
 /// Bounds the memory of a catch-up, and keeps several batches in its pipeline.
@@ -49,12 +49,13 @@ impl Device {
     /// Makes this copy of the device replace the one that superseded it, if any. There must be no session.
     pub fn resume(&mut self) -> Result<()> {
         self.run_transaction(|device| match device.progress.superseding_incarnation.take() {
-            Some(incarnation) => device.handle_restore(incarnation),
+            Some(incarnation) => device.handle_restore(incarnation, None),
             None => Ok(()),
         })
     }
 
     pub(super) fn handle_welcome(&mut self, welcome: Welcome) -> Result<()> {
+        self.check_replacement_delay();
         self.progress.incarnation.epoch = Some(welcome.epoch);
         self.progress.incarnation.replaced_id = 0;
         self.progress.replica_addresses = welcome.replica_addresses;
@@ -74,7 +75,9 @@ impl Device {
     pub(super) fn handle_stop(&mut self, reason: StopReason) -> Result<Option<Error>> {
         let incarnation = self.progress.incarnation.id;
         match reason {
-            StopReason::CloneDetected { .. } => self.handle_restore(incarnation)?,
+            StopReason::CloneDetected { accepted_send_id, .. } => {
+                self.handle_restore(incarnation, self.describe_replaced_copy(accepted_send_id))?
+            }
             StopReason::EpochChanged { .. } => {
                 self.start_incarnation(incarnation)?;
                 // The mailbox's sequences start again, and a device without a cursor gets no `ResyncRequired`.
@@ -99,8 +102,9 @@ impl Device {
         Ok(None)
     }
 
-    fn handle_restore(&mut self, replaced_incarnation: u64) -> Result<()> {
+    fn handle_restore(&mut self, replaced_incarnation: u64, replaced_copy: Option<ReplacedCopy>) -> Result<()> {
         self.events.push(Event::RestoreDetected);
+        self.progress.own_gap.replaced_copy = replaced_copy;
         self.start_incarnation(replaced_incarnation)?;
         self.open_unbounded_gap(true)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ruvo_history::{
-    ConversationId, Draft, MAX_OPERATION_BYTES, OperationHandle, OperationId, Recipients, Sealed, SyncFilter,
+    ConversationId, Draft, Lane, MAX_OPERATION_BYTES, OperationHandle, OperationId, Recipients, Sealed, SyncFilter,
     SyncRequest, VersionVector,
 };
 use ruvo_protocol::{AccountId, wire};
@@ -207,6 +207,7 @@ impl Device {
             return Ok(None);
         }
         let Some(audience) = self.select_audience(session, audience, &readers)? else { return Ok(None) };
+        self.progress.incarnation.shared_operation_count += u64::from(operation.header.payload.lane != Lane::Private);
         self.send_operations(session, audience, &[operation]).map(Some)
     }
 

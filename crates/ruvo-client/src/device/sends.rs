@@ -58,7 +58,8 @@ impl Device {
         key: Option<&MegolmKey>,
     ) -> Result<u64> {
         let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind };
-        let send = session.build_send(recipients, body.encode_to_vec().into());
+        let send =
+            Send { send_id: self.generate_send_id(), ..session.build_send(recipients, body.encode_to_vec().into()) };
         let (send_sequence, encoded_send) = (send.send_sequence, send.encode_to_vec());
         self.store.execute(
             "INSERT INTO sends (send_sequence, send_id, session_id, megolm_key, send) VALUES (?, ?, ?, ?, ?)",

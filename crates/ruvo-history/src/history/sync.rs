@@ -143,6 +143,19 @@ impl History<'_> {
         Ok(membership.was_added(account_id) && membership.is_in_all_audiences_of(self.local_account_id(), account_id))
     }
 
+    /// Returns the number of stored dots of this device's `incarnation`, outside the private lane.
+    pub fn count_shared_operations(&mut self, incarnation: u64) -> Result<u64, HistoryError> {
+        let mut count = 0;
+        for (conversation_id, _) in self.store.list_conversations()? {
+            for lane in [Lane::Message, Lane::Control] {
+                let stream = Stream { incarnation, ..self.local_stream(lane) };
+                let ranges = self.load_stream(conversation_id, stream)?.known.iter();
+                count += ranges.map(|range| range.end() - range.start() + 1).sum::<u64>();
+            }
+        }
+        Ok(count)
+    }
+
     /// Returns the conversations that may be synced with `account_id`, ascending.
     pub fn list_shared_conversations(&mut self, account_id: AccountId) -> Result<Vec<ConversationId>, HistoryError> {
         let mut shared = Vec::new();

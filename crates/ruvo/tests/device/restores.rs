@@ -1,6 +1,6 @@
 //! Restored backups and clones of a device, and a restored relay, lose nothing.
 
-use ruvo_client::Error;
+use ruvo_client::{Change, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster, run_successfully};
 use crate::sdk_device::{
@@ -39,6 +39,36 @@ fn only_device_restored_from_a_backup_recovers_through_correspondents() {
     assert_converged(&[&restored, &friend], conversation_id, &texts);
     assert_converged(&[&restored, &new_friend], new_conversation_id, &["to a new correspondent"]);
     assert!(restored.has_gap(notes_id));
+}
+
+#[test]
+fn two_restored_accounts_show_a_gap_only_if_an_operation_was_lost() {
+    let cluster = TestCluster::start();
+    for (is_message_lost, first_index) in [(false, 0), (false, 1), (true, 0)] {
+        let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+        let (conversation_id, other_id) = (laptop.open_conversation(&friend), friend.open_conversation(&colleague));
+        run_sync_rounds(&[&laptop, &friend, &colleague]);
+        let restored_laptop = laptop.copy(&cluster);
+        laptop.send(conversation_id, "only in the friend's backup");
+        friend.sync_once();
+        let restored_friend = friend.copy(&cluster);
+        friend.send(other_id, "to a third account");
+        friend.publish(conversation_id, Change::MarkRead);
+        if is_message_lost {
+            friend.send(conversation_id, "in no backup");
+        }
+        run_sync_rounds(&[&laptop, &friend]);
+        wait_for_trim(&cluster, &laptop);
+        wait_for_trim(&cluster, &friend);
+
+        let mut devices = [&restored_laptop, &restored_friend, &colleague];
+        devices.rotate_left(first_index);
+        run_sync_rounds(&devices);
+        for device in [&restored_laptop, &restored_friend] {
+            assert_eq!(device.read_texts(conversation_id), ["only in the friend's backup"]);
+            assert_eq!(device.has_gap(conversation_id), is_message_lost);
+        }
+    }
 }
 
 #[test]

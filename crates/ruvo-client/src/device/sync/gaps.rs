@@ -110,7 +110,7 @@ pub fn open_enrollment_gap(
     account_id: AccountId,
     asks_correspondents: bool,
 ) -> Result<()> {
-    progress.own_gap = OwnGap { is_unbounded: true, is_restored: false, asks_correspondents };
+    progress.own_gap = OwnGap { is_unbounded: true, asks_correspondents, ..OwnGap::default() };
     progress.is_recovery_record_stale = true;
     insert_gap(store, account_id, progress.advance_sync_clock(0))
 }
@@ -140,7 +140,8 @@ impl Device {
     /// Records that operations of any author may be missing, and with `is_restored` also this device's own.
     pub(in crate::device) fn open_unbounded_gap(&mut self, is_restored: bool) -> Result<()> {
         let is_restored = is_restored || self.progress.own_gap.is_restored;
-        self.progress.own_gap = OwnGap { is_unbounded: true, is_restored, asks_correspondents: true };
+        self.progress.own_gap =
+            OwnGap { is_unbounded: true, is_restored, asks_correspondents: true, ..self.progress.own_gap };
         self.invalidate_recovery_record();
         let opened_at = self.progress.advance_sync_clock(self.relay_time_ms);
         self.open_gaps([self.account_id()], opened_at)
@@ -244,6 +245,10 @@ impl Device {
 
     pub(super) fn load_gaps(&self) -> Result<Vec<Gap>> {
         self.store.query_all("SELECT account_id, opened_at, caught_up_version FROM gaps", (), read_gap)
+    }
+
+    pub(super) fn has_gap(&self, account_id: AccountId) -> Result<bool> {
+        self.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE account_id = ?)", [account_id.0])
     }
 
     pub(super) fn find_own_gap(&self) -> Result<Option<Gap>> {

@@ -5,10 +5,12 @@
 //! - `requester` sends requests and takes their answers.
 //! - `responder` takes requests and sends the missing operations.
 //! - `delivered` records the operations that an answer may leave out.
+//! - `replaced_copy` decides when a restored device has recovered its own operations.
 
 mod delivered;
 mod gaps;
 mod peers;
+mod replaced_copy;
 mod requester;
 mod responder;
 mod review;

@@ -60,6 +60,12 @@ pub fn load_peers(store: &Store) -> Result<Peers> {
     rows.into_iter().map(build_peer).collect()
 }
 
+/// Returns the gaps in the latest answer of `peer`.
+pub fn load_reported_gaps(store: &Store, peer: DeviceAddress) -> Result<ReportedGaps> {
+    let sql = "SELECT reported_gaps FROM sync_peers WHERE account_id = ? AND device_index = ?";
+    decode_message("sync peer", store.query_optional(sql, bind_address(peer), |row| row.get(0))?.unwrap_or_default())
+}
+
 /// Makes a request to `peer` due. It replaces an unsent one, but does not turn it into a reply.
 pub fn schedule_request(store: &Store, peer: DeviceAddress, requested_at: u64, state: RequestState) -> Result<()> {
     store.execute(

@@ -109,10 +109,15 @@ impl Device {
 
     pub(super) fn handle_sync_complete(&mut self, peer: DeviceAddress, complete: SyncComplete) -> Result<()> {
         let gaps = complete.gaps.unwrap_or_default();
+        let was_restored = gaps.is_restored && peers::load_reported_gaps(&self.store, peer)?.is_restored;
         if !peers::record_answer(&self.store, peer, complete.request_id, &gaps)? {
             return Ok(());
         }
         self.session_state.sync.must_review = true;
+        if gaps.is_restored && !was_restored && self.has_gap(peer.account_id)? {
+            // This device's own answer may complete the peer's recovery. Asking again now saves a round.
+            self.schedule_reply(peer)?;
+        }
         // The answer includes all that the peer sent before it, and all that the peer had received at the request.
         let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND device_index = ?";
         self.store.execute(sql, bind_address(peer))?;
@@ -124,6 +129,13 @@ impl Device {
             }
         }
         Ok(())
+    }
+
+    /// Makes a request to `peer` due that it does not answer with one of its own.
+    pub(super) fn schedule_reply(&mut self, peer: DeviceAddress) -> Result<()> {
+        self.session_state.sync.has_due_requests = true;
+        let requested_at = self.progress.advance_sync_clock(self.relay_time_ms);
+        peers::schedule_request(&self.store, peer, requested_at, peers::RequestState::DueAsReply)
     }
 
     /// The message was a request, which an exchange in the other direction replaces, or part of an answer.

@@ -8,7 +8,6 @@ use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, Operation, SyncCursor, V
 use ruvo_protocol::DeviceAddress;
 use ruvo_session::Session;
 
-use super::peers::{RequestState, schedule_request};
 use super::{Reachability, select_filter};
 use crate::crypto::outbound_megolm;
 use crate::device::Device;
@@ -93,9 +92,7 @@ impl Device {
         state.has_transfers = true;
         if !request.is_reply {
             outbound_megolm::mark_keys_lost(&self.store, peer)?;
-            let requested_at = self.progress.advance_sync_clock(self.relay_time_ms);
-            schedule_request(&self.store, peer, requested_at, RequestState::DueAsReply)?;
-            self.session_state.sync.has_due_requests = true;
+            self.schedule_reply(peer)?;
         }
         Ok(())
     }

@@ -141,6 +141,7 @@ impl Device {
     /// Closes the own account's gap, or widens the search for it to the correspondents.
     fn review_own_gap(&mut self, peers: &mut Peers, own_devices: &[DeviceAddress]) -> Result<()> {
         let Some(gap) = self.find_own_gap()? else { return Ok(()) };
+        self.review_replaced_copy(peers)?;
         let is_answered = gap.is_answered_by_all(peers, own_devices);
         let may_have_lost_author = self.progress.own_gap.is_restored || self.may_have_lost_author(gap, peers)?;
         let has_timed_out = own_devices.iter().filter_map(|device| peers.get(device)).any(|peer| {
