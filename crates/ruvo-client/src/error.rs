@@ -36,7 +36,9 @@ pub enum Error {
     DeviceExists { directory: PathBuf, account_id: AccountId },
     #[error("the link is not complete: approve the link code on an existing device, then sync")]
     LinkPending,
-    #[error("the link code is incomplete or altered")]
+    #[error("the link code has expired; request a new one on the new device")]
+    LinkExpired,
+    #[error("the link code is incomplete or mistyped")]
     InvalidLinkCode,
     #[error("the recovery key is incomplete or mistyped")]
     InvalidRecoveryKey,
@@ -87,6 +89,7 @@ impl Error {
             Self::NoDevice { .. } => "no_device",
             Self::DeviceExists { .. } => "device_exists",
             Self::LinkPending => "link_pending",
+            Self::LinkExpired => "link_expired",
             Self::InvalidLinkCode => "invalid_link_code",
             Self::InvalidRecoveryKey => "invalid_recovery_key",
             Self::MissingToken | Self::InvalidToken(_) => "invalid_token",

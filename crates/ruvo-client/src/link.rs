@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -10,6 +11,7 @@ use prost::Message;
 use ruvo_protocol::wire::{DeviceKeys, Prekey};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex};
 
+use crate::crypto::checksum::{append_checksum, strip_checksum};
 use crate::crypto::identity::{PublicKeys, verify_prekey};
 use crate::crypto::sealing::{derive_key, seal_message, unseal_message};
 use crate::profile::Membership;
@@ -23,9 +25,18 @@ pub struct LinkCode {
     pub(crate) keys: PublicKeys,
     pub(crate) fallback_key: Prekey,
     pub(crate) secret: [u8; 32],
+    pub(crate) expires_at_ms: u64,
 }
 
 impl LinkCode {
+    /// How long a code can be approved.
+    pub const LIFETIME: Duration = Duration::from_mins(15);
+
+    /// The relay's time, in Unix milliseconds, from which the code cannot be approved.
+    pub fn expires_at_ms(&self) -> u64 {
+        self.expires_at_ms
+    }
+
     /// The ID of the device that asks to be linked.
     pub fn device_id(&self) -> DeviceId {
         self.keys.device_id()
@@ -63,14 +74,14 @@ impl LinkCode {
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let code = wire::LinkCode::decode(bytes).ok()?;
+        let code = wire::LinkCode::decode(strip_checksum(bytes)?).ok()?;
         let keys = PublicKeys {
             signing_key: code.signing_key[..].try_into().ok()?,
             identity_key: code.identity_key[..].try_into().ok()?,
         };
         let fallback_key = Prekey { key: code.fallback_key, signature: code.fallback_key_signature };
         verify_prekey(&keys, &fallback_key)?;
-        Some(Self { keys, fallback_key, secret: code.secret[..].try_into().ok()? })
+        Some(Self { keys, fallback_key, secret: code.secret[..].try_into().ok()?, expires_at_ms: code.expires_at_ms })
     }
 }
 
@@ -83,8 +94,9 @@ impl fmt::Display for LinkCode {
             fallback_key: self.fallback_key.key.clone(),
             fallback_key_signature: self.fallback_key.signature.clone(),
             secret: self.secret.to_vec().into(),
+            expires_at_ms: self.expires_at_ms,
         };
-        write!(formatter, "{TEXT_PREFIX}{}", URL_SAFE_NO_PAD.encode(code.encode_to_vec()))
+        write!(formatter, "{TEXT_PREFIX}{}", URL_SAFE_NO_PAD.encode(append_checksum(&code.encode_to_vec())))
     }
 }
 
@@ -110,7 +122,12 @@ mod tests {
 
     fn generate_code() -> LinkCode {
         let identity = Identity::generate(0);
-        LinkCode { keys: identity.public_keys(), fallback_key: identity.sign_fallback_key(), secret: rand::random() }
+        LinkCode {
+            keys: identity.public_keys(),
+            fallback_key: identity.sign_fallback_key(),
+            secret: rand::random(),
+            expires_at_ms: 1_000,
+        }
     }
 
     #[test]
@@ -126,13 +143,12 @@ mod tests {
     }
 
     #[test]
-    fn mutated_code_is_rejected_or_names_the_same_device() {
-        let code = generate_code();
-        let text = code.to_string();
+    fn every_typing_error_is_rejected() {
+        let text = generate_code().to_string();
         for offset in 0..text.len() {
             for replacement in ["", "A", "_", "é"] {
                 let mutated = [&text[..offset], replacement, &text[offset + 1..]].concat();
-                assert!(mutated.parse::<LinkCode>().map_or(true, |parsed| parsed.device_id() == code.device_id()));
+                assert!(mutated == text || mutated.parse::<LinkCode>().is_err(), "offset {offset}");
             }
         }
     }

@@ -19,7 +19,7 @@ pub struct Profile {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Enrollment {
     SigningUp { recovery_secret: RecoverySecret },
-    Linking { link_secret: [u8; 32] },
+    Linking { link_secret: [u8; 32], expires_at_ms: u64 },
     Recovering,
     Complete(Membership),
 }

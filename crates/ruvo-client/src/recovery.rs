@@ -4,14 +4,13 @@ use std::fmt;
 use std::str::FromStr;
 
 use ruvo_protocol::AccountId;
-use sha2::{Digest, Sha256};
 use vodozemac::Ed25519SecretKey;
 
+use crate::crypto::checksum::{append_checksum, strip_checksum};
 use crate::crypto::sealing::derive_key;
 use crate::{Error, Result};
 
 const TEXT_PREFIX: &str = "ruvo-recovery-";
-const CHECKSUM_BYTES: usize = 4;
 
 /// An account's ID and its recovery secret. Whoever has it controls the account, and no device stores it.
 #[derive(Clone)]
@@ -45,14 +44,12 @@ impl RecoveryKey {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let payload = [&self.account_id.0[..], &self.secret.0].concat();
-        [&payload, &Sha256::digest(&payload)[..CHECKSUM_BYTES]].concat()
+        append_checksum(&[&self.account_id.0[..], &self.secret.0].concat())
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let (account_id, remainder) = bytes.split_first_chunk()?;
-        let key = Self { account_id: AccountId(*account_id), secret: RecoverySecret(*remainder.first_chunk()?) };
-        (key.encode() == bytes).then_some(key)
+        let (account_id, secret) = strip_checksum(bytes)?.split_first_chunk()?;
+        Some(Self { account_id: AccountId(*account_id), secret: RecoverySecret(secret.try_into().ok()?) })
     }
 }
 

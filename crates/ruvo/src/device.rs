@@ -44,10 +44,6 @@ impl Invocation<'_> {
         let result = match command {
             DeviceCommand::Change(command) => return self.run_change(command),
             DeviceCommand::Query(command) => return self.run_query(command).map(|()| ExitCode::SUCCESS),
-            DeviceCommand::RequestLink { relay } => {
-                let code = Client::request_link(self.directory, &read_config(&relay)?, self.timeout)?;
-                json!({"link_code": code.to_string(), "device_id": code.device_id()})
-            }
             DeviceCommand::Resume => {
                 let client = self.open_client()?;
                 client.resume()?;
@@ -68,6 +64,10 @@ impl Invocation<'_> {
                 let key = input::read_argument(recovery_key)?.parse()?;
                 let client = Client::recover_account(self.directory, &read_config(&relay)?, &key, self.timeout)?;
                 json!({"account_id": client.account_id(), "device_id": client.device_id()})
+            }
+            DeviceCommand::RequestLink { relay } => {
+                let code = Client::request_link(self.directory, &read_config(&relay)?, self.timeout)?;
+                json!({"link_code": code.to_string(), "device_id": code.device_id(), "expires_at_ms": code.expires_at_ms()})
             }
             DeviceCommand::ApproveLink { link_code } => {
                 let code = input::read_argument(link_code)?.parse()?;

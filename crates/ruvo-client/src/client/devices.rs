@@ -25,9 +25,13 @@ impl Client {
     }
 
     /// Adds the device that shows `code` to the account. It can then read everything that the account can. The call
-    /// may be repeated.
+    /// may be repeated until the code expires.
     pub fn approve_link(&self, code: &LinkCode, timeout: Duration) -> Result<()> {
         let deadline = Deadline::start(timeout);
+        self.wait_for_call(Call::Login, timeout)?;
+        if self.shared.lock_device().relay_time_ms() >= code.expires_at_ms {
+            return Err(Error::LinkExpired);
+        }
         let device_index = self.edit_own_list(deadline, |editor| editor.add_device(code.keys, &code.fallback_key))?;
         let address = DeviceAddress { account_id: self.account_id(), device_index };
         let record = code.seal_record(&Membership { address, ..self.membership });

@@ -2,24 +2,29 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use bytes::Bytes;
 use ruvo_protocol::wire::{
     DeviceListChange, ErrorCode, GetDeviceList, GetLinkRecord, SignUp, SignUpToken, request, response,
 };
 use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceIndex, DeviceList, Now};
-use ruvo_session::transport::{Connector, Driver};
-use ruvo_session::{Credentials, DisconnectReason, Event as SessionEvent, Session};
+use ruvo_session::Credentials;
+use ruvo_session::transport::Connector;
 
 use super::Client;
-use super::connection::{Deadline, spawn_network_thread};
+use super::connection::Deadline;
 use super::devices::{ListEditor, decode_list_entries};
+use super::single_request::{SingleResponse, run_single_request, send_single_request};
 use crate::crypto::identity::Identity;
-use crate::device::{Device, build_session_config, open_enrollment_gap};
+use crate::device::{Device, open_enrollment_gap};
 use crate::profile::{Enrollment, Incarnation, Membership, Profile, Progress};
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
 use crate::{Error, LinkCode, RecoveryKey, Result};
+
+/// How often [`Client::wait_for_link`] asks the relay.
+const LINK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A store whose device does not belong to an account yet.
 struct NewDevice {
@@ -70,7 +75,7 @@ impl Client {
         // The keys are published now, so that others can start sessions before this device connects again.
         let publication = device.identity.prepare_publication(0).expect("no key is published");
         device.save(device.profile.enrollment.clone(), |_, _| Ok(()))?;
-        send_single_request(config, Some(credentials), request::Kind::PublishPrekeys(publication), deadline)?;
+        send_single_request(config, credentials, request::Kind::PublishPrekeys(publication), deadline)?;
         device.identity.confirm_publication();
 
         let membership = Membership { address, recovery_record_key: recovery_secret.derive_record_key() };
@@ -80,37 +85,55 @@ impl Client {
     }
 
     /// Creates a device in `directory`, and returns the code that an existing device passes to [`Self::approve_link`].
-    /// It needs no connection, and a repeated call returns the same code.
-    pub fn request_link(
-        directory: impl AsRef<Path>,
-        config: &ClientConfig,
-        lock_timeout: Duration,
-    ) -> Result<LinkCode> {
-        let mut device = NewDevice::open(directory.as_ref(), config, lock_timeout)?;
-        let link_secret = match device.profile.enrollment {
-            Enrollment::Linking { link_secret } => link_secret,
-            _ => rand::random(),
+    /// A repeated call returns the same code until it expires, after [`LinkCode::LIFETIME`] on the relay's clock.
+    pub fn request_link(directory: impl AsRef<Path>, config: &ClientConfig, timeout: Duration) -> Result<LinkCode> {
+        let deadline = Deadline::start(timeout);
+        let mut device = NewDevice::open(directory.as_ref(), config, timeout)?;
+        let (mut link_secret, mut expires_at_ms) = match device.profile.enrollment {
+            Enrollment::Linking { link_secret, expires_at_ms } => (link_secret, expires_at_ms),
+            _ => (rand::random(), 0),
         };
-        device.save(Enrollment::Linking { link_secret }, |_, _| Ok(()))?;
-        Ok(device.build_link_code(link_secret))
+        let (record, relay_time_ms) =
+            device.fetch_link_record(&device.build_link_code(link_secret, expires_at_ms), deadline)?;
+        if record.is_none() && relay_time_ms >= expires_at_ms {
+            (link_secret, expires_at_ms) = (rand::random(), relay_time_ms + LinkCode::LIFETIME.as_millis() as u64);
+        }
+        device.save(Enrollment::Linking { link_secret, expires_at_ms }, |_, _| Ok(()))?;
+        Ok(device.build_link_code(link_secret, expires_at_ms))
+    }
+
+    /// Repeats [`Self::complete_link`] until the link is approved. Fails with [`Error::LinkPending`] after `timeout`.
+    pub fn wait_for_link(directory: impl AsRef<Path>, timeout: Duration) -> Result<Self> {
+        let (deadline, mut is_pending) = (Deadline::start(timeout), false);
+        loop {
+            match Self::complete_link(&directory, deadline.compute_remaining_time()) {
+                Err(Error::LinkPending) => is_pending = true,
+                Err(Error::Timeout { .. }) if is_pending => return Err(Error::LinkPending),
+                result => return result,
+            }
+            std::thread::sleep(LINK_POLL_INTERVAL.min(deadline.compute_remaining_time()));
+        }
     }
 
     /// Opens the device in `directory`, and first completes its link if that is pending. Fails with
-    /// [`Error::LinkPending`] until the link is approved. The device's next sync requests the account's history.
+    /// [`Error::LinkPending`] until the link is approved, and with [`Error::LinkExpired`] once it no longer can be. The
+    /// device's next sync requests the account's history.
     pub fn complete_link(directory: impl AsRef<Path>, timeout: Duration) -> Result<Self> {
         let deadline = Deadline::start(timeout);
         let (store, profile) = open_profile(directory.as_ref(), timeout)?;
-        let Enrollment::Linking { link_secret } = profile.enrollment else {
+        let Enrollment::Linking { link_secret, expires_at_ms } = profile.enrollment else {
             return Self::open_enrolled(directory.as_ref(), store, profile);
         };
-        let device = NewDevice::load(store, profile)?;
-        let code = device.build_link_code(link_secret);
-        let request = request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() });
-        let membership = match send_single_request(&device.profile.config, None, request, deadline) {
-            Ok(Some(response::Kind::Record(record))) => code.unseal_record(&record),
-            Ok(_) => None,
-            Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => return Err(Error::LinkPending),
-            Err(error) => return Err(error),
+        let mut device = NewDevice::load(store, profile)?;
+        let code = device.build_link_code(link_secret, expires_at_ms);
+        let membership = match device.fetch_link_record(&code, deadline)? {
+            (Some(record), _) => code.unseal_record(&record),
+            (None, relay_time_ms) if relay_time_ms < expires_at_ms => return Err(Error::LinkPending),
+            (None, _) => {
+                // Whoever saw the code can no longer attach the device to an account.
+                device.save(Enrollment::Linking { link_secret: rand::random(), expires_at_ms }, |_, _| Ok(()))?;
+                return Err(Error::LinkExpired);
+            }
         };
         let membership = membership.ok_or(Error::InvalidResponse { name: "link record" })?;
         device.complete(membership, |store, progress| {
@@ -133,7 +156,7 @@ impl Client {
         let (account_id, signing_key) = (recovery_key.account_id, recovery_key.secret.derive_signing_key());
         let signer: ruvo_session::Signer = Arc::new(move |text| signing_key.sign(text).to_bytes());
         let login = ruvo_session::Identity { account_id, device_index: 0, signer: Arc::clone(&signer) };
-        let send_request = |kind| send_single_request(config, Some(Credentials::new(login.clone(), 1)), kind, deadline);
+        let send_request = |kind| send_single_request(config, Credentials::new(login.clone(), 1), kind, deadline);
         let editor = ListEditor {
             signer_index: None,
             sign_text: &*signer,
@@ -210,8 +233,26 @@ impl NewDevice {
         Ok(Client::new(Device::open(self.store, self.profile.config, membership)?))
     }
 
-    fn build_link_code(&self, secret: [u8; 32]) -> LinkCode {
-        LinkCode { keys: self.identity.public_keys(), fallback_key: self.identity.sign_fallback_key(), secret }
+    fn build_link_code(&self, secret: [u8; 32], expires_at_ms: u64) -> LinkCode {
+        LinkCode {
+            keys: self.identity.public_keys(),
+            fallback_key: self.identity.sign_fallback_key(),
+            secret,
+            expires_at_ms,
+        }
+    }
+
+    /// Returns the sealed record if `code` is approved, and the relay's time.
+    fn fetch_link_record(&self, code: &LinkCode, deadline: Deadline) -> Result<(Option<Bytes>, u64)> {
+        let request = request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() });
+        let SingleResponse { result, relay_time_ms } =
+            run_single_request(&self.profile.config, None, request, deadline)?;
+        match result {
+            Ok(Some(response::Kind::Record(record))) => Ok((Some(record), relay_time_ms)),
+            Ok(_) => Err(Error::InvalidResponse { name: "link record" }),
+            Err(error) if error.code() == ErrorCode::NotFound => Ok((None, relay_time_ms)),
+            Err(error) => Err(error.into()),
+        }
     }
 }
 
@@ -232,41 +273,4 @@ fn fetch_complete_list(
     let mut list = DeviceList::new(account_id);
     decode_list_entries(account_id, response)?.iter().try_for_each(|entry| list.append(entry))?;
     Ok(Arc::new(list))
-}
-
-/// Connects, makes one request and disconnects.
-fn send_single_request(
-    config: &ClientConfig,
-    credentials: Option<Credentials>,
-    kind: request::Kind,
-    deadline: Deadline,
-) -> Result<Option<response::Kind>> {
-    let (session_config, now, seed) = (build_session_config(config), Instant::now(), rand::random());
-    let mut session = match credentials {
-        Some(credentials) => Session::new(session_config, credentials, now, seed),
-        None => Session::without_login(session_config, now, seed),
-    };
-    session.send_request(kind);
-    session.connect(now);
-    let mut driver = Driver::new(Connector::new(config)?);
-    let thread = spawn_network_thread(async move {
-        let mut disconnect_reason = None;
-        while let Ok(event) =
-            tokio::time::timeout(deadline.compute_remaining_time(), driver.next_event(&mut session)).await
-        {
-            match event {
-                SessionEvent::Response { result, .. } => {
-                    driver.close(&mut session).await;
-                    return Ok(result?);
-                }
-                SessionEvent::Stopped(reason) => return Err(reason.into()),
-                SessionEvent::Disconnected(reason) if reason != DisconnectReason::Redirected => {
-                    disconnect_reason = Some(reason)
-                }
-                _ => {}
-            }
-        }
-        Err(deadline.build_error(disconnect_reason))
-    })?;
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

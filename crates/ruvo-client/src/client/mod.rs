@@ -4,6 +4,7 @@ mod connection;
 mod conversations;
 mod devices;
 mod enrollment;
+mod single_request;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

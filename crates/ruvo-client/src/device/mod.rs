@@ -118,6 +118,11 @@ impl Device {
         &self.identity
     }
 
+    /// The relay's wall clock at the last step.
+    pub fn relay_time_ms(&self) -> u64 {
+        self.relay_time_ms
+    }
+
     /// Returns the events since the last call.
     pub fn take_events(&mut self) -> Vec<Event> {
         std::mem::take(&mut self.events)

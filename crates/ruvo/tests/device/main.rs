@@ -14,6 +14,7 @@ mod example;
 mod fixture;
 mod groups;
 mod interruptions;
+mod linking;
 mod merging;
 mod privacy;
 mod restores;

@@ -1,0 +1,66 @@
+//! A request on a connection of its own, for a device that does not belong to an account yet.
+
+use std::time::Instant;
+
+use ruvo_protocol::ClientConfig;
+use ruvo_protocol::wire::{self, request, response};
+use ruvo_session::transport::{Connector, Driver};
+use ruvo_session::{Credentials, DisconnectReason, Event as SessionEvent, Session};
+
+use super::connection::{Deadline, spawn_network_thread};
+use crate::Result;
+use crate::device::build_session_config;
+
+/// The relay's answer, and its wall clock in Unix milliseconds.
+pub struct SingleResponse {
+    pub result: Result<Option<response::Kind>, wire::Error>,
+    pub relay_time_ms: u64,
+}
+
+/// Like [`run_single_request`], but returns only the response and fails for a refusal.
+pub fn send_single_request(
+    config: &ClientConfig,
+    credentials: Credentials,
+    kind: request::Kind,
+    deadline: Deadline,
+) -> Result<Option<response::Kind>> {
+    Ok(run_single_request(config, Some(credentials), kind, deadline)?.result?)
+}
+
+/// Connects, makes one request and disconnects.
+pub fn run_single_request(
+    config: &ClientConfig,
+    credentials: Option<Credentials>,
+    kind: request::Kind,
+    deadline: Deadline,
+) -> Result<SingleResponse> {
+    let (session_config, now, seed) = (build_session_config(config), Instant::now(), rand::random());
+    let mut session = match credentials {
+        Some(credentials) => Session::new(session_config, credentials, now, seed),
+        None => Session::without_login(session_config, now, seed),
+    };
+    session.send_request(kind);
+    session.connect(now);
+    let mut driver = Driver::new(Connector::new(config)?);
+    let thread = spawn_network_thread(async move {
+        let mut disconnect_reason = None;
+        while let Ok(event) =
+            tokio::time::timeout(deadline.compute_remaining_time(), driver.next_event(&mut session)).await
+        {
+            match event {
+                SessionEvent::Response { result, .. } => {
+                    let relay_time_ms = session.estimate_relay_time_ms(Instant::now()).unwrap_or(0);
+                    driver.close(&mut session).await;
+                    return Ok(SingleResponse { result, relay_time_ms });
+                }
+                SessionEvent::Stopped(reason) => return Err(reason.into()),
+                SessionEvent::Disconnected(reason) if reason != DisconnectReason::Redirected => {
+                    disconnect_reason = Some(reason)
+                }
+                _ => {}
+            }
+        }
+        Err(deadline.build_error(disconnect_reason))
+    })?;
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
