@@ -164,6 +164,8 @@ fn device_restores_the_links_and_revocations_that_a_restored_relay_lost() {
     run_sync_rounds(&[&phone, &laptop]);
     phone.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
     phone.disconnect();
+    // Without a catch-up after the revocation, the restore might have lost a last message of the laptop.
+    phone.sync_once();
 
     restore_relay(&cluster);
     friend.send(conversation_id, "while the link was lost");
