@@ -14,7 +14,7 @@ use ruvo_storage::prefetch;
 use slab::Slab;
 
 use super::connection::{Connection, ReadKind};
-use super::{DeviceCommand, DeviceEvents, SocketPermit};
+use super::{DeviceCommand, DeviceEvent, DeviceEvents, SocketPermit};
 use crate::transport::counters::SharedCounters;
 use crate::transport::poller::find_earliest;
 use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream, WriteBuffers};
@@ -121,7 +121,7 @@ impl DeviceServer {
     /// When the next round must start, without a further event.
     pub fn deadline(&self) -> Option<Instant> {
         let queues = [&self.live_queue, &self.transition_queue, &self.key_exchange_queue];
-        if queues.iter().any(|queue| !queue.is_empty()) || !self.events.is_empty() {
+        if queues.iter().any(|queue| !queue.is_empty()) || !self.events.is_empty() || !self.flush_queue.is_empty() {
             return Some(self.round_start);
         }
         let queues = [&self.handshake_deadlines, &self.close_deadlines];
@@ -241,6 +241,7 @@ impl DeviceServer {
     }
 
     fn serve_churn(&mut self) {
+        let mut upgraded_ids = Vec::new();
         let end = Instant::now() + CHURN_TIME;
         while Instant::now() < end
             && let Some(connection_id) =
@@ -248,8 +249,13 @@ impl DeviceServer {
         {
             self.read_connection(connection_id);
             self.settings.counters.device_read_count.add(1);
+            // The upgrade response waits for the next round, in which it shares a write with the node's challenge.
+            if self.events.last() == Some(&(connection_id, DeviceEvent::Connected)) {
+                upgraded_ids.append(&mut self.flush_queue);
+            }
             self.flush_connections();
         }
+        self.flush_queue = upgraded_ids;
         // An overload never reaches the oldest entries, whose connections end by `handshake_timeout` at the latest.
         let has_ended =
             |id: &mut ConnectionId| self.slots.get(get_slot_index(*id)).is_none_or(|slot| slot.connection.id != *id);
