@@ -1,23 +1,34 @@
 //! The accounts in memory: all that changed since the last completed checkpoint, and a bounded number of others.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_replication::StateReader;
 use ruvo_storage::{StorageError, prefetch};
+use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::account::{Account, AccountCapture};
 use crate::keys::{Table, decode_value};
 
+/// What a modified account adds to the node's memory until its checkpoint completes: the copy for the write.
+const CAPTURE_BYTES: usize = 512;
+/// The memory of a cached account.
+const ACCOUNT_BYTES: usize = 1_024;
+
 pub struct AccountCache {
     state: StateReader,
     capacity: usize,
-    slots: HashMap<AccountId, Slot>,
-    /// Every cached account, for eviction by the clock algorithm.
-    eviction_queue: VecDeque<AccountId>,
+    /// With the slots in the map itself, its empty buckets would take up to three times their memory.
+    slot_indexes: HashMap<AccountId, u32>,
+    slots: Slab<Slot>,
+    /// The slots that are not in `pinned_indexes`, for eviction by the clock algorithm.
+    eviction_queue: VecDeque<u32>,
+    /// The slots that eviction found modified. It examines them again after the next checkpoint.
+    pinned_indexes: Vec<u32>,
+    /// Whether the shard has had more accounts in use than `capacity`.
+    has_overflowed: bool,
     /// The accounts modified in the current generation.
     modified_ids: Vec<AccountId>,
     /// Each checkpoint ends a generation.
@@ -26,6 +37,7 @@ pub struct AccountCache {
 }
 
 struct Slot {
+    account_id: AccountId,
     account: Account,
     modified_generation: u64,
     /// Whether the changes of `modified_generation` are still to be captured.
@@ -35,26 +47,29 @@ struct Slot {
     is_referenced: bool,
 }
 
-impl Slot {
-    fn new(account: Account) -> Self {
-        Self { account, modified_generation: 0, needs_capture: false, capture: None, is_referenced: true }
-    }
-}
-
 impl AccountCache {
     pub fn new(state: StateReader, capacity: usize) -> Self {
-        let (slots, eviction_queue, modified_ids) = Default::default();
-        Self { state, capacity, slots, eviction_queue, modified_ids, generation: 1, stored_generation: 0 }
+        Self {
+            state,
+            capacity,
+            slot_indexes: HashMap::default(),
+            slots: Slab::new(),
+            eviction_queue: VecDeque::new(),
+            pinned_indexes: Vec::new(),
+            has_overflowed: false,
+            modified_ids: Vec::new(),
+            generation: 1,
+            stored_generation: 0,
+        }
     }
 
     pub fn get(&mut self, account_id: AccountId) -> Result<Option<&Account>, StorageError> {
-        let slot = load_slot(&mut self.slots, &mut self.eviction_queue, &self.state, account_id)?;
-        Ok(slot.map(|slot| &slot.account))
+        Ok(self.load_slot(account_id)?.map(|index| &self.slots[index].account))
     }
 
     /// Returns the account, which the next checkpoint will write.
     pub fn modify(&mut self, account_id: AccountId) -> Result<Option<&mut Account>, StorageError> {
-        let slot = load_slot(&mut self.slots, &mut self.eviction_queue, &self.state, account_id)?;
+        let slot = self.load_slot(account_id)?.map(|index| &mut self.slots[index]);
         Ok(slot.map(|slot| {
             if std::mem::replace(&mut slot.modified_generation, self.generation) != self.generation {
                 self.modified_ids.push(account_id);
@@ -68,7 +83,8 @@ impl AccountCache {
 
     /// Starts to load the cached ones of `accounts` into the CPU's caches, each with the send state of the given device.
     pub fn prefetch(&self, accounts: &[(AccountId, Option<DeviceIndex>)]) {
-        let slots = accounts.iter().filter_map(|(id, device_index)| Some((self.slots.get(id)?, *device_index)));
+        let find_slot = |account_id| self.slots.get(*self.slot_indexes.get(account_id)? as usize);
+        let slots = accounts.iter().filter_map(|(id, device_index)| Some((find_slot(id)?, *device_index)));
         let slots: SmallVec<[_; 128]> = slots.inspect(|&(slot, _)| prefetch(slot)).collect();
         // The second pass follows the pointers that the first one loaded.
         for (Slot { account, .. }, device_index) in slots {
@@ -83,15 +99,15 @@ impl AccountCache {
 
     /// Adds an account that does not exist yet.
     pub fn create(&mut self, account_id: AccountId, account: Account) {
-        let slot = Slot { modified_generation: self.generation, needs_capture: true, ..Slot::new(account) };
-        assert!(self.slots.insert(account_id, slot).is_none(), "account {account_id} already exists");
-        self.eviction_queue.push_back(account_id);
+        let index = self.insert_slot(account_id, account);
+        (self.slots[index].modified_generation, self.slots[index].needs_capture) = (self.generation, true);
         self.modified_ids.push(account_id);
     }
 
     /// Returns an account of the checkpoint in progress, as it was when that began and as it is now.
     pub fn take_capture(&mut self, account_id: AccountId) -> (AccountCapture, &mut Account) {
-        let slot = self.slots.get_mut(&account_id).expect("an account stays cached until its checkpoint completes");
+        let index = self.slot_indexes.get(&account_id).expect("an account stays cached until its checkpoint completes");
+        let slot = &mut self.slots[*index as usize];
         let capture = match slot.capture.take() {
             Some(capture) => *capture,
             None => {
@@ -102,8 +118,10 @@ impl AccountCache {
         (capture, &mut slot.account)
     }
 
-    pub fn modified_count(&self) -> usize {
-        self.modified_ids.len()
+    /// The memory that the modified accounts need until a checkpoint has written them. In a cache that overflows, that
+    /// includes the accounts themselves, since they cannot be evicted.
+    pub fn modified_bytes(&self) -> usize {
+        self.modified_ids.len() * (CAPTURE_BYTES + if self.has_overflowed { ACCOUNT_BYTES } else { 0 })
     }
 
     /// Ends the generation, and returns the accounts modified in it. Each is copied only when it is modified again or
@@ -115,6 +133,7 @@ impl AccountCache {
 
     pub fn complete_checkpoint(&mut self) {
         self.stored_generation = self.generation - 1;
+        self.eviction_queue.extend(self.pinned_indexes.drain(..));
     }
 
     /// Evicts stored accounts while the cache is above its capacity, examining at most `max_step_count`.
@@ -123,32 +142,42 @@ impl AccountCache {
             if self.slots.len() <= self.capacity {
                 return;
             }
-            let account_id = self.eviction_queue.pop_front().expect("every slot is in the queue");
-            let slot = self.slots.get_mut(&account_id).expect("every queued account has a slot");
-            if std::mem::take(&mut slot.is_referenced) || slot.modified_generation > self.stored_generation {
-                self.eviction_queue.push_back(account_id);
+            self.has_overflowed = true;
+            let Some(index) = self.eviction_queue.pop_front() else { return };
+            let slot = &mut self.slots[index as usize];
+            let was_referenced = std::mem::take(&mut slot.is_referenced);
+            if slot.modified_generation > self.stored_generation {
+                self.pinned_indexes.push(index);
+            } else if was_referenced {
+                self.eviction_queue.push_back(index);
             } else {
-                self.slots.remove(&account_id);
+                self.slot_indexes.remove(&self.slots.remove(index as usize).account_id);
             }
         }
     }
-}
 
-fn load_slot<'a>(
-    slots: &'a mut HashMap<AccountId, Slot>,
-    eviction_queue: &mut VecDeque<AccountId>,
-    state: &StateReader,
-    account_id: AccountId,
-) -> Result<Option<&'a mut Slot>, StorageError> {
-    let slot = match slots.entry(account_id) {
-        Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => {
-            let Some(value) = state.get(&Table::Account.build_account_key(account_id))? else { return Ok(None) };
-            let account = Account::from_record(account_id, decode_value(value)?)?;
-            eviction_queue.push_back(account_id);
-            entry.insert(Slot::new(account))
+    /// Returns the index of the account's slot, after reading the account from the store if it has none.
+    fn load_slot(&mut self, account_id: AccountId) -> Result<Option<usize>, StorageError> {
+        if let Some(&index) = self.slot_indexes.get(&account_id) {
+            self.slots[index as usize].is_referenced = true;
+            return Ok(Some(index as usize));
         }
-    };
-    slot.is_referenced = true;
-    Ok(Some(slot))
+        let Some(value) = self.state.get(&Table::Account.build_account_key(account_id))? else { return Ok(None) };
+        Ok(Some(self.insert_slot(account_id, Account::from_record(account_id, decode_value(value)?)?)))
+    }
+
+    fn insert_slot(&mut self, account_id: AccountId, account: Account) -> usize {
+        let slot = Slot {
+            account_id,
+            account,
+            modified_generation: 0,
+            needs_capture: false,
+            capture: None,
+            is_referenced: true,
+        };
+        let index = self.slots.insert(slot);
+        assert!(self.slot_indexes.insert(account_id, index as u32).is_none(), "account {account_id} already exists");
+        self.eviction_queue.push_back(index as u32);
+        index
+    }
 }

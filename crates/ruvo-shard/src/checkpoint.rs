@@ -21,9 +21,6 @@ use crate::reclamation::reclaim_expired;
 use crate::record_overlay::RecordChanges;
 use crate::shard::Shard;
 
-/// The memory of a modified account, apart from its envelopes.
-const ACCOUNT_BYTES: usize = 512;
-
 /// The state of a shard's checkpoint.
 #[derive(Default)]
 pub struct CheckpointProgress {
@@ -56,7 +53,7 @@ impl Shard {
         usize::from(self.is_modified)
             + self.envelope_log.count_bytes(self.checkpoint.block_count)
             + self.records.written_bytes()
-            + self.accounts.modified_count() * ACCOUNT_BYTES
+            + self.accounts.modified_bytes()
     }
 
     /// An estimate of the memory that the checkpoint in progress will free.

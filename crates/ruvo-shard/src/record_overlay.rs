@@ -10,6 +10,9 @@ use ruvo_storage::StorageError;
 
 use crate::keys::decode_value;
 
+/// What a change takes in the map and in its checkpoint's batch, besides its key and value.
+const CHANGE_OVERHEAD_BYTES: usize = 256;
+
 /// Changed values by key; `None` is a deletion.
 pub type RecordChanges = BTreeMap<Vec<u8>, Option<Bytes>>;
 
@@ -38,7 +41,7 @@ impl RecordOverlay {
     }
 
     pub fn put_bytes(&mut self, key: Vec<u8>, value: Bytes) {
-        self.written_bytes += key.len() + value.len();
+        self.written_bytes += CHANGE_OVERHEAD_BYTES + key.len() + value.len();
         self.changes.insert(key, Some(value));
     }
 
@@ -50,7 +53,7 @@ impl RecordOverlay {
         self.changes.insert(key, None);
     }
 
-    /// The bytes put since the last checkpoint began.
+    /// The memory of what was put since the last checkpoint began.
     pub fn written_bytes(&self) -> usize {
         self.written_bytes
     }
