@@ -49,7 +49,7 @@ impl Default for StorageOptions {
             min_segment_bytes: 256 << 10,
             max_segment_bytes: 16 << 20,
             wal_reserve_bytes: 16 << 20,
-            memtable_bytes: 16 << 20,
+            memtable_bytes: 8 << 20,
             block_cache_bytes: 16 << 20,
             direct_io: true,
             value_placement: ValuePlacement::ValueLog,
