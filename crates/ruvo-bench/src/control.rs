@@ -1,78 +1,124 @@
-//! The protocol between the coordinator and a worker: one JSON value per line, and one reply per command.
+//! The protocol between the coordinator and a worker: length-prefixed postcard messages, and one reply per command.
 //!
-//! It needs only a byte stream. No message refers to a file or a process, and none contains a record of an envelope.
+//! It needs only a byte stream. No message refers to a file or a process. A worker that has restarted gets its last
+//! command again, so every command is idempotent.
 
-use std::io::Write;
-use std::time::SystemTime;
+use std::io::{self, Read};
 
-use ruvo_checker::{OperationId, Report};
-use ruvo_protocol::{AccountId, ClientConfig};
+use ruvo_checker::{DeviceNumber, Operation, OperationId, Report};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::measurements::Measurements;
+use crate::population::{Partition, SlowReaders};
 use crate::schedule::Phase;
 
-/// The first message to a worker, which has no reply.
+/// What a worker needs before its first command.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct WorkerSetup {
     pub workload_text: String,
-    pub client_config: ClientConfig,
-    /// The worker owns the accounts whose number is `worker_index` modulo `worker_count`.
-    pub worker_index: u32,
-    pub worker_count: u32,
-    /// Determines the accounts' keys, and so their IDs.
+    pub scale: u32,
+    pub slow_readers: SlowReaders,
+    /// The contents of `client.toml`.
+    pub client_config_text: String,
+    pub partition: Partition,
+    /// Determines the accounts' keys, and so their IDs. With an existing cluster it is random, and identifies the run.
     pub key_seed: u64,
-    /// The time at which the run's clock reads 0.
-    pub clock_origin: SystemTime,
-    /// The lowest hash of each shard, ascending.
-    pub shard_first_hashes: Vec<u64>,
+    /// The nodes' addresses for devices.
+    pub node_addresses: Vec<String>,
+    /// In ascending order of `first_hash`.
+    pub shards: Vec<ShardRoute>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// Where the devices of one hash range connect first.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ShardRoute {
+    pub first_hash: u64,
+    /// Into [`WorkerSetup::node_addresses`], in order of preference. Empty if the cluster map is unknown.
+    pub node_indexes: Vec<usize>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Command {
-    /// Signs up the worker's accounts and links their devices. The reply is [`Reply::AccountIds`].
+    /// Signs up the worker's accounts and links their devices.
     CreateAccounts,
-    /// Supplies the IDs of all accounts, by number, and logs in the devices that start online.
-    Connect(Vec<AccountId>),
-    /// Computes the worker's part of the next phase.
-    Prepare(Phase),
+    /// Logs in the devices that start online.
+    Connect,
+    /// Computes the worker's part of the phase with this index. The reply is [`Reply::AwaitedCounts`].
+    Prepare { phase_index: usize, phase: Phase },
     /// Executes the prepared phase and waits until it has settled. The reply is [`Reply::Measurements`].
-    Execute { start_us: u64 },
-    /// Connects every device until it has caught up. The reply is [`Reply::UnacknowledgedOperations`].
+    Execute { start_us: u64, awaited_envelope_count: u64 },
+    /// Connects every device until it has caught up.
     Drain,
-    /// Supplies the unacknowledged operations of all workers, and checks the worker's devices against the schedule.
-    /// The reply is [`Reply::CheckResult`].
-    Check(UnacknowledgedOperations),
+    /// Ends the recording. The reply is [`Reply::Digests`].
+    Summarize,
+    /// Asks for what the worker sent to each of these generators. The reply is [`Reply::SentOperations`].
+    ListOperations(Vec<u32>),
+    /// Supplies the operations of each generator whose digest differs from the worker's, after that generator's index,
+    /// and checks the worker's devices. The reply is [`Reply::CheckResult`].
+    Check(Vec<(u32, Vec<SentOperation>)>),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Done,
-    /// In ascending order of account number.
-    AccountIds(Vec<AccountId>),
+    /// Per generator, the worker's envelopes for devices that stay online through the end of the phase.
+    AwaitedCounts(Vec<u64>),
     Measurements(Box<Measurements>),
-    UnacknowledgedOperations(UnacknowledgedOperations),
+    Digests(Digests),
+    /// Each list after the index of its destination.
+    SentOperations(Vec<(u32, Vec<SentOperation>)>),
     CheckResult {
         report: Report,
         resync_required_count: u64,
     },
-    /// The worker exits after this reply.
+    /// The worker ends after this reply.
     Failed(String),
 }
 
-/// The senders' records, as exceptions: every other operation in the schedule was acknowledged.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct UnacknowledgedOperations {
-    /// Refused permanently.
-    pub refused: Vec<OperationId>,
-    /// Without an outcome.
-    pub pending: Vec<OperationId>,
+/// Per generator, the envelopes that a worker sent to it and those that it received from it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Digests {
+    pub sent: Vec<Digest>,
+    pub received: Vec<Digest>,
 }
 
-/// Writes `message` as one line.
-pub fn write_message(writer: &mut impl Write, message: &impl Serialize) -> std::io::Result<()> {
-    let mut line = serde_json::to_vec(message)?;
-    line.push(b'\n');
-    writer.write_all(&line)?;
-    writer.flush()
+/// Stands for a multiset of envelopes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub envelope_count: u64,
+    /// The wrapping sum of the envelopes' hashes.
+    pub hash_sum: u64,
+}
+
+/// A sender's record of one operation, with its recipients in one generator.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SentOperation {
+    pub id: OperationId,
+    pub operation: Operation,
+    pub recipients: Vec<DeviceNumber>,
+}
+
+/// Returns the frame that contains `message`.
+pub fn encode_frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(message, vec![0; 8]).expect("every message can be serialized");
+    let length = frame.len() as u64 - 8;
+    frame[..8].copy_from_slice(&length.to_le_bytes());
+    frame
+}
+
+/// Reads one frame and returns its payload. Memory grows only with the bytes that arrive.
+pub fn read_frame(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+    let (mut length, mut payload) = ([0; 8], Vec::new());
+    reader.read_exact(&mut length)?;
+    let length = u64::from_le_bytes(length);
+    match reader.take(length).read_to_end(&mut payload)? as u64 == length {
+        true => Ok(payload),
+        false => Err(io::ErrorKind::UnexpectedEof.into()),
+    }
+}
+
+/// Reads and decodes one frame.
+pub fn read_message<T: DeserializeOwned>(reader: &mut impl Read) -> io::Result<T> {
+    postcard::from_bytes(&read_frame(reader)?).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

@@ -1,38 +1,39 @@
 //! Starts the cluster and the generators, and leads them through a run.
 
 mod capacity;
+mod check;
 mod faults;
 mod local_relay;
 mod sdk_sample;
 mod traffic;
-mod usage;
 mod worker_pool;
 
-use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use rustix::process::{Resource, getrlimit};
+use ruvo_controller::ClusterMap;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::local_relay::LocalRelay;
 use self::sdk_sample::SdkSample;
-use self::worker_pool::WorkerPool;
+use self::worker_pool::{WorkerPool, WorkerReply};
 use crate::clock::Clock;
-use crate::control::{Command, Reply, UnacknowledgedOperations, WorkerSetup};
+use crate::control::{Command, ShardRoute, WorkerSetup};
 use crate::options::{BenchOptions, CpuList, RelayTarget};
-use crate::population::Population;
-use crate::report::{Findings, Report, SetupReport, TrafficReport};
+use crate::population::{Partition, Population};
+use crate::report::{Report, SetupReport};
 use crate::workload::Workload;
+use crate::{print_message, raise_file_limit};
 
 /// A generator process is not worth starting for fewer devices.
 const MIN_DEVICES_PER_GENERATOR: u32 = 1_000;
 /// A generator's planned connections are at most this, and at most three quarters of its file limit.
 const MAX_CONNECTIONS_PER_GENERATOR: u64 = 15_000;
-/// The shards of an existing cluster are unknown, so stalls are measured per one of this many equal hash ranges.
+/// Without the map of an existing cluster, stalls are measured per one of this many equal hash ranges.
 const ASSUMED_SHARD_COUNT: u64 = 16;
 
 /// The state of a run.
@@ -41,6 +42,9 @@ struct Coordinator<'a> {
     workers: WorkerPool,
     /// `None` for an existing cluster.
     relay: Option<&'a LocalRelay>,
+    has_remote_workers: bool,
+    /// The index of the next phase.
+    phase_count: usize,
     clock: Clock,
     is_interrupted: &'a AtomicBool,
 }
@@ -48,11 +52,12 @@ struct Coordinator<'a> {
 /// Runs a benchmark, with progress on standard error. When it returns, also after SIGINT, SIGTERM or SIGHUP, its
 /// processes have exited and its files are deleted. A violated promise is in the report, and is not an error.
 pub fn run_benchmark(options: &BenchOptions) -> anyhow::Result<Report> {
-    let mut workload: Workload = options.workload_text.parse()?;
+    let mut workload = Workload::parse_scaled(&options.workload_text, options.scale)?;
     if let Some(rate) = options.rate {
         workload.replace_rate(rate).map_err(|error| anyhow::anyhow!("invalid --rate: {error}"))?;
     }
-    let population = Population::new(&workload)?;
+    let mut population = Population::new(&workload);
+    population.slow_readers = population.select_slow_readers(&workload)?;
     ensure!(
         !options.find_capacity || workload.peak_rate() >= 1.0,
         "a capacity search needs a first rate of at least 1"
@@ -89,54 +94,98 @@ fn run_in_directory(
     let available_cpus = CpuList::read_affinity();
     let relay_cpus = match &options.relay {
         RelayTarget::Local { cpus, .. } => Some(cpus.as_ref().unwrap_or(&available_cpus)),
-        RelayTarget::Existing(_) => None,
+        RelayTarget::Existing { .. } => None,
     };
     let unreserved_cpus = relay_cpus.and_then(|cpus| available_cpus.subtract(cpus));
     let generator_cpus = options.generator_cpus.as_ref().or(unreserved_cpus.as_ref()).unwrap_or(&available_cpus);
-    let worker_count = select_generator_count(options, population, generator_cpus, relay_cpus)?;
+    let remote_generators = match &options.relay {
+        RelayTarget::Existing { generators, .. } => generators.as_ref(),
+        RelayTarget::Local { .. } => None,
+    };
+    let worker_count = match remote_generators {
+        Some(generators) => generators.addresses.len() as u32,
+        None => select_generator_count(options, population, generator_cpus, relay_cpus)?,
+    };
+    raise_file_limit()?;
     // This precedes the cluster, whose partition proxies are threads of this process.
     generator_cpus.apply_affinity()?;
 
     let clock_origin = SystemTime::now();
-    let (relay, client_config) = match &options.relay {
+    let (relay, client_config, cluster_map) = match &options.relay {
         RelayTarget::Local { node_count, spec, .. } => {
             let cpus = relay_cpus.unwrap_or(&available_cpus);
             let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus, spec)?;
-            let client_config = relay.cluster.client_config().clone();
-            (Some(relay), client_config)
+            let (client_config, cluster_map) =
+                (relay.cluster.client_config().clone(), relay.cluster.cluster_map().clone());
+            (Some(relay), client_config, Some(cluster_map))
         }
-        RelayTarget::Existing(client_config) => {
+        RelayTarget::Existing { client_config, cluster_map, .. } => {
             ensure!(workload.faults.is_empty(), "[[fault]] cannot be used with an existing cluster");
-            (None, client_config.clone())
+            if let Some(cluster_map) = cluster_map {
+                cluster_map.validate()?;
+                ensure!(
+                    cluster_map.cluster_id == client_config.cluster_id,
+                    "the cluster map belongs to another cluster"
+                );
+            }
+            (None, client_config.clone(), cluster_map.as_deref().cloned())
         }
     };
+    let (node_addresses, shards) = build_routes(cluster_map.as_ref());
     let setup = WorkerSetup {
         workload_text: options.workload_text.clone(),
-        client_config,
-        worker_index: 0,
-        worker_count,
+        scale: options.scale,
+        slow_readers: population.slow_readers.clone(),
+        client_config_text: toml::to_string(&client_config)?,
+        partition: Partition { index: 0, count: worker_count },
         // An existing cluster may still have the accounts of an earlier run.
         key_seed: if relay.is_some() { workload.seed } else { rand::random() },
-        clock_origin,
-        shard_first_hashes: match &relay {
-            Some(relay) => relay.cluster.cluster_map().shards.iter().map(|shard| shard.first_hash).collect(),
-            None => (0..ASSUMED_SHARD_COUNT).map(|index| index << (u64::BITS - ASSUMED_SHARD_COUNT.ilog2())).collect(),
-        },
+        node_addresses,
+        shards,
     };
-    let workers = WorkerPool::spawn(&options.binary_path, &setup)?;
     let clock = Clock::new(clock_origin);
-    let mut coordinator = Coordinator { workload, workers, relay: relay.as_ref(), clock, is_interrupted };
+    let workers = match remote_generators {
+        Some(generators) => WorkerPool::attach(generators, setup, clock),
+        None => WorkerPool::spawn(&options.binary_path, &setup, clock_origin)?,
+    };
+    let has_remote_workers = remote_generators.is_some();
+    let mut coordinator = Coordinator {
+        workload,
+        workers,
+        relay: relay.as_ref(),
+        has_remote_workers,
+        phase_count: 0,
+        clock,
+        is_interrupted,
+    };
 
-    let sdk_sample = SdkSample::start(&directory.join("sdk-sample"), &setup.client_config, &coordinator.workload)?;
-    let setup_report = coordinator.set_up_devices(population, setup.worker_count)?;
+    let sdk_sample = SdkSample::start(&directory.join("sdk-sample"), &client_config, &coordinator.workload)?;
+    let setup_report = coordinator.set_up_devices(population)?;
+    // Among many machines one may be lost for good, which must not cost the results of the others.
+    coordinator.workers.tolerates_failures = has_remote_workers;
+    let ramp = coordinator.run_ramp()?;
     let (outcome, capacity) = if options.find_capacity {
         coordinator.find_capacity().map(|(outcome, capacity)| (outcome, Some(capacity)))?
     } else {
         (coordinator.run_workload()?, None)
     };
     let findings = coordinator.check_promises(sdk_sample)?;
-    let traffic = TrafficReport::new(&coordinator.workload, outcome.measurements, outcome.faults);
-    Ok(Report::new(findings, traffic, outcome.cost, setup_report, capacity))
+    Ok(Report::new(findings, outcome, setup_report, ramp, capacity))
+}
+
+/// Returns the nodes' addresses, and the shards with indexes into them.
+fn build_routes(cluster_map: Option<&ClusterMap>) -> (Vec<String>, Vec<ShardRoute>) {
+    let Some(ClusterMap { nodes, shards, .. }) = cluster_map else {
+        let shift = u64::BITS - ASSUMED_SHARD_COUNT.ilog2();
+        let build_route = |index| ShardRoute { first_hash: index << shift, node_indexes: Vec::new() };
+        return (Vec::new(), (0..ASSUMED_SHARD_COUNT).map(build_route).collect());
+    };
+    let find_index = |node_id| nodes.binary_search_by_key(node_id, |node| node.node_id).ok();
+    let routes = shards.iter().map(|shard| ShardRoute {
+        first_hash: shard.first_hash,
+        node_indexes: shard.replicas.iter().filter_map(find_index).collect(),
+    });
+    (nodes.iter().map(|node| node.device_address.clone()).collect(), routes.collect())
 }
 
 fn select_generator_count(
@@ -145,11 +194,9 @@ fn select_generator_count(
     generator_cpus: &CpuList,
     relay_cpus: Option<&CpuList>,
 ) -> anyhow::Result<u32> {
-    let online_count = population.initial_presence.iter().filter(|&&is_online| is_online).count();
-    let connection_count =
-        online_count + population.backlog_accounts.iter().map(|accounts| accounts.len()).sum::<usize>();
+    let connection_count = population.online_count() + population.backlog_device_count();
     let file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-    let min_count = (connection_count as u64).div_ceil(MAX_CONNECTIONS_PER_GENERATOR.min(file_limit / 4 * 3)) as u32;
+    let min_count = u64::from(connection_count).div_ceil(MAX_CONNECTIONS_PER_GENERATOR.min(file_limit / 4 * 3)) as u32;
     if let Some(count) = options.generator_count {
         ensure!(count >= min_count, "{connection_count} connections need at least {min_count} generators, not {count}");
         return Ok(count);
@@ -160,11 +207,6 @@ fn select_generator_count(
     Ok(cpu_count.min(population.device_count() / MIN_DEVICES_PER_GENERATOR).max(min_count))
 }
 
-/// Unlike `eprintln!`, this does not panic on a full disk or a closed pipe, which would skip the clean-up.
-fn print_message(message: &str) {
-    let _ = writeln!(std::io::stderr(), "{message}");
-}
-
 /// Every wait calls this, and ends if it fails.
 fn supervise_run(relay: Option<&LocalRelay>, is_interrupted: &AtomicBool) -> anyhow::Result<()> {
     ensure!(!is_interrupted.load(Ordering::Relaxed), "interrupted");
@@ -172,70 +214,42 @@ fn supervise_run(relay: Option<&LocalRelay>, is_interrupted: &AtomicBool) -> any
 }
 
 impl Coordinator<'_> {
-    fn set_up_devices(&mut self, population: &Population, generator_count: u32) -> anyhow::Result<SetupReport> {
-        let (account_count, device_count) = (population.account_count() as usize, population.device_count());
+    fn set_up_devices(&mut self, population: &Population) -> anyhow::Result<SetupReport> {
+        let (account_count, device_count) = (population.account_count(), population.device_count());
+        let generator_count = self.workers.worker_count();
         self.log_progress(&format!(
             "creating {account_count} accounts and {device_count} devices in {generator_count} generators"
         ));
         let started_at = Instant::now();
-        let mut worker_account_ids = Vec::new();
-        for reply in self.run_command(&Command::CreateAccounts)? {
-            let Reply::AccountIds(account_ids) = reply else { bail!("expected AccountIds from a generator") };
-            worker_account_ids.push(account_ids);
-        }
+        self.broadcast_command(Command::CreateAccounts, |_| Ok(()))?;
         let sign_up_s = started_at.elapsed().as_secs_f64();
 
-        let online_count = population.initial_presence.iter().filter(|&&is_online| is_online).count();
+        let online_count = population.online_count();
         self.log_progress(&format!("logging in {online_count} devices"));
-        let worker_count = worker_account_ids.len();
-        let account_ids =
-            (0..account_count).map(|account| worker_account_ids[account % worker_count][account / worker_count]);
         let started_at = Instant::now();
-        self.run_command(&Command::Connect(account_ids.collect()))?;
-        let initial_logins_per_s = online_count as f64 / started_at.elapsed().as_secs_f64();
+        self.broadcast_command(Command::Connect, |_| Ok(()))?;
+        let initial_logins_per_s = f64::from(online_count) / started_at.elapsed().as_secs_f64();
         Ok(SetupReport { generator_count, sign_up_s, initial_logins_per_s })
     }
 
-    fn drain_mailboxes(&mut self) -> anyhow::Result<UnacknowledgedOperations> {
-        self.log_progress("draining all mailboxes");
-        let mut unacknowledged = UnacknowledgedOperations::default();
-        for reply in self.run_command(&Command::Drain)? {
-            let Reply::UnacknowledgedOperations(part) = reply else {
-                bail!("expected UnacknowledgedOperations from a generator")
-            };
-            unacknowledged.refused.extend(part.refused);
-            unacknowledged.pending.extend(part.pending);
-        }
-        Ok(unacknowledged)
+    /// Runs `command` on all workers.
+    fn broadcast_command(
+        &mut self,
+        command: Command,
+        handle_reply: impl FnMut(WorkerReply) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let command = Arc::new(command);
+        self.run_commands(|_| Some(command.clone()), handle_reply, || ())
     }
 
-    fn check_promises(&mut self, sdk_sample: SdkSample) -> anyhow::Result<Findings> {
-        let unacknowledged = self.drain_mailboxes()?;
-        self.log_progress("checking the devices' records");
-        let (mut merged_report, sdk_sample) = sdk_sample.check_histories()?;
-        let mut total_resync_count = 0;
-        for reply in self.run_command(&Command::Check(unacknowledged))? {
-            let Reply::CheckResult { report, resync_required_count } = reply else {
-                bail!("expected CheckResult from a generator")
-            };
-            merged_report.merge(report);
-            total_resync_count += resync_required_count;
-        }
-        Ok(Findings {
-            verdict: merged_report.conclude(),
-            resync_required_count: total_resync_count,
-            unexpected_exits: self.relay.map(LocalRelay::list_unexpected_exits).unwrap_or_default(),
-            sdk_sample,
-        })
-    }
-
-    fn run_command(&mut self, command: &Command) -> anyhow::Result<Vec<Reply>> {
-        self.run_observed_command(command, || ())
-    }
-
-    /// Runs `command` on all workers. Meanwhile it supervises the relay and calls `observe` every few milliseconds.
-    fn run_observed_command(&mut self, command: &Command, mut observe: impl FnMut()) -> anyhow::Result<Vec<Reply>> {
-        self.workers.run_command(command, || {
+    /// Calls [`WorkerPool::run_commands`]. Meanwhile it supervises the relay and calls `observe` every few milliseconds.
+    fn run_commands(
+        &mut self,
+        select_command: impl FnMut(usize) -> Option<Arc<Command>>,
+        handle_reply: impl FnMut(WorkerReply) -> anyhow::Result<()>,
+        mut observe: impl FnMut(),
+    ) -> anyhow::Result<()> {
+        self.workers.run_commands(select_command, handle_reply, || {
             observe();
             supervise_run(self.relay, self.is_interrupted)
         })

@@ -48,20 +48,6 @@ impl<T: Copy> Distribution<T> {
 
     /// Draws a value.
     pub fn sample_value(&self, random: &mut impl Rng) -> T {
-        self.entries[self.sample_index(random)].0
-    }
-
-    /// Draws an index into [`Self::entries`].
-    pub fn sample_index(&self, random: &mut impl Rng) -> usize {
-        random.sample(&self.weighted_index)
-    }
-
-    /// Returns the value at `quantile`, which is between 0 and 1, in the order of the list.
-    pub fn find_quantile(&self, mut quantile: f64) -> T {
-        let entry = self.entries.iter().find(|entry| {
-            quantile -= entry.1;
-            quantile < 0.0
-        });
-        entry.unwrap_or(&self.entries[self.entries.len() - 1]).0
+        self.entries[random.sample(&self.weighted_index)].0
     }
 }

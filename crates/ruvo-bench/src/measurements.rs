@@ -5,9 +5,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::convert_to_us;
 use crate::histogram::LatencyHistogram;
-use crate::schedule::Audience;
+use crate::schedule::{Audience, TrafficPlan};
 use crate::stall::StallTimelines;
+use crate::usage::Usage;
 
 /// The latency class of operations that have no conversation: read markers and preloaded operations.
 pub const UNSIZED_CLASS: u8 = 0;
@@ -29,7 +31,7 @@ pub fn find_latency_class(audience: Audience) -> u8 {
 ///
 /// A latency is recorded if its operation or login was scheduled in the measured interval, however late it ends. A
 /// rate counts what completed in the interval.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Measurements {
     /// From second 0 to the end of the traffic. Empty in a phase without timing.
     pub interval_us: Range<u64>,
@@ -42,12 +44,10 @@ pub struct Measurements {
     pub acknowledged_envelope_count: u64,
     /// All envelopes that arrived during the phase, including its warm-up.
     pub received_envelope_count: u64,
-    pub ack: LatencyHistogram,
-    pub login: LatencyHistogram,
-    pub generator_lag: LatencyHistogram,
+    /// One per rate step.
+    pub steps: Vec<StepMeasurements>,
     /// Milliseconds count from second 0.
     pub stalls: StallTimelines,
-    pub refused_count: u64,
     /// Sends that were still incomplete when the phase ended.
     pub unacknowledged_count: u64,
     /// Envelopes for online devices that had not arrived when the phase ended.
@@ -60,10 +60,55 @@ pub struct Measurements {
     pub max_drain_us: Vec<u64>,
 }
 
+/// The measurements of one rate step that are not kept per second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StepMeasurements {
+    pub start_us: u64,
+    pub ack: LatencyHistogram,
+    pub login: LatencyHistogram,
+    pub generator_lag: LatencyHistogram,
+    pub refused_count: u64,
+    pub usage: Usage,
+    /// The highest share of the step for which one machine's CPUs were busy.
+    pub max_machine_utilization: f64,
+    /// The most by which a worker's clock may have differed from the coordinator's.
+    pub max_clock_error_us: u64,
+}
+
+impl StepMeasurements {
+    fn merge(&mut self, other: &Self) {
+        self.start_us = other.start_us;
+        self.ack.merge(&other.ack);
+        self.login.merge(&other.login);
+        self.generator_lag.merge(&other.generator_lag);
+        self.refused_count += other.refused_count;
+        self.usage.add(&other.usage);
+        self.max_machine_utilization = self.max_machine_utilization.max(other.max_machine_utilization);
+        self.max_clock_error_us = self.max_clock_error_us.max(other.max_clock_error_us);
+    }
+
+    /// Adds one worker's sample of a part of the step.
+    pub fn record_usage(&mut self, usage: &Usage, clock_error_us: u64) {
+        self.usage.add(usage);
+        self.max_machine_utilization =
+            self.usage.machine.map_or(0.0, |machine| machine.cpu_s / machine.available_cpu_s);
+        self.max_clock_error_us = self.max_clock_error_us.max(clock_error_us);
+    }
+}
+
 impl Measurements {
-    /// Creates empty measurements of `interval_us`.
-    pub fn new(interval_us: Range<u64>) -> Self {
-        Self { interval_us, ..Self::default() }
+    /// Creates empty measurements of a traffic phase that starts at `start_us`.
+    pub fn new(plan: &TrafficPlan, start_us: u64) -> Self {
+        let interval_us = start_us + plan.convert_second(0.0)..start_us + plan.convert_second(plan.duration_s);
+        let create_step =
+            |second| StepMeasurements { start_us: interval_us.start + convert_to_us(second), ..Default::default() };
+        Self { steps: plan.list_step_seconds().into_iter().map(create_step).collect(), interval_us, ..Self::default() }
+    }
+
+    /// Returns the step that contains `time_us`, if it is measured.
+    pub fn find_step(&mut self, time_us: u64) -> Option<&mut StepMeasurements> {
+        let is_measured = self.interval_us.contains(&time_us);
+        self.steps.iter_mut().rfind(|step| is_measured && step.start_us <= time_us)
     }
 
     /// Returns the second that contains `time_us`, if it is measured.
@@ -85,11 +130,11 @@ impl Measurements {
         if self.interval_us.is_empty() || now_us < self.interval_us.start {
             return;
         }
-        let convert_to_ms = |time_us: u64| (time_us.saturating_sub(self.interval_us.start) / 1_000) as usize;
+        let convert_to_ms = |time_us: u64| (time_us.saturating_sub(self.interval_us.start) / 1_000) as u32;
         let wait_ms = convert_to_ms(scheduled_us.min(now_us))..convert_to_ms(now_us);
         self.stalls.record_send(shard_index, wait_ms, envelope_count.is_some());
-        if self.interval_us.contains(&scheduled_us) {
-            self.ack.record_latency(now_us.saturating_sub(scheduled_us), 1);
+        if let Some(step) = self.find_step(scheduled_us) {
+            step.ack.record_latency(now_us.saturating_sub(scheduled_us), 1);
         }
         if let (Some(second), Some(envelope_count)) = (self.find_second(now_us), envelope_count) {
             *get_or_grow(&mut self.acknowledged_by_second, second) += 1;
@@ -99,14 +144,16 @@ impl Measurements {
 
     /// Records that the worker did at `now_us` what was due at `due_us`.
     pub fn record_lag(&mut self, due_us: u64, now_us: u64) {
-        if self.interval_us.contains(&due_us) {
-            self.generator_lag.record_latency(now_us.saturating_sub(due_us), 1);
+        if let Some(step) = self.find_step(due_us) {
+            step.generator_lag.record_latency(now_us.saturating_sub(due_us), 1);
         }
     }
 
     /// Records a retryable or permanent refusal of a send, unless it is in the warm-up.
     pub fn record_refusal(&mut self, now_us: u64) {
-        self.refused_count += u64::from(now_us >= self.interval_us.start);
+        if let Some(step) = self.find_step(now_us.min(self.interval_us.end.saturating_sub(1))) {
+            step.refused_count += 1;
+        }
     }
 
     /// Records the drain of one device of the `[[backlog]]` entry at `entry_index`.
@@ -124,11 +171,8 @@ impl Measurements {
         merge_elements(&mut self.max_drain_us, &other.max_drain_us, |max, &drain_us| *max = drain_us.max(*max));
         self.acknowledged_envelope_count += other.acknowledged_envelope_count;
         self.received_envelope_count += other.received_envelope_count;
-        self.ack.merge(&other.ack);
-        self.login.merge(&other.login);
-        self.generator_lag.merge(&other.generator_lag);
+        merge_elements(&mut self.steps, &other.steps, StepMeasurements::merge);
         self.stalls.merge(&other.stalls);
-        self.refused_count += other.refused_count;
         self.unacknowledged_count += other.unacknowledged_count;
         self.undelivered_count += other.undelivered_count;
         self.connection_count += other.connection_count;
@@ -140,6 +184,13 @@ impl Measurements {
     /// Returns the number of operations that were acknowledged in the measured interval.
     pub fn count_acknowledged_operations(&self) -> u64 {
         self.acknowledged_by_second.iter().sum()
+    }
+
+    /// Returns the sum of all steps.
+    pub fn merge_steps(&self) -> StepMeasurements {
+        let mut total = StepMeasurements::default();
+        self.steps.iter().for_each(|step| total.merge(step));
+        total
     }
 
     /// Returns the latencies of all classes.
@@ -167,19 +218,20 @@ mod tests {
 
     #[test]
     fn late_operation_counts_in_the_latency_but_not_in_the_rate() {
-        let mut worker = Measurements::new(1_000_000..3_000_000);
+        let plan = TrafficPlan { rate: vec![(0.0, 1.0)], warmup_s: 1.0, duration_s: 2.0, has_events: false };
+        let mut worker = Measurements::new(&plan, 0);
         for (scheduled_us, now_us) in [(900_000, 1_100_000), (2_900_000, 8_900_000)] {
             worker.record_send(0, scheduled_us, now_us, Some(8));
             worker.record_delivery(FIRST_SIZE_CLASS, scheduled_us, now_us, 1);
         }
         let mut merged = Measurements::default();
-        merged.merge(&serde_json::from_str(&serde_json::to_string(&worker).unwrap()).unwrap());
+        merged.merge(&postcard::from_bytes(&postcard::to_stdvec(&worker).unwrap()).unwrap());
 
         assert_eq!((&merged.acknowledged_by_second[..], merged.acknowledged_envelope_count), (&[1][..], 8));
-        for histogram in [&merged.merge_delivery_classes(), &merged.ack, &merged.delivery_by_second[1]] {
+        for histogram in [&merged.merge_delivery_classes(), &merged.steps[0].ack, &merged.delivery_by_second[1]] {
             let percentiles = histogram.compute_percentiles();
             assert!(percentiles.count == 1 && (6_000.0..6_060.0).contains(&percentiles.p50), "{percentiles:?}");
         }
-        assert_eq!(merged.stalls.find_max_stall_ms(0..usize::MAX), 6_000);
+        assert_eq!(merged.stalls.find_stalls().find_max_ms(0.0..f64::MAX), 6_000);
     }
 }

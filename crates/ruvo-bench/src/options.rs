@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use ruvo_cluster::ClusterSpec;
+use ruvo_controller::ClusterMap;
 use ruvo_protocol::ClientConfig;
+
+use crate::remote::ControlKey;
 
 /// The subcommand of the `ruvo` binary that calls [`crate::run_worker`].
 pub const WORKER_SUBCOMMAND: &str = "bench-worker";
@@ -13,6 +16,8 @@ pub const WORKER_SUBCOMMAND: &str = "bench-worker";
 pub struct BenchOptions {
     /// The contents of the workload file.
     pub workload_text: String,
+    /// Multiplies the workload's accounts, rates and backlog devices.
+    pub scale: u32,
     /// Replaces the workload's rate steps, or is the first rate that a capacity search tries.
     pub rate: Option<f64>,
     /// Whether to search for the highest rate that meets the latency limit.
@@ -43,7 +48,37 @@ pub enum RelayTarget {
         spec: Box<ClusterSpec>,
     },
     /// A running cluster, in which the run creates new accounts.
-    Existing(ClientConfig),
+    Existing {
+        /// It must have a reusable sign-up token.
+        client_config: ClientConfig,
+        /// Lets devices connect without a redirect, and stalls be measured per shard.
+        cluster_map: Option<Box<ClusterMap>>,
+        /// The default is processes on this machine.
+        generators: Option<RemoteGenerators>,
+    },
+}
+
+/// Generators that run as [`crate::GeneratorServer`]s.
+pub struct RemoteGenerators {
+    /// The `host:port` of each control port.
+    pub(crate) addresses: Vec<String>,
+    pub(crate) key: ControlKey,
+}
+
+impl RemoteGenerators {
+    /// `address_list` has one `host:port` per line.
+    pub fn new(address_list: &str, key: ControlKey) -> anyhow::Result<Self> {
+        let addresses: Vec<_> =
+            address_list.trim_start_matches('\u{feff}').split_whitespace().map(str::to_owned).collect();
+        anyhow::ensure!(!addresses.is_empty(), "it has no address");
+        let mut distinct_addresses = std::collections::BTreeSet::new();
+        for address in &addresses {
+            let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+            anyhow::ensure!(has_port, "{address:?} is not host:port");
+            anyhow::ensure!(distinct_addresses.insert(address), "{address:?} appears twice");
+        }
+        Ok(Self { addresses, key })
+    }
 }
 
 /// A nonempty set of CPUs, written like `0-5,8`.

@@ -1,27 +1,59 @@
 //! The accounts, devices and conversations of a workload: a pure function of its keys and seed.
 //!
+//! Nothing here takes memory or time in proportion to the population, except [`Population::select_slow_readers`].
 //! Accounts are numbered from 0: first the ordinary ones, then the hot accounts, then one account per backlog device.
 //! The devices of an account have consecutive numbers.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::SliceRandom;
-use rand::{Rng, RngExt, SeedableRng};
-use rand_distr::Zipf;
 use ruvo_checker::DeviceNumber;
+use serde::{Deserialize, Serialize};
 
 use crate::distribution::Distribution;
+use crate::permutation::{Permutation, hash_value};
 use crate::workload::{Workload, WorkloadError, check_value};
+
+/// The layers of a size class are filled to one part in this many, so that the number of memberships varies by account.
+const LAYER_SPARSITY: u32 = 4;
+/// The sum of the Zipf weights is an integral from this rank on, with a relative error below 10^-7.
+const EXACT_ZIPF_RANK_COUNT: u32 = 1_000;
 
 /// An account's number in the population.
 pub type AccountNumber = u32;
 
+/// The `read_bytes_per_s` of each device that reads slowly.
+pub type SlowReaders = BTreeMap<DeviceNumber, u64>;
+
+/// The accounts of one generator: those whose number is `index` modulo `count`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Partition {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Partition {
+    /// Returns those of `numbers` that belong to this partition.
+    pub fn select_numbers(self, numbers: Range<u32>) -> impl ExactSizeIterator<Item = u32> + Clone {
+        let offset = (self.index + self.count - numbers.start % self.count) % self.count;
+        (numbers.start + offset..numbers.end).step_by(self.count as usize)
+    }
+
+    /// Returns the index of the partition that has the account or the operation with `number`.
+    pub fn find_owner(self, number: u32) -> u32 {
+        number % self.count
+    }
+
+    /// Returns the index of an own account or operation among those of this partition.
+    pub fn find_local_index(self, number: u32) -> usize {
+        (number / self.count) as usize
+    }
+}
+
 /// The static part of a workload.
 pub struct Population {
-    /// The first device of each account, and then the device count.
-    first_devices: Vec<DeviceNumber>,
-    device_accounts: Vec<AccountNumber>,
+    /// In ascending order. The last one is empty.
+    segments: Vec<Segment>,
     /// The accounts that are members of conversations.
     pub ordinary_accounts: Range<AccountNumber>,
     /// The accounts of each `[[hot_account]]` entry.
@@ -30,89 +62,166 @@ pub struct Population {
     pub backlog_accounts: Vec<Range<AccountNumber>>,
     /// One per entry of `conversations.member_count`.
     pub size_classes: Vec<SizeClass>,
-    /// Whether each device is online at the start.
-    pub initial_presence: Vec<bool>,
-    /// The devices that read slowly, with their `read_bytes_per_s`.
-    pub slow_readers: Vec<(DeviceNumber, u64)>,
+    /// The order in which churn selects the ordinary devices. The first `ordinary_online_count` start online.
+    pub churn_order: Permutation,
+    pub ordinary_online_count: u32,
+    /// Empty unless the caller stores the result of [`Self::select_slow_readers`].
+    pub slow_readers: SlowReaders,
 }
 
-/// The conversations of one size, in descending order of popularity.
+/// Consecutive accounts with equal device counts.
+struct Segment {
+    first_account: AccountNumber,
+    first_device: DeviceNumber,
+    devices_per_account: u32,
+}
+
+/// The conversations of one size. Their ranks count from 0, in descending order of popularity.
+///
+/// Ranks alternate between layers. The conversations of a layer are consecutive slices of a permutation of the
+/// accounts, so both the members of a conversation and the conversations of an account can be computed.
 pub struct SizeClass {
-    member_count: usize,
-    members: Vec<AccountNumber>,
-    popularity: Zipf<f64>,
+    pub member_count: u32,
+    conversation_count: u32,
+    layer_count: u32,
+    account_count: u32,
+    key: u64,
+    zipf_exponent: f64,
+    /// The share of all operations that the conversation at rank 0 has.
+    top_share: f64,
 }
 
 impl SizeClass {
-    /// Returns the members of the conversation at `rank`, which counts from 0.
-    pub fn list_members(&self, rank: u32) -> &[AccountNumber] {
-        &self.members[rank as usize * self.member_count..][..self.member_count]
+    fn new(workload: &Workload, class_index: usize) -> Self {
+        let (spec, account_count) = (&workload.conversations, workload.population.account_count);
+        let entries = spec.member_count.entries();
+        let (member_count, share) = entries[class_index];
+        let mean_member_count: f64 = entries.iter().map(|&(size, share)| f64::from(size) * share).sum();
+        let total_count = spec.per_account * f64::from(account_count) / mean_member_count;
+        let conversation_count = (total_count * share).round().max(1.0) as u32;
+        let min_layer_count = conversation_count.div_ceil(account_count / member_count);
+        Self {
+            member_count,
+            conversation_count,
+            layer_count: min_layer_count.saturating_mul(LAYER_SPARSITY).min(conversation_count),
+            account_count,
+            key: hash_value(workload.seed, class_index as u64),
+            zipf_exponent: spec.zipf_exponent,
+            top_share: share / sum_zipf_weights(conversation_count, spec.zipf_exponent),
+        }
     }
 
-    /// Draws a conversation by popularity.
-    pub fn sample_rank(&self, random: &mut impl Rng) -> u32 {
-        random.sample(self.popularity) as u32 - 1
+    /// Returns the members of the conversation at `rank`.
+    pub fn list_members(&self, rank: u32) -> impl Iterator<Item = AccountNumber> + use<> {
+        let permutation = self.build_permutation(rank % self.layer_count);
+        let first_slot = rank / self.layer_count * self.member_count;
+        (first_slot..first_slot + self.member_count).map(move |slot| permutation.map_forward(slot))
+    }
+
+    /// Returns the ranks of the conversations of `account`.
+    pub fn list_ranks(&self, account: AccountNumber) -> impl Iterator<Item = u32> {
+        (0..self.layer_count).filter_map(move |layer| {
+            let position = self.build_permutation(layer).map_backward(account) / self.member_count;
+            let rank = u64::from(position) * u64::from(self.layer_count) + u64::from(layer);
+            (rank < self.conversation_count.into()).then_some(rank as u32)
+        })
+    }
+
+    /// Returns the share of all operations that the conversation at `rank` has.
+    pub fn compute_share(&self, rank: u32) -> f64 {
+        self.top_share * f64::from(rank + 1).powf(-self.zipf_exponent)
+    }
+
+    fn build_permutation(&self, layer: u32) -> Permutation {
+        Permutation { key: hash_value(self.key, layer.into()), size: self.account_count }
     }
 }
 
+fn sum_zipf_weights(rank_count: u32, exponent: f64) -> f64 {
+    let exact_count = rank_count.min(EXACT_ZIPF_RANK_COUNT);
+    let exact_sum: f64 = (1..=exact_count).map(|rank| f64::from(rank).powf(-exponent)).sum();
+    let antiderivative = |rank: u32| match (f64::from(rank) + 0.5, 1.0 - exponent) {
+        (limit, power) if power.abs() < 1e-6 => limit.ln(),
+        (limit, power) => limit.powf(power) / power,
+    };
+    exact_sum + antiderivative(rank_count) - antiderivative(exact_count)
+}
+
 impl Population {
-    /// Builds the population. Device counts and the offline fraction are exact, and only their assignment is random.
-    pub fn new(workload: &Workload) -> Result<Self, WorkloadError> {
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(workload.seed);
+    /// Describes the population. Device counts and the offline fraction are exact.
+    pub fn new(workload: &Workload) -> Self {
+        let spec = &workload.population;
+        let class_indexes = 0..workload.conversations.member_count.entries().len();
         let mut population = Self {
-            first_devices: vec![0],
-            device_accounts: Vec::new(),
-            ordinary_accounts: 0..workload.population.account_count,
+            segments: vec![Segment { first_account: 0, first_device: 0, devices_per_account: 0 }],
+            ordinary_accounts: 0..spec.account_count,
             hot_accounts: Vec::new(),
             backlog_accounts: Vec::new(),
-            size_classes: build_size_classes(workload, &mut random),
-            initial_presence: Vec::new(),
-            slow_readers: Vec::new(),
+            size_classes: class_indexes.map(|index| SizeClass::new(workload, index)).collect(),
+            churn_order: Permutation { key: workload.seed, size: 0 },
+            ordinary_online_count: 0,
+            slow_readers: SlowReaders::new(),
         };
-        let spec = &workload.population;
-        population.add_accounts(spec.account_count, &spec.devices_per_account, true, &mut random);
-        let device_count = population.initial_presence.len();
-        let offline_count = ((device_count as f64 * spec.offline_fraction).round() as usize).min(device_count - 1);
-        population.initial_presence[..offline_count].fill(false);
-        population.initial_presence.shuffle(&mut random);
-
+        population.add_accounts(spec.account_count, &spec.devices_per_account);
+        let device_count = population.device_count();
+        let offline_count = (f64::from(device_count) * spec.offline_fraction).round() as u32;
+        population.churn_order.size = device_count;
+        population.ordinary_online_count = (device_count - offline_count).max(1);
         for spec in &workload.hot_accounts {
-            let device_counts = spec.devices_per_account.to_distribution();
-            let accounts = population.add_accounts(spec.account_count, &device_counts, true, &mut random);
+            let accounts = population.add_accounts(spec.account_count, &spec.devices_per_account.to_distribution());
             population.hot_accounts.push(accounts);
         }
         for spec in &workload.backlogs {
-            let accounts =
-                population.add_accounts(spec.device_count, &Distribution::new_constant(1), false, &mut random);
+            let accounts = population.add_accounts(spec.device_count, &Distribution::new_constant(1));
             population.backlog_accounts.push(accounts);
         }
-        population.select_slow_readers(workload, device_count - offline_count)?;
-        Ok(population)
+        population
     }
 
     /// The number of accounts of all kinds.
     pub fn account_count(&self) -> u32 {
-        self.first_devices.len() as u32 - 1
+        self.segments[self.segments.len() - 1].first_account
     }
 
     /// The number of devices of all kinds.
     pub fn device_count(&self) -> u32 {
-        self.device_accounts.len() as u32
+        self.segments[self.segments.len() - 1].first_device
+    }
+
+    /// The number of devices that belong to `[[backlog]]` entries.
+    pub fn backlog_device_count(&self) -> u32 {
+        self.backlog_accounts.iter().map(|accounts| accounts.len() as u32).sum()
+    }
+
+    /// The number of devices that start online.
+    pub fn online_count(&self) -> u32 {
+        self.device_count() - self.backlog_device_count() - (self.churn_order.size - self.ordinary_online_count)
+    }
+
+    /// Whether `device` starts online.
+    pub fn is_initially_online(&self, device: DeviceNumber) -> bool {
+        match device < self.churn_order.size {
+            true => self.churn_order.map_forward(device) < self.ordinary_online_count,
+            false => self.find_backlog_index(device).is_none(),
+        }
     }
 
     /// Returns the devices of `account`.
     pub fn list_devices(&self, account: AccountNumber) -> Range<DeviceNumber> {
-        self.first_devices[account as usize]..self.first_devices[account as usize + 1]
+        let segment = &self.segments[self.segments.partition_point(|segment| segment.first_account <= account) - 1];
+        let first_device = segment.first_device + (account - segment.first_account) * segment.devices_per_account;
+        first_device..first_device + segment.devices_per_account
     }
 
     /// Returns the account of `device`.
     pub fn find_account(&self, device: DeviceNumber) -> AccountNumber {
-        self.device_accounts[device as usize]
+        let segment = &self.segments[self.segments.partition_point(|segment| segment.first_device <= device) - 1];
+        segment.first_account + (device - segment.first_device) / segment.devices_per_account
     }
 
     /// Returns the index of `device` in its account's device list, which counts from 1.
     pub fn find_device_index(&self, device: DeviceNumber) -> u32 {
-        device - self.first_devices[self.find_account(device) as usize] + 1
+        device - self.list_devices(self.find_account(device)).start + 1
     }
 
     /// Returns the index of the `[[backlog]]` entry that `device` belongs to.
@@ -120,43 +229,40 @@ impl Population {
         self.backlog_accounts.iter().position(|accounts| accounts.contains(&self.find_account(device)))
     }
 
-    fn add_accounts(
-        &mut self,
-        account_count: u32,
-        devices_per_account: &Distribution<u32>,
-        is_online: bool,
-        random: &mut impl Rng,
-    ) -> Range<AccountNumber> {
-        let mut device_counts: Vec<u32> = (0..account_count)
-            .map(|index| devices_per_account.find_quantile((f64::from(index) + 0.5) / f64::from(account_count)))
-            .collect();
-        device_counts.shuffle(random);
+    /// Returns the devices of `partition`, in ascending order.
+    pub fn list_partition_devices(&self, partition: Partition) -> impl Iterator<Item = DeviceNumber> {
+        partition.select_numbers(0..self.account_count()).flat_map(|account| self.list_devices(account))
+    }
+
+    fn add_accounts(&mut self, account_count: u32, device_counts: &Distribution<u32>) -> Range<AccountNumber> {
         let accounts = self.account_count()..self.account_count() + account_count;
-        for (account, device_count) in accounts.clone().zip(device_counts) {
-            self.device_accounts.extend(std::iter::repeat_n(account, device_count as usize));
-            self.first_devices.push(self.device_count());
+        let mut cumulative_share = 0.0;
+        for &(devices_per_account, share) in device_counts.entries() {
+            cumulative_share += share;
+            let first_account = accounts.start + (cumulative_share * f64::from(account_count)).round() as u32;
+            let first_device = self.device_count() + (first_account - self.account_count()) * devices_per_account;
+            self.segments.last_mut().expect("the last segment is empty").devices_per_account = devices_per_account;
+            self.segments.push(Segment { first_account, first_device, devices_per_account: 0 });
         }
-        self.initial_presence.resize(self.device_accounts.len(), is_online);
         accounts
     }
 
-    /// Selects online devices of the accounts with the highest expected inbound rate.
-    fn select_slow_readers(&mut self, workload: &Workload, online_count: usize) -> Result<(), WorkloadError> {
+    /// Selects online devices of the accounts with the highest expected inbound rate. If the workload has slow readers,
+    /// this visits every membership, so only the coordinator calls it.
+    pub fn select_slow_readers(&self, workload: &Workload) -> Result<SlowReaders, WorkloadError> {
         let slow_count: usize = workload.slow_readers.iter().map(|spec| spec.device_count as usize).sum();
         if slow_count == 0 {
-            return Ok(());
+            return Ok(SlowReaders::new());
         }
+        let online_count = self.ordinary_online_count as usize;
         let requirement = format!("less than the {online_count} online devices");
         check_value("the sum of slow_reader.device_count", slow_count, slow_count < online_count, &requirement)?;
 
         let mut inbound_shares = vec![0.0; self.ordinary_accounts.len()];
-        for (class, &(_, class_share)) in self.size_classes.iter().zip(workload.conversations.member_count.entries()) {
-            let conversations = class.members.chunks(class.member_count);
-            let weights =
-                (1..=conversations.len()).map(|rank| (rank as f64).powf(-workload.conversations.zipf_exponent));
-            let weight_sum: f64 = weights.clone().sum();
-            for (members, weight) in conversations.zip(weights) {
-                members.iter().for_each(|&member| inbound_shares[member as usize] += class_share * weight / weight_sum);
+        for class in &self.size_classes {
+            for rank in 0..class.conversation_count {
+                let share = class.compute_share(rank);
+                class.list_members(rank).for_each(|member| inbound_shares[member as usize] += share);
             }
         }
         let mut accounts: Vec<_> = self.ordinary_accounts.clone().collect();
@@ -166,28 +272,8 @@ impl Population {
             .slow_readers
             .iter()
             .flat_map(|spec| std::iter::repeat_n(spec.read_bytes_per_s, spec.device_count as usize));
-        self.slow_readers = devices.filter(|&device| self.initial_presence[device as usize]).zip(read_rates).collect();
-        Ok(())
+        Ok(devices.filter(|&device| self.is_initially_online(device)).zip(read_rates).collect())
     }
-}
-
-fn build_size_classes(workload: &Workload, random: &mut impl Rng) -> Vec<SizeClass> {
-    let spec = &workload.conversations;
-    let account_count = workload.population.account_count as usize;
-    let mean_member_count: f64 = spec.member_count.entries().iter().map(|&(size, share)| f64::from(size) * share).sum();
-    let total_count = spec.per_account * account_count as f64 / mean_member_count;
-    let mut size_classes = Vec::new();
-    for &(member_count, share) in spec.member_count.entries() {
-        let member_count = member_count as usize;
-        let conversation_count = (total_count * share).round().max(1.0);
-        let members = (0..conversation_count as usize)
-            .flat_map(|_| rand::seq::index::sample(random, account_count, member_count))
-            .map(|account| account as AccountNumber)
-            .collect();
-        let popularity = Zipf::new(conversation_count, spec.zipf_exponent).expect("the workload is validated");
-        size_classes.push(SizeClass { member_count, members, popularity });
-    }
-    size_classes
 }
 
 #[cfg(test)]
@@ -197,22 +283,35 @@ mod tests {
 
     #[test]
     fn reference_population_has_its_stated_size() {
-        let population = Population::new(&read_workload_text("reference").parse().unwrap()).unwrap();
-        assert_eq!(population.device_count(), 100_000);
-        assert_eq!(population.initial_presence.iter().filter(|&&is_online| is_online).count(), 60_000);
-        let membership_count: usize = population.size_classes.iter().map(|class| class.members.len()).sum();
+        let population = Population::new(&read_workload_text("reference").parse().unwrap());
+        assert_eq!((population.device_count(), population.online_count()), (100_000, 60_000));
+        assert_eq!((0..100_000).filter(|&device| population.is_initially_online(device)).count(), 60_000);
+        let count_memberships = |account| population.size_classes.iter().flat_map(|c| c.list_ranks(account)).count();
+        let membership_count: usize = (0..40_000).map(count_memberships).sum();
         assert!(membership_count.abs_diff(12 * 40_000) < 500, "membership_count is {membership_count}");
     }
 
     #[test]
+    fn members_and_ranks_are_inverse_and_shares_sum_to_one() {
+        let mut share_sum = 0.0;
+        for class in Population::new(&read_workload_text("peer").parse().unwrap()).size_classes {
+            for rank in 0..class.conversation_count {
+                assert!(class.list_members(rank).all(|member| class.list_ranks(member).any(|other| other == rank)));
+                share_sum += class.compute_share(rank);
+            }
+        }
+        assert!((share_sum - 1.0).abs() < 1e-6, "share_sum is {share_sum}");
+    }
+
+    #[test]
     fn slow_readers_are_members_of_the_most_popular_conversation() {
-        let build_population = |device_count: u32| {
+        let parse_workload = |device_count: u32| -> Workload {
             let entry = format!("[[slow_reader]]\ndevice_count = {device_count}\nread_bytes_per_s = 10");
-            Population::new(&(read_workload_text("peer") + &entry).parse().unwrap())
+            (read_workload_text("peer") + &entry).parse().unwrap()
         };
-        let population = build_population(1).unwrap();
-        let account = population.find_account(population.slow_readers[0].0);
-        assert!(population.size_classes[0].list_members(0).contains(&account));
-        assert!(build_population(9_000).is_err());
+        let population = Population::new(&parse_workload(1));
+        let (device, _) = population.select_slow_readers(&parse_workload(1)).unwrap().pop_first().unwrap();
+        assert!(population.size_classes[0].list_members(0).any(|member| member == population.find_account(device)));
+        assert!(population.select_slow_readers(&parse_workload(9_000)).is_err());
     }
 }

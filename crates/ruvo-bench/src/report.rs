@@ -1,14 +1,20 @@
 //! The result of a run. `docs/benchmark.md` describes each field.
 
+mod step;
+
 use std::collections::BTreeMap;
 use std::fmt;
 
 use ruvo_checker::{Verdict, ViolationCounts};
 use serde::Serialize;
 
+use self::step::CostReport;
+pub(crate) use self::step::{RampReport, StepReport, build_step_reports};
 use crate::histogram::{LatencyHistogram, Percentiles};
 use crate::measurements::{FIRST_SIZE_CLASS, HOT_ACCOUNT_CLASS, Measurements};
-use crate::workload::{FaultSpec, Workload};
+use crate::schedule::TrafficPlan;
+use crate::stall::Stalls;
+use crate::workload::{BacklogSpec, FaultSpec};
 
 /// Above this, the generator may be the bottleneck.
 const MAX_GENERATOR_LAG_P99_MS: f64 = 5.0;
@@ -18,15 +24,16 @@ const MAX_GENERATOR_LAG_P99_MS: f64 = 5.0;
 pub struct Report {
     violations: Violations,
     violation_examples: Vec<String>,
+    generator_failures: Vec<String>,
     checked_envelope_count: u64,
     resync_required_count: u64,
     #[serde(flatten)]
     traffic: TrafficReport,
     #[serde(flatten)]
-    cost: CostReport,
-    #[serde(flatten)]
     setup: SetupReport,
     sdk_sample: SdkSampleReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ramp: Option<RampReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     capacity: Option<CapacityReport>,
 }
@@ -38,9 +45,22 @@ struct Violations {
     unexpected_exit: u64,
 }
 
-/// What the devices observed in one traffic phase.
+/// The result of one traffic phase.
+pub(crate) struct TrafficOutcome {
+    pub plan: TrafficPlan,
+    pub backlogs: Vec<BacklogSpec>,
+    /// Of each size class.
+    pub member_counts: Vec<u32>,
+    pub measurements: Measurements,
+    pub stalls: Stalls,
+    pub interrupted_generator_count: usize,
+    pub relay_counters: Option<Counters>,
+    pub faults: Vec<FaultReport>,
+}
+
+/// What the devices observed in one traffic phase, and its cost.
 #[derive(Debug, Serialize)]
-pub(crate) struct TrafficReport {
+struct TrafficReport {
     operations_per_s: f64,
     envelopes_per_s: f64,
     refused_count: u64,
@@ -55,6 +75,12 @@ pub(crate) struct TrafficReport {
     login_ms: Percentiles,
     generator_lag_p99_ms: f64,
     max_stall_ms: u64,
+    interrupted_generator_count: usize,
+    #[serde(flatten)]
+    cost: CostReport,
+    socket_writes_per_delivery: Option<f64>,
+    relay_counters: Option<Counters>,
+    steps: Vec<StepReport>,
     backlogs: Vec<BacklogReport>,
     faults: Vec<FaultReport>,
     windows: Vec<Window>,
@@ -89,21 +115,9 @@ struct Window {
 /// The nodes' cumulative counters, by their path in the node status.
 pub(crate) type Counters = BTreeMap<String, u64>;
 
-/// The resources used during the measured interval. Those of an existing cluster are unknown.
-#[derive(Debug, Serialize)]
-pub(crate) struct CostReport {
-    pub relay_cpu_s: Option<f64>,
-    pub operations_per_cpu_s: Option<f64>,
-    pub socket_writes_per_delivery: Option<f64>,
-    pub disk_bytes_written: Option<u64>,
-    pub peak_rss_bytes: Option<u64>,
-    pub relay_counters: Option<Counters>,
-    pub generator_cpu_s: f64,
-}
-
 #[derive(Debug, Serialize)]
 pub(crate) struct SetupReport {
-    pub generator_count: u32,
+    pub generator_count: usize,
     pub sign_up_s: f64,
     pub initial_logins_per_s: f64,
 }
@@ -143,20 +157,22 @@ pub(crate) struct Findings {
     pub resync_required_count: u64,
     /// One description per node process that exited by itself.
     pub unexpected_exits: Vec<String>,
+    /// One description per generator whose records are not checked.
+    pub generator_failures: Vec<String>,
     pub sdk_sample: SdkSampleReport,
 }
 
 impl TrafficReport {
-    /// Summarizes the merged `measurements` of a full run, and fills in the stall of each of `faults`.
-    pub fn new(workload: &Workload, measurements: Measurements, mut faults: Vec<FaultReport>) -> Self {
-        let convert_to_ms = |seconds: f64| (seconds * 1e3) as usize;
+    fn new(outcome: TrafficOutcome) -> Self {
+        let steps = build_step_reports(&outcome);
+        let TrafficOutcome { plan, measurements, stalls, mut faults, relay_counters, .. } = outcome;
+        let fault_starts: Vec<_> = faults.iter().map(|fault| fault.spec.at_s).collect();
         for fault in &mut faults {
-            let later_starts = workload.faults.iter().map(|spec| spec.at_s).filter(|&at_s| at_s > fault.spec.at_s);
-            let end_ms = later_starts.map(convert_to_ms).min().unwrap_or(usize::MAX);
-            fault.max_stall_ms = measurements.stalls.find_max_stall_ms(convert_to_ms(fault.spec.at_s)..end_ms);
+            let later_starts = fault_starts.iter().copied().filter(|&at_s| at_s > fault.spec.at_s);
+            fault.max_stall_ms = stalls.find_max_ms(fault.spec.at_s..later_starts.fold(f64::MAX, f64::min));
         }
         let mut size_histograms = BTreeMap::<u32, LatencyHistogram>::new();
-        for (&(size, _), class) in workload.conversations.member_count.entries().iter().zip(FIRST_SIZE_CLASS.into()..) {
+        for (size, class) in outcome.member_counts.into_iter().zip(FIRST_SIZE_CLASS.into()..) {
             let histogram = size_histograms.entry(size).or_default();
             measurements.delivery_by_class.get::<usize>(class).into_iter().for_each(|other| histogram.merge(other));
         }
@@ -168,15 +184,17 @@ impl TrafficReport {
             acknowledged_count: measurements.acknowledged_by_second.get(second).copied().unwrap_or(0),
             delivery_p99_ms: summarize(&measurements.delivery_by_second, second).p99,
         };
-        let backlogs = workload.backlogs.iter().enumerate().map(|(index, spec)| BacklogReport {
+        let (total, operation_count) = (measurements.merge_steps(), measurements.count_acknowledged_operations());
+        let write_count = relay_counters.as_ref().and_then(|counters| counters.get("transport.device_write_count"));
+        let backlogs = outcome.backlogs.iter().enumerate().map(|(index, spec)| BacklogReport {
             device_count: spec.device_count,
             operation_count: spec.operation_count,
             max_drain_s: measurements.max_drain_us.get(index).map_or(0.0, |&drain_us| drain_us as f64 / 1e6),
         });
         Self {
-            operations_per_s: measurements.count_acknowledged_operations() as f64 / workload.duration_s,
-            envelopes_per_s: measurements.acknowledged_envelope_count as f64 / workload.duration_s,
-            refused_count: measurements.refused_count,
+            operations_per_s: operation_count as f64 / plan.duration_s,
+            envelopes_per_s: measurements.acknowledged_envelope_count as f64 / plan.duration_s,
+            refused_count: total.refused_count,
             unacknowledged_count: measurements.unacknowledged_count,
             undelivered_count: measurements.undelivered_count,
             connection_count: measurements.connection_count,
@@ -186,13 +204,19 @@ impl TrafficReport {
                 .map(|(size, histogram)| (size, histogram.compute_percentiles()))
                 .collect(),
             hot_account_delivery_ms: summarize(&measurements.delivery_by_class, HOT_ACCOUNT_CLASS.into()),
-            ack_ms: measurements.ack.compute_percentiles(),
-            login_ms: measurements.login.compute_percentiles(),
-            generator_lag_p99_ms: measurements.generator_lag.compute_percentiles().p99,
-            max_stall_ms: measurements.stalls.find_max_stall_ms(0..usize::MAX),
+            ack_ms: total.ack.compute_percentiles(),
+            login_ms: total.login.compute_percentiles(),
+            generator_lag_p99_ms: total.generator_lag.compute_percentiles().p99,
+            max_stall_ms: stalls.find_max_ms(0.0..f64::MAX),
+            interrupted_generator_count: outcome.interrupted_generator_count,
+            cost: CostReport::new(&total, operation_count),
+            socket_writes_per_delivery: write_count
+                .map(|&count| count as f64 / measurements.received_envelope_count.max(1) as f64),
+            relay_counters,
+            steps,
             backlogs: backlogs.collect(),
             faults,
-            windows: (0..workload.duration_s.ceil() as usize).map(build_window).collect(),
+            windows: (0..plan.duration_s.ceil() as usize).map(build_window).collect(),
             disconnect_counts: measurements.disconnect_counts,
         }
     }
@@ -201,21 +225,22 @@ impl TrafficReport {
 impl Report {
     pub(crate) fn new(
         findings: Findings,
-        traffic: TrafficReport,
-        cost: CostReport,
+        outcome: TrafficOutcome,
         setup: SetupReport,
+        ramp: Option<RampReport>,
         capacity: Option<CapacityReport>,
     ) -> Self {
-        let Findings { verdict, resync_required_count, unexpected_exits, sdk_sample } = findings;
+        let Findings { verdict, resync_required_count, unexpected_exits, generator_failures, sdk_sample } = findings;
         Self {
             violations: Violations { promises: verdict.counts, unexpected_exit: unexpected_exits.len() as u64 },
             violation_examples: [verdict.examples, unexpected_exits].concat(),
             checked_envelope_count: verdict.envelope_count,
             resync_required_count,
-            traffic,
-            cost,
+            generator_failures,
+            traffic: TrafficReport::new(outcome),
             setup,
             sdk_sample,
+            ramp,
             capacity,
         }
     }
@@ -224,6 +249,9 @@ impl Report {
     pub fn find_failure(&self) -> Option<String> {
         if let Some(example) = self.violation_examples.first() {
             return Some(format!("a promise is violated: {example}"));
+        }
+        if let Some(failure) = self.generator_failures.first() {
+            return Some(format!("the check is incomplete: {failure}"));
         }
         if self.traffic.unacknowledged_count > 0 {
             return Some(format!("the relay stopped with {} sends unacknowledged", self.traffic.unacknowledged_count));
@@ -249,7 +277,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (traffic, cost) = (&self.traffic, &self.cost);
+        let (traffic, cost) = (&self.traffic, &self.traffic.cost);
         writeln!(
             formatter,
             "{:.0} operations/s, {:.0} envelopes/s, {} connections, {} refusals, longest stall {} ms",
@@ -283,6 +311,12 @@ impl fmt::Display for Report {
             "generator: {:.1} CPU s, lag p99 {:.1} ms",
             cost.generator_cpu_s, traffic.generator_lag_p99_ms
         )?;
+        if let Some(ramp) = &self.ramp {
+            ramp.steps.iter().try_for_each(|step| writeln!(formatter, "ramp: {step}"))?;
+        }
+        if traffic.steps.len() > 1 {
+            traffic.steps.iter().try_for_each(|step| writeln!(formatter, "step: {step}"))?;
+        }
         for BacklogReport { device_count, operation_count, max_drain_s } in &traffic.backlogs {
             writeln!(formatter, "backlog of {device_count} x {operation_count}: drained in {max_drain_s:.2} s")?;
         }

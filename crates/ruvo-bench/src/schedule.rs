@@ -1,27 +1,31 @@
-//! The schedule: which device sends what, and when it is online.
+//! The schedule of one generator: what its devices send, and when they are online.
 //!
-//! It is a pure function of the workload and the sequence of phases. Every worker computes all of it and executes its
-//! own part, so each knows what its devices must receive without exchanging records with the others.
+//! It is a pure function of the workload, the generator's partition and the sequence of phases, so a restarted
+//! generator computes it again. No generator computes the sends of another.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
-use std::ops::Range;
+mod presence;
+mod sources;
 
+use std::collections::{BTreeMap, VecDeque};
+
+use anyhow::{Context, ensure};
+use foldhash::HashSet;
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 use ruvo_checker::{DeviceNumber, OperationId};
 use serde::{Deserialize, Serialize};
 
+use self::presence::{AFTER_PHASE, BEFORE_PHASE, Presence};
+use self::sources::{Draw, Sources};
 use crate::clock::convert_to_us;
-use crate::population::{AccountNumber, Population};
-use crate::workload::{OperationKind, Workload};
+use crate::permutation::hash_value;
+use crate::population::{AccountNumber, Partition, Population};
+use crate::workload::Workload;
 
 /// How many backlog devices one preloaded operation addresses.
 const PRELOAD_FAN_OUT: u32 = 32;
-/// How often a sender is drawn before an operation is dropped, because no sender is online or it has no recipient.
-const MAX_DRAW_COUNT: usize = 64;
 
 /// A part of a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +51,18 @@ pub struct TrafficPlan {
     pub has_events: bool,
 }
 
+impl TrafficPlan {
+    /// Returns the time from the start of the phase to `second`, or to the end of the traffic if that is earlier.
+    pub fn convert_second(&self, second: f64) -> u64 {
+        convert_to_us(self.warmup_s + second.min(self.duration_s))
+    }
+
+    /// Returns the second at which the measurement of each rate step starts: its first whole one.
+    pub fn list_step_seconds(&self) -> Vec<f64> {
+        self.rate.iter().map(|step| step.0.ceil()).take_while(|&second| second < self.duration_s).collect()
+    }
+}
+
 /// Something that a device does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Event {
@@ -63,8 +79,8 @@ pub struct Event {
 pub enum Action {
     /// Sends an operation.
     Send(Operation),
-    /// Goes online. Operations from this ID on find it online.
-    Connect(OperationId),
+    /// Goes online.
+    Connect,
     /// Goes offline.
     Disconnect,
 }
@@ -72,7 +88,7 @@ pub enum Action {
 /// One send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Operation {
-    /// Counts in schedule order, which is also each device's send order.
+    /// Ascends in each generator's schedule, and belongs to the generator's partition.
     pub id: OperationId,
     /// The recipient accounts.
     pub audience: Audience,
@@ -97,288 +113,217 @@ impl Audience {
     /// Returns the recipient accounts of an operation from `sender`.
     pub fn list_accounts(self, population: &Population, sender: DeviceNumber) -> impl Iterator<Item = AccountNumber> {
         let (members, range, other) = match self {
-            Self::Conversation(class, rank) => (population.size_classes[class as usize].list_members(rank), 0..0, None),
-            Self::OwnAccount => (&[][..], 0..0, Some(population.find_account(sender))),
-            Self::HotPair(account) => (&[][..], account..account + 1, Some(population.find_account(sender))),
-            Self::Backlog(count, first) => (&[][..], first..first + u32::from(count), None),
+            Self::Conversation(class, rank) => {
+                (Some(population.size_classes[class as usize].list_members(rank)), 0..0, None)
+            }
+            Self::OwnAccount => (None, 0..0, Some(population.find_account(sender))),
+            Self::HotPair(account) => (None, account..account + 1, Some(population.find_account(sender))),
+            Self::Backlog(count, first) => (None, first..first + u32::from(count), None),
         };
-        members.iter().copied().chain(range).chain(other)
+        members.into_iter().flatten().chain(range).chain(other)
     }
 
-    /// Returns how many mailboxes an operation from `sender` reaches.
-    pub fn count_envelopes(self, population: &Population, sender: DeviceNumber) -> u32 {
-        let accounts = self.list_accounts(population, sender);
-        let device_count: usize = accounts.map(|account| population.list_devices(account).len()).sum();
-        device_count as u32 - u32::from(!matches!(self, Self::Backlog(..)))
+    /// Returns each device that an operation from `sender` reaches, after its account.
+    pub fn list_recipients(
+        self,
+        population: &Population,
+        sender: DeviceNumber,
+    ) -> impl Iterator<Item = (AccountNumber, DeviceNumber)> {
+        let list_devices = |account| population.list_devices(account).map(move |device| (account, device));
+        self.list_accounts(population, sender).flat_map(list_devices).filter(move |&(_, device)| device != sender)
     }
 }
 
-/// An event whose time is known in advance.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Timer {
-    Churn,
-    MassDisconnect { entry_index: usize },
-    Return { device: DeviceNumber },
-    BacklogReturn { entry_index: usize },
+/// Returns the events that are sends, each with its operation.
+pub fn list_sends(events: &[Event]) -> impl Iterator<Item = (&Event, Operation)> {
+    events.iter().filter_map(|event| match event.action {
+        Action::Send(operation) => Some((event, operation)),
+        Action::Connect | Action::Disconnect => None,
+    })
 }
 
 /// Generates the events of successive phases.
 pub struct Schedule<'a> {
     workload: &'a Workload,
     population: &'a Population,
+    partition: Partition,
+    sources: Sources<'a>,
+    /// Of the last generated phase.
+    presence: Presence<'a>,
     random: Xoshiro256PlusPlus,
     next_operation_id: OperationId,
-    /// Whether each device is online and not a slow reader.
-    can_send: Vec<bool>,
-    /// The online and the offline devices that churn may select.
-    online_pool: Vec<DeviceNumber>,
-    offline_pool: Vec<DeviceNumber>,
+    /// The own devices that are online and not slow readers.
+    senders: HashSet<DeviceNumber>,
     /// The edits and deletes that offline devices upload on their return.
     offline_operations: BTreeMap<DeviceNumber, Vec<Audience>>,
-    timers: BinaryHeap<Reverse<(u64, Timer)>>,
-    time_us: u64,
+    /// The connects and disconnects of the phase that are not yet in `events`.
+    presence_events: VecDeque<Event>,
     events: Vec<Event>,
 }
 
 impl<'a> Schedule<'a> {
     /// Creates the schedule before its first phase.
-    pub fn new(workload: &'a Workload, population: &'a Population) -> Self {
-        let mut can_send = population.initial_presence.clone();
-        population.slow_readers.iter().for_each(|&(device, _)| can_send[device as usize] = false);
-        let ordinary_devices = 0..population.list_devices(population.ordinary_accounts.end - 1).end;
+    pub fn new(workload: &'a Workload, population: &'a Population, partition: Partition) -> Self {
+        let can_send =
+            |device: &u32| population.is_initially_online(*device) && !population.slow_readers.contains_key(device);
         Self {
             workload,
             population,
-            random: Xoshiro256PlusPlus::seed_from_u64(!workload.seed),
-            next_operation_id: 0,
-            online_pool: ordinary_devices.clone().filter(|&device| can_send[device as usize]).collect(),
-            offline_pool: ordinary_devices.filter(|&device| !population.initial_presence[device as usize]).collect(),
-            can_send,
+            partition,
+            sources: Sources::new(workload, population, partition),
+            presence: Presence::new(workload, population),
+            random: Xoshiro256PlusPlus::seed_from_u64(hash_value(
+                workload.seed.rotate_left(32),
+                partition.index.into(),
+            )),
+            next_operation_id: partition.index,
+            senders: population.list_partition_devices(partition).filter(can_send).collect(),
             offline_operations: BTreeMap::new(),
-            timers: BinaryHeap::new(),
-            time_us: 0,
+            presence_events: VecDeque::new(),
             events: Vec::new(),
         }
     }
 
-    /// The ID of the first operation of the next phase.
-    pub fn next_operation_id(&self) -> OperationId {
-        self.next_operation_id
-    }
-
-    /// Passes the events of `phase` to `visit`, in time order.
-    pub fn generate_phase(&mut self, phase: &Phase, mut visit: impl FnMut(Event)) {
-        self.time_us = 0;
+    /// Returns the events of the next phase, in time order.
+    pub fn generate_phase(&mut self, phase: &Phase) -> anyhow::Result<Vec<Event>> {
+        self.presence.begin_phase(phase);
+        self.presence_events = self.list_presence_events().into();
         match phase {
-            Phase::Preload => self.generate_preload(&mut visit),
-            Phase::Traffic(plan) => self.generate_traffic(plan, &mut visit),
-            Phase::Upload => self.generate_upload(),
+            Phase::Preload => self.generate_preload()?,
+            Phase::Traffic(plan) => self.generate_traffic(plan),
+            Phase::Upload => {
+                for (device, audiences) in std::mem::take(&mut self.offline_operations) {
+                    audiences.into_iter().for_each(|audience| self.emit_send(0, device, audience));
+                }
+            }
         }
-        self.events.drain(..).for_each(visit);
+        self.advance_time(u64::MAX);
+        ensure!(self.next_operation_id < 1 << 31, "the run needs operation IDs above the limit of 2^31");
+        Ok(std::mem::take(&mut self.events))
     }
 
-    /// Advances all backlogs at equal relative speed, so that their envelopes are interleaved in the relay's store.
-    fn generate_preload(&mut self, visit: &mut impl FnMut(Event)) {
-        let workload = self.workload;
-        let round_count = workload.backlogs.iter().map(|spec| u64::from(spec.operation_count)).max().unwrap_or(0);
+    /// Returns the time in the last generated phase from which it waits for the envelopes of `device`, which may belong
+    /// to any generator: the start of an online period that lasts through the end of the phase.
+    pub fn find_awaited_from_us(&self, device: DeviceNumber) -> Option<u64> {
+        self.presence.find_last_return_us(device).filter(|_| !self.population.slow_readers.contains_key(&device))
+    }
+
+    /// Returns, per generator, how many envelopes of `events` it waits for. They are those of the last generated phase.
+    pub fn count_awaited_envelopes(&self, events: &[Event]) -> Vec<u64> {
+        let mut counts = vec![0; self.partition.count as usize];
+        for (event, operation) in list_sends(events) {
+            for (account, device) in operation.audience.list_recipients(self.population, event.device) {
+                let is_awaited = self.find_awaited_from_us(device).is_some_and(|from_us| from_us <= event.time_us);
+                counts[self.partition.find_owner(account) as usize] += u64::from(is_awaited);
+            }
+        }
+        counts
+    }
+
+    fn list_presence_events(&self) -> Vec<Event> {
+        let mut events = Vec::new();
+        for device in self.population.list_partition_devices(self.partition) {
+            for absence in self.presence.list_absences(device) {
+                let changes = [(absence.leave_us, Action::Disconnect), (absence.return_us, Action::Connect)];
+                let changes = changes.into_iter().filter(|change| ![BEFORE_PHASE, AFTER_PHASE].contains(&change.0));
+                events.extend(changes.map(|(time_us, action)| Event { time_us: time_us as u64, device, action }));
+            }
+        }
+        events.sort_by_key(|event| event.time_us);
+        events
+    }
+
+    /// Divides the operations of each group of backlog devices into streams, at least one per group and about one per
+    /// generator. A stream has one sender, so that the relay can batch it. All advance at equal relative speed, so that
+    /// their envelopes are interleaved in the relay's store.
+    fn generate_preload(&mut self) -> anyhow::Result<()> {
+        let mut groups = Vec::new();
+        for (spec, accounts) in self.workload.backlogs.iter().zip(&self.population.backlog_accounts) {
+            for first in accounts.clone().step_by(PRELOAD_FAN_OUT as usize) {
+                groups.push((
+                    Audience::Backlog(PRELOAD_FAN_OUT.min(accounts.end - first) as u8, first),
+                    spec.operation_count,
+                ));
+            }
+        }
+        let group_count = groups.len() as u32;
+        let streams_per_group = (self.partition.count / group_count.max(1)).max(1);
+        let own_devices = self.population.list_partition_devices(self.partition);
+        let mut senders =
+            own_devices.filter(|device| self.senders.contains(device)).collect::<Vec<_>>().into_iter().cycle();
+        let mut streams = Vec::new();
+        for stream_index in self.partition.select_numbers(0..group_count * streams_per_group) {
+            let (audience, operation_count) = groups[(stream_index % group_count) as usize];
+            let own_count = (operation_count + stream_index / group_count) / streams_per_group;
+            let sender = senders.next().context("the generator has no online device that can preload a backlog")?;
+            streams.push((sender, audience, u64::from(own_count)));
+        }
+        let round_count = streams.iter().map(|stream| stream.2).max().unwrap_or(0);
         for round in 0..round_count {
-            for (spec, accounts) in workload.backlogs.iter().zip(&self.population.backlog_accounts) {
-                let count_operations = |round: u64| round * u64::from(spec.operation_count) / round_count;
-                if count_operations(round + 1) == count_operations(round) {
-                    continue;
-                }
-                for first in accounts.clone().step_by(PRELOAD_FAN_OUT as usize) {
-                    let sender = *self.online_pool.choose(&mut self.random).expect("one device is always online");
-                    self.emit_send(sender, Audience::Backlog(PRELOAD_FAN_OUT.min(accounts.end - first) as u8, first));
+            for &(sender, audience, operation_count) in &streams {
+                if (round + 1) * operation_count / round_count > round * operation_count / round_count {
+                    self.emit_send(0, sender, audience);
                 }
             }
-            self.events.drain(..).for_each(&mut *visit);
         }
+        Ok(())
     }
 
-    fn generate_traffic(&mut self, plan: &TrafficPlan, visit: &mut impl FnMut(Event)) {
-        let convert_second = |second: f64| convert_to_us(plan.warmup_s + second.min(plan.duration_s));
-        let end_us = convert_second(plan.duration_s);
-        self.schedule_churn(end_us);
-        if plan.has_events {
-            for (entry_index, spec) in self.workload.disconnects.iter().enumerate() {
-                self.timers.push(Reverse((convert_second(spec.at_s), Timer::MassDisconnect { entry_index })));
-            }
-            for (entry_index, spec) in self.workload.backlogs.iter().enumerate() {
-                self.timers.push(Reverse((convert_second(spec.return_at_s), Timer::BacklogReturn { entry_index })));
-            }
-        }
+    fn generate_traffic(&mut self, plan: &TrafficPlan) {
         let mut step_start_us = 0;
         for (index, &(_, rate)) in plan.rate.iter().enumerate() {
-            let step_end_us = plan.rate.get(index + 1).map_or(end_us, |next| convert_second(next.0));
+            let step_end_us = plan.convert_second(plan.rate.get(index + 1).map_or(plan.duration_s, |next| next.0));
             let mut arrival_us = step_start_us as f64 + self.sample_interval_us(rate);
             while arrival_us < step_end_us as f64 {
-                self.advance_time(arrival_us as u64, end_us);
-                self.generate_operation();
-                self.events.drain(..).for_each(&mut *visit);
+                self.advance_time(arrival_us as u64);
+                self.generate_operation(arrival_us as u64);
                 arrival_us += self.sample_interval_us(rate);
             }
             step_start_us = step_end_us;
         }
-        self.advance_time(end_us, end_us);
     }
 
-    fn generate_upload(&mut self) {
-        for (device, audiences) in std::mem::take(&mut self.offline_operations) {
-            audiences.into_iter().for_each(|audience| self.emit_send(device, audience));
-        }
-        for account in self.population.backlog_accounts.iter().cloned().flatten() {
-            self.emit_disconnect(self.population.list_devices(account).start);
-        }
-    }
-
-    /// Draws the interval of a Poisson process. It is infinite at rate 0.
+    /// Draws the interval of the generator's part of a Poisson process. It is infinite at rate 0.
     fn sample_interval_us(&mut self, rate: f64) -> f64 {
-        self.random.sample::<f64, _>(Exp1) * 1e6 / rate.abs()
+        self.random.sample::<f64, _>(Exp1) * 1e6 / (rate * self.sources.rate_share()).abs()
     }
 
-    fn schedule_churn(&mut self, end_us: u64) {
-        let time_us = self.time_us as f64 + self.sample_interval_us(self.workload.churn.reconnects_per_s);
-        if time_us < end_us as f64 {
-            self.timers.push(Reverse((time_us.round() as u64, Timer::Churn)));
-        }
-    }
-
-    /// Fires the timers through `time_us`. No timer is later than `end_us`, the end of the phase.
-    fn advance_time(&mut self, time_us: u64, end_us: u64) {
-        while let Some(&Reverse((timer_us, timer))) = self.timers.peek().filter(|entry| entry.0.0 <= time_us) {
-            self.timers.pop();
-            self.time_us = timer_us;
-            self.fire_timer(timer, end_us);
-        }
-        self.time_us = time_us;
-    }
-
-    fn fire_timer(&mut self, timer: Timer, end_us: u64) {
-        match timer {
-            Timer::Churn => {
-                if let Some(leaving) = remove_random_device(&mut self.online_pool, &mut self.random) {
-                    let returning = remove_random_device(&mut self.offline_pool, &mut self.random);
-                    self.offline_pool.extend(returning.map(|_| leaving));
-                    self.emit_disconnect(leaving);
-                    self.emit_return(returning.unwrap_or(leaving));
-                }
-                self.schedule_churn(end_us);
+    /// Emits the connects and disconnects through `time_us`.
+    fn advance_time(&mut self, time_us: u64) {
+        while let Some(event) = self.presence_events.pop_front_if(|event| event.time_us <= time_us) {
+            self.events.push(event);
+            if event.action == Action::Disconnect {
+                self.senders.remove(&event.device);
+                continue;
             }
-            Timer::MassDisconnect { entry_index } => {
-                let spec = &self.workload.disconnects[entry_index];
-                for _ in 0..(self.online_pool.len() as f64 * spec.device_fraction).round() as usize {
-                    let Some(device) = remove_random_device(&mut self.online_pool, &mut self.random) else { break };
-                    let absence_us =
-                        convert_to_us(spec.duration_s + spec.return_window_s * self.random.random::<f64>());
-                    self.timers.push(Reverse(((self.time_us + absence_us).min(end_us), Timer::Return { device })));
-                    self.emit_disconnect(device);
-                }
-            }
-            Timer::Return { device } => self.emit_return(device),
-            Timer::BacklogReturn { entry_index } => {
-                for account in self.population.backlog_accounts[entry_index].clone() {
-                    self.emit_event(
-                        self.population.list_devices(account).start,
-                        Action::Connect(self.next_operation_id),
-                    );
-                }
+            self.senders.insert(event.device);
+            for audience in self.offline_operations.remove(&event.device).unwrap_or_default() {
+                self.emit_send(event.time_us, event.device, audience);
             }
         }
     }
 
-    /// The kind and the size class are drawn once, and the sender until there is one, so the rate and the mix hold.
-    fn generate_operation(&mut self) {
-        if self.generate_hot_operation() {
-            return;
-        }
+    fn generate_operation(&mut self, time_us: u64) {
+        let draw = self.sources.draw_operation(&mut self.random, |device| self.senders.contains(&device));
+        let Some(Draw { sender, audience, is_revision }) = draw else { return };
+        self.emit_send(time_us, sender, audience);
         let population = self.population;
-        let kind = self.workload.traffic.mix.0.sample_value(&mut self.random);
-        let class_index = self.workload.conversations.member_count.sample_index(&mut self.random);
-        let class = &population.size_classes[class_index];
-        for _ in 0..MAX_DRAW_COUNT {
-            let rank = class.sample_rank(&mut self.random);
-            let Some(sender) = self.sample_member_device(class.list_members(rank)) else { continue };
-            let own_devices = population.list_devices(population.find_account(sender));
-            let audience = match kind {
-                OperationKind::ReadMarker => Audience::OwnAccount,
-                _ => Audience::Conversation(class_index as u8, rank),
-            };
-            if own_devices.len() == 1 && (kind == OperationKind::ReadMarker || class.list_members(rank).len() == 1) {
-                continue;
-            }
-            self.emit_send(sender, audience);
-            if matches!(kind, OperationKind::Edit | OperationKind::Delete)
-                && self.random.random_bool(self.workload.traffic.offline_author_fraction)
-                && let Some(author) = self.sample_offline_device(own_devices)
-            {
-                self.offline_operations.entry(author).or_default().push(audience);
-            }
-            return;
+        let is_offline = |device: &u32| !self.senders.contains(device) && !population.slow_readers.contains_key(device);
+        if is_revision
+            && self.random.random_bool(self.workload.traffic.offline_author_fraction)
+            && let Some(author) =
+                population.list_devices(population.find_account(sender)).filter(is_offline).choose(&mut self.random)
+        {
+            self.offline_operations.entry(author).or_default().push(audience);
         }
     }
 
-    /// Returns whether the next operation belongs to a hot account.
-    fn generate_hot_operation(&mut self) -> bool {
-        let mut quantile: f64 = self.random.random();
-        for (spec, accounts) in self.workload.hot_accounts.iter().zip(&self.population.hot_accounts) {
-            if quantile >= spec.inbound_share + spec.outbound_share {
-                quantile -= spec.inbound_share + spec.outbound_share;
-                continue;
-            }
-            let hot_account = self.random.random_range(accounts.clone());
-            if quantile >= spec.inbound_share {
-                let sender = self.random.random_range(self.population.list_devices(hot_account));
-                let recipient = self.random.random_range(self.population.ordinary_accounts.clone());
-                self.emit_send(sender, Audience::HotPair(recipient));
-            } else if let Some(&sender) = self.online_pool.choose(&mut self.random) {
-                self.emit_send(sender, Audience::HotPair(hot_account));
-            }
-            return true;
-        }
-        false
-    }
-
-    /// Draws a member that has an online device, and then one of those devices.
-    fn sample_member_device(&mut self, members: &[AccountNumber]) -> Option<DeviceNumber> {
-        (0..MAX_DRAW_COUNT.min(8 * members.len())).find_map(|_| {
-            let devices = self.population.list_devices(*members.choose(&mut self.random)?);
-            devices.filter(|&device| self.can_send[device as usize]).choose(&mut self.random)
-        })
-    }
-
-    fn sample_offline_device(&mut self, devices: Range<DeviceNumber>) -> Option<DeviceNumber> {
-        let is_slow_reader = |device| self.population.slow_readers.iter().any(|reader| reader.0 == device);
-        devices.filter(|&device| !self.can_send[device as usize] && !is_slow_reader(device)).choose(&mut self.random)
-    }
-
-    fn emit_disconnect(&mut self, device: DeviceNumber) {
-        self.can_send[device as usize] = false;
-        self.emit_event(device, Action::Disconnect);
-    }
-
-    fn emit_return(&mut self, device: DeviceNumber) {
-        self.can_send[device as usize] = true;
-        self.online_pool.push(device);
-        self.emit_event(device, Action::Connect(self.next_operation_id));
-        for audience in self.offline_operations.remove(&device).unwrap_or_default() {
-            self.emit_send(device, audience);
-        }
-    }
-
-    fn emit_send(&mut self, sender: DeviceNumber, audience: Audience) {
+    fn emit_send(&mut self, time_us: u64, device: DeviceNumber, audience: Audience) {
         let body_bytes = self.workload.traffic.body_bytes.sample_value(&mut self.random);
-        self.emit_event(sender, Action::Send(Operation { id: self.next_operation_id, audience, body_bytes }));
-        self.next_operation_id += 1;
+        let action = Action::Send(Operation { id: self.next_operation_id, audience, body_bytes });
+        self.events.push(Event { time_us, device, action });
+        self.next_operation_id = self.next_operation_id.saturating_add(self.partition.count);
     }
-
-    fn emit_event(&mut self, device: DeviceNumber, action: Action) {
-        self.events.push(Event { time_us: self.time_us, device, action });
-    }
-}
-
-fn remove_random_device(pool: &mut Vec<DeviceNumber>, random: &mut Xoshiro256PlusPlus) -> Option<DeviceNumber> {
-    (!pool.is_empty()).then(|| pool.swap_remove(random.random_range(..pool.len())))
 }
 
 #[cfg(test)]

@@ -1,93 +1,157 @@
-//! A generator process: one thread that runs the simulated devices of a slice of the accounts.
+//! A generator: one thread that runs the simulated devices of a partition of the accounts.
 
 mod check;
 mod device;
 mod event_loop;
+mod journal;
+mod ledger;
 mod link;
 mod phase;
 mod session_events;
+mod storage;
 mod tasks;
 
-use std::sync::mpsc;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 
 use self::event_loop::Worker;
-use crate::control::{Command, Reply, WorkerSetup, write_message};
+use self::ledger::Stage;
+use crate::clock::{Clock, ClockEstimate};
+use crate::control::{Command, Reply, WorkerSetup, encode_frame, read_message};
 use crate::population::Population;
-use crate::schedule::Schedule;
+use crate::raise_file_limit;
+use crate::usage::MonitorOptions;
 use crate::workload::Workload;
 
-/// Runs a worker that takes commands on standard input and replies on standard output. The process exits when its
-/// standard input closes, so that it never outlives its coordinator.
-pub fn run_worker() -> anyhow::Result<()> {
-    serve_coordinator()
-        .or_else(|error| Ok(write_message(&mut std::io::stdout(), &Reply::Failed(format!("{error:#}")))?))
+/// A remote worker ends if its coordinator is silent for this long.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(300);
+/// How often a worker that does not serve its devices checks whether its run has ended.
+const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Where a worker runs.
+pub enum Environment {
+    /// In a child process of the coordinator. It keeps its records in memory.
+    Local(Clock),
+    /// On a machine that may fail, and whose CPU it may share with the relay.
+    Remote { contact: Arc<Mutex<Contact>>, journal_path: PathBuf, monitor: MonitorOptions },
 }
 
-fn serve_coordinator() -> anyhow::Result<()> {
-    let max_file_count = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: max_file_count, maximum: max_file_count })?;
-    let mut line = String::new();
-    std::io::stdin().read_line(&mut line)?;
-    let setup: WorkerSetup = serde_json::from_str(&line).context("cannot parse the worker's setup")?;
-    let commands = spawn_command_reader();
-    let workload: Workload = setup.workload_text.parse()?;
-    let population = Population::new(&workload)?;
-    let mut worker = Worker::new(&setup, &workload, &population)?;
-    let mut schedule = Schedule::new(&workload, &population);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    // The worker polls all sockets from one task, which must not be limited to one task's share of operations.
-    runtime.block_on(tokio::task::unconstrained(async {
-        loop {
-            match commands.try_recv() {
-                Ok(command) => write_message(
-                    &mut std::io::stdout(),
-                    &execute_command(&mut worker, &mut schedule, command?).await?,
-                )?,
-                Err(_) => worker.run_tick().await?,
+/// What the last request of the coordinator has told a remote worker.
+#[derive(Clone, Copy)]
+pub struct Contact {
+    pub clock: ClockEstimate,
+    pub answered_at: Instant,
+    pub is_cancelled: bool,
+}
+
+impl Environment {
+    fn is_remote(&self) -> bool {
+        matches!(self, Self::Remote { .. })
+    }
+
+    /// Returns the run's clock and the bound of its error. Fails if the run has ended.
+    fn read_clock(&self) -> anyhow::Result<(Clock, Duration)> {
+        match self {
+            Self::Local(clock) => Ok((*clock, Duration::ZERO)),
+            Self::Remote { contact, .. } => {
+                let (contact, now) = (*contact.lock(), Instant::now());
+                ensure!(!contact.is_cancelled, "the coordinator has ended it");
+                ensure!(
+                    now < contact.answered_at + CONTACT_TIMEOUT,
+                    "the coordinator was silent for {CONTACT_TIMEOUT:?}"
+                );
+                Ok(contact.clock.build_clock(now))
             }
         }
-    }))
+    }
 }
 
-fn spawn_command_reader() -> mpsc::Receiver<serde_json::Result<Command>> {
-    let (sender, receiver) = mpsc::sync_channel(1);
+/// Runs a worker that takes its setup and its commands on standard input, and replies on standard output. The process
+/// exits when its standard input closes, so that it never outlives its coordinator.
+pub fn run_worker() -> anyhow::Result<()> {
+    let (setup, clock_origin): (WorkerSetup, SystemTime) =
+        read_message(&mut std::io::stdin()).context("cannot read the worker's setup")?;
+    let (sender, commands) = mpsc::sync_channel(1);
     std::thread::spawn(move || {
-        for line in std::io::stdin().lines().map_while(Result::ok) {
-            if sender.send(serde_json::from_str(&line)).is_err() {
+        while let Ok(command) = read_message(&mut std::io::stdin()) {
+            if sender.send(command).is_err() {
                 return;
             }
         }
         std::process::exit(0);
     });
-    receiver
+    serve_commands(&setup, Environment::Local(Clock::new(clock_origin)), &commands, |reply| {
+        let mut output = std::io::stdout();
+        Ok(output.write_all(&encode_frame(reply)).and_then(|()| output.flush())?)
+    });
+    Ok(())
 }
 
-async fn execute_command(
-    worker: &mut Worker<'_>,
-    schedule: &mut Schedule<'_>,
-    command: Command,
-) -> anyhow::Result<Reply> {
+/// Executes `commands` until one fails or the run ends, and then sends [`Reply::Failed`].
+pub fn serve_commands(
+    setup: &WorkerSetup,
+    environment: Environment,
+    commands: &Receiver<Command>,
+    mut send_reply: impl FnMut(&Reply) -> anyhow::Result<()>,
+) {
+    let serve = || -> anyhow::Result<std::convert::Infallible> {
+        raise_file_limit()?;
+        let workload = Workload::parse_scaled(&setup.workload_text, setup.scale)?;
+        let mut population = Population::new(&workload);
+        population.slow_readers.clone_from(&setup.slow_readers);
+        let mut worker = Worker::new(setup, environment, &workload, &population)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        // The worker polls all sockets from one task, which must not be limited to one task's share of operations.
+        runtime.block_on(tokio::task::unconstrained(async {
+            let mut serves_devices = false;
+            loop {
+                let timeout = if serves_devices { Duration::ZERO } else { COMMAND_POLL_INTERVAL };
+                match commands.recv_timeout(timeout) {
+                    Ok(command) => {
+                        // An envelope must not arrive before the start time of its phase is known, nor after the digests.
+                        serves_devices = matches!(command, Command::Connect | Command::Execute { .. } | Command::Drain);
+                        let reply = execute_command(&mut worker, command).await?;
+                        worker.sync_journal()?;
+                        send_reply(&reply)?;
+                    }
+                    Err(_) if serves_devices => worker.run_tick().await?,
+                    Err(_) => worker.update_clock()?,
+                }
+            }
+        }))
+    };
+    let Err(error) = { serve }();
+    // Without a coordinator, nobody needs the cause.
+    let _ = send_reply(&Reply::Failed(format!("{error:#}")));
+}
+
+async fn execute_command(worker: &mut Worker<'_>, command: Command) -> anyhow::Result<Reply> {
+    ensure!(
+        worker.ledger.stage > Stage::New || matches!(command, Command::CreateAccounts),
+        "it has restarted without its records; its directory must survive a failure of the machine"
+    );
+    worker.update_clock()?;
     Ok(match command {
-        Command::CreateAccounts => Reply::AccountIds(worker.create_accounts().await?),
-        Command::Connect(account_ids) => {
-            worker.connect_online_devices(account_ids).await?;
-            Reply::Done
+        Command::CreateAccounts => worker.create_accounts().await.map(|()| Reply::Done)?,
+        Command::Connect => worker.connect_online_devices().await.map(|()| Reply::Done)?,
+        Command::Prepare { phase_index, phase } => Reply::AwaitedCounts(worker.prepare_phase(phase_index, phase)?),
+        Command::Execute { start_us, awaited_envelope_count } => {
+            Reply::Measurements(Box::new(worker.execute_phase(start_us, awaited_envelope_count).await?))
         }
-        Command::Prepare(phase) => {
-            worker.prepare_phase(schedule, phase);
-            Reply::Done
+        Command::Drain => worker.drain_mailboxes().await.map(|()| Reply::Done)?,
+        Command::Summarize => Reply::Digests(worker.build_check().compute_digests()),
+        Command::ListOperations(destinations) => {
+            Reply::SentOperations(worker.build_check().list_operations(&destinations))
         }
-        Command::Execute { start_us } => Reply::Measurements(Box::new(worker.execute_phase(start_us).await?)),
-        Command::Drain => {
-            worker.drain_mailboxes().await?;
-            Reply::UnacknowledgedOperations(worker.list_unacknowledged_operations())
-        }
-        Command::Check(unacknowledged) => Reply::CheckResult {
-            report: worker.check_records(&unacknowledged),
-            resync_required_count: worker.resync_required_count,
+        Command::Check(sources) => Reply::CheckResult {
+            report: worker.build_check().check_mailboxes(sources),
+            resync_required_count: worker.ledger.resync_required_count,
         },
     })
 }

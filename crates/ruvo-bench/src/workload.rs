@@ -65,6 +65,16 @@ pub(crate) struct Workload {
     pub slow_readers: Vec<SlowReaderSpec>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<FaultSpec>,
+    pub ramp: Option<RampSpec>,
+}
+
+/// Runs at ascending rates, which precede the workload's own traffic and end with the first that misses the limit.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RampSpec {
+    pub rates: Vec<f64>,
+    pub duration_s: f64,
+    pub max_delivery_p99_ms: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -247,7 +257,22 @@ impl std::str::FromStr for Workload {
     type Err = WorkloadError;
 
     fn from_str(text: &str) -> Result<Self, WorkloadError> {
-        let workload: Self = toml::from_str(text)?;
+        Self::parse_scaled(text, 1)
+    }
+}
+
+impl Workload {
+    /// Parses `text`, and multiplies its accounts, rates and backlog devices by `scale`.
+    pub fn parse_scaled(text: &str, scale: u32) -> Result<Self, WorkloadError> {
+        let mut workload: Self = toml::from_str(text)?;
+        let counts = workload.backlogs.iter_mut().map(|spec| &mut spec.device_count);
+        for count in counts.chain([&mut workload.population.account_count]) {
+            *count = count.saturating_mul(scale);
+        }
+        let ramp_rates = workload.ramp.iter_mut().flat_map(|ramp| &mut ramp.rates);
+        let rates = workload.traffic.rate.iter_mut().map(|step| &mut step.1).chain(ramp_rates);
+        rates.chain([&mut workload.churn.reconnects_per_s]).for_each(|rate| *rate *= f64::from(scale));
+
         check_range("duration_s", workload.duration_s, 1.0..=MAX_SECONDS)?;
         check_range("warmup_s", workload.warmup_s, 0.0..=MAX_SECONDS)?;
         check_range("retention_s", workload.retention_s.unwrap_or(DEFAULT_RETENTION_S), 1.0..=MAX_RETENTION_S)?;
@@ -256,9 +281,7 @@ impl std::str::FromStr for Workload {
         workload.validate_events()?;
         Ok(workload)
     }
-}
 
-impl Workload {
     pub fn retention(&self) -> Duration {
         Duration::from_secs_f64(self.retention_s.unwrap_or(DEFAULT_RETENTION_S))
     }
@@ -335,6 +358,12 @@ impl Workload {
         for &(from_second, rate) in &traffic.rate {
             check_range("from_second of traffic.rate", from_second, 0.0..=MAX_SECONDS)?;
             check_range("operations_per_s of traffic.rate", rate, 0.0..=max_rate)?;
+        }
+        if let Some(ramp) = &self.ramp {
+            check_range("ramp.duration_s", ramp.duration_s, 1.0..=MAX_SECONDS)?;
+            check_range("ramp.max_delivery_p99_ms", ramp.max_delivery_p99_ms, 0.0..=MAX_SECONDS * 1e3)?;
+            let max_rate = MAX_RATE.min(MAX_OPERATION_COUNT / ramp.duration_s);
+            ramp.rates.iter().try_for_each(|&rate| check_range("a value of ramp.rates", rate, 0.0..=max_rate))?;
         }
         check_values("traffic.body_bytes", &traffic.body_bytes, MIN_BODY_BYTES as u32..=MAX_BODY_BYTES as u32)?;
         check_values("traffic.header_bytes", &traffic.header_bytes, 0..=MAX_HEADER_BYTES as u32)?;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use ruvo_protocol::AccountId;
 use serde::{Deserialize, Serialize};
 
@@ -42,14 +43,11 @@ pub enum Obligation {
 }
 
 /// Checks the recipients of one partition.
-pub struct Checker {
+pub struct Checker<F> {
     retention_ms: u64,
-    /// By device number.
-    account_ids: Vec<AccountId>,
-    /// By operation ID.
-    operations: Vec<Operation>,
-    /// By device number.
-    addressed: Vec<Vec<Addressed>>,
+    find_account_id: F,
+    operations: HashMap<OperationId, Operation>,
+    addressed: HashMap<DeviceNumber, Vec<Addressed>>,
     repeatable_ids: BTreeSet<OperationId>,
     report: Report,
 }
@@ -79,15 +77,14 @@ struct Missing {
     eligible_gaps: Vec<usize>,
 }
 
-impl Checker {
-    /// `account_ids` has the account of every sender and recipient, by device number. No envelope may expire at an age
-    /// below `retention`.
-    pub fn new(retention: Duration, account_ids: Vec<AccountId>) -> Self {
+impl<F: Fn(DeviceNumber) -> AccountId> Checker<F> {
+    /// `find_account_id` returns the account of a sender. No envelope may expire at an age below `retention`.
+    pub fn new(retention: Duration, find_account_id: F) -> Self {
         Self {
             retention_ms: retention.as_millis() as u64,
-            addressed: vec![Vec::new(); account_ids.len()],
-            account_ids,
-            operations: Vec::new(),
+            find_account_id,
+            operations: HashMap::default(),
+            addressed: HashMap::default(),
             repeatable_ids: BTreeSet::new(),
             report: Report::default(),
         }
@@ -102,15 +99,11 @@ impl Checker {
         recipients: impl IntoIterator<Item = (DeviceNumber, Obligation)>,
     ) {
         assert!(operation_id < 1 << 31, "operation_id {operation_id} is not below 2^31");
-        let index = operation_id as usize;
-        if self.operations.len() <= index {
-            self.operations.resize(index + 1, Operation { sender: 0, sent_ms: 0, outcome: Outcome::Refused });
-        }
-        self.operations[index] = operation;
+        self.operations.insert(operation_id, operation);
         if operation.outcome != Outcome::Refused {
             for (device, obligation) in recipients {
                 let optional_bit = u32::from(obligation == Obligation::Optional);
-                self.addressed[device as usize].push(Addressed(operation_id << 1 | optional_bit));
+                self.addressed.entry(device).or_default().push(Addressed(operation_id << 1 | optional_bit));
             }
         }
     }
@@ -123,7 +116,7 @@ impl Checker {
 
     /// Checks the record of `device`, after all operations are added. Each copy of a cloned device has its own record.
     pub fn check_mailbox(&mut self, device: DeviceNumber, record: &MailboxRecord) {
-        self.addressed[device as usize].sort_unstable();
+        self.addressed.entry(device).or_default().sort_unstable();
         self.report.envelope_count += record.operation_ids.len() as u64;
         for (expected, actual) in &record.sequence_errors {
             let kind = if actual < expected { ViolationKind::Duplicated } else { ViolationKind::SilentGap };
@@ -143,7 +136,7 @@ impl Checker {
 
     /// Checks each envelope. Returns, for each operation addressed to `device`, the index of its first envelope.
     fn check_envelopes(&mut self, device: DeviceNumber, record: &MailboxRecord) -> Vec<Option<usize>> {
-        let addressed = &self.addressed[device as usize];
+        let addressed = &self.addressed[&device];
         let mut receipt_indexes = vec![None; addressed.len()];
         let mut last_ids: BTreeMap<DeviceNumber, OperationId> = BTreeMap::new();
         // After an epoch change, retained envelopes may arrive again.
@@ -156,13 +149,13 @@ impl Checker {
                 is_received.fill(false);
             }
             let Ok(index) = addressed.binary_search_by_key(&id, |entry| entry.operation_id()) else {
-                self.report.add_violation(ViolationKind::Corrupted, || match self.operations.get(id as usize) {
+                self.report.add_violation(ViolationKind::Corrupted, || match self.operations.get(&id) {
                     Some(operation) => format!("device {device} got operation {id}, not meant for it: {operation:?}"),
                     None => format!("envelope {envelope_index} of device {device} is not what any device sent"),
                 });
                 continue;
             };
-            let Operation { sender, outcome, .. } = self.operations[id as usize];
+            let Operation { sender, outcome, .. } = self.operations[&id];
             receipt_indexes[index].get_or_insert(envelope_index);
             if outcome == Outcome::Unknown {
                 self.report.received_unknown_ids.insert(id);
@@ -190,8 +183,8 @@ impl Checker {
         record: &MailboxRecord,
         receipt_indexes: &[Option<usize>],
     ) -> Vec<Missing> {
-        let entries = || self.addressed[device as usize].iter().zip(receipt_indexes);
-        let get_key = |id: OperationId| (self.operations[id as usize].sender, id);
+        let entries = || self.addressed[&device].iter().zip(receipt_indexes);
+        let get_key = |id: OperationId| (self.operations[&id].sender, id);
         let receipts: Receipts = entries()
             .filter_map(|(entry, &index)| Some((get_key(entry.operation_id()), index?)))
             .filter(|((_, id), _)| !self.repeatable_ids.contains(id))
@@ -200,7 +193,7 @@ impl Checker {
 
         let describe = |entry: &Addressed| {
             let operation_id = entry.operation_id();
-            let operation = self.operations[operation_id as usize];
+            let operation = self.operations[&operation_id];
             let (sender, key) = (operation.sender, get_key(operation_id));
             let previous_index = receipts.range((sender, 0)..key).next_back().map(|(_, &index)| index);
             let next_index = receipts.range(key..=(sender, OperationId::MAX)).next().map(|(_, &index)| index);
@@ -221,20 +214,20 @@ impl Checker {
 
     fn may_cover(&self, gap: &Gap, operation: &Operation) -> bool {
         let min_age_ms = if gap.cause == GapCause::Expired { self.retention_ms } else { 0 };
-        let account_id = &self.account_ids[operation.sender as usize];
+        let has_sender = |ids: &Vec<AccountId>| ids.binary_search(&(self.find_account_id)(operation.sender)).is_ok();
         gap.missing_count > 0
             && u64::from(operation.sent_ms) + min_age_ms <= u64::from(gap.received_ms)
-            && gap.sender_account_ids.as_ref().is_none_or(|ids| ids.binary_search(account_id).is_ok())
+            && gap.sender_account_ids.as_ref().is_none_or(has_sender)
     }
 
     fn check_missing_operations(&mut self, device: DeviceNumber, record: &MailboxRecord, missing: Vec<Missing>) {
-        let get_outcome = |missing: &Missing| self.operations[missing.operation_id as usize].outcome;
+        let get_outcome = |missing: &Missing| self.operations[&missing.operation_id].outcome;
         let (mandatory, others): (Vec<_>, Vec<_>) =
             missing.into_iter().partition(|missing| missing.is_due && get_outcome(missing) == Outcome::Acknowledged);
         let mut assignment = GapAssignment::new(record.gaps.iter().map(|gap| gap.missing_count).collect());
         for Missing { operation_id, eligible_gaps, .. } in mandatory {
             if !assignment.assign_operation(&eligible_gaps) {
-                let operation = self.operations[operation_id as usize];
+                let operation = self.operations[&operation_id];
                 self.report.add_violation(ViolationKind::Lost, || {
                     format!("device {device} lacks operation {operation_id}: {operation:?}")
                 });
@@ -249,9 +242,8 @@ impl Checker {
 
         let mut has_changed_epoch = false;
         let may_have_repeats = |gap| {
-            let ids = self.addressed[device as usize].iter().map(|entry| entry.operation_id());
-            ids.filter(|id| self.repeatable_ids.contains(id))
-                .any(|id| self.may_cover(gap, &self.operations[id as usize]))
+            let ids = self.addressed[&device].iter().map(|entry| entry.operation_id());
+            ids.filter(|id| self.repeatable_ids.contains(id)).any(|id| self.may_cover(gap, &self.operations[&id]))
         };
         let mut unjustified_gaps = Vec::new();
         for (gap, &free_count) in record.gaps.iter().zip(assignment.free_counts()) {

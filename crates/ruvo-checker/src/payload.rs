@@ -5,6 +5,7 @@
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use crate::{DeviceNumber, OperationId};
 
@@ -12,7 +13,7 @@ use crate::{DeviceNumber, OperationId};
 pub const MIN_BODY_BYTES: usize = 16;
 
 /// What a body says about its operation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// The operation.
     pub operation_id: OperationId,

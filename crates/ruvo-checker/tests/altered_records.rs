@@ -58,8 +58,7 @@ fn build_record(steps: &[Step]) -> MailboxRecord {
 
 /// Device 0 sends the even operations and device 1 the odd ones, 100 ms apart. Operations 0 to 5 are acknowledged.
 fn check_partition(device: u32, record: &MailboxRecord) -> Report {
-    let account_ids = (0..4).map(|number| AccountId([number; 16])).collect();
-    let mut checker = Checker::new(Duration::from_millis(RETENTION_MS.into()), account_ids);
+    let mut checker = Checker::new(Duration::from_millis(RETENTION_MS.into()), |sender| AccountId([sender as u8; 16]));
     for id in (0..=REFUSED_ID).rev() {
         let outcome = match id {
             UNKNOWN_ID => Outcome::Unknown,

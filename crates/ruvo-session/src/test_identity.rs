@@ -30,12 +30,15 @@ impl TestAccount {
     /// Creates an account with one device and a recovery key. Equal seeds give equal accounts.
     pub fn new(seed: u128) -> Self {
         let key = derive_key(seed, FIRST_DEVICE_INDEX);
-        let recovery_key = derive_key(seed, RECOVERY_KEY_INDEX).verifying_key().to_bytes();
-        let first_entry = DeviceListChange::create_account(build_device_keys(&key), Some(&recovery_key))
-            .sign(|text| key.sign(text).to_bytes());
+        let first_entry = build_first_change(seed, &key).sign(|text| key.sign(text).to_bytes());
         let device_list = DeviceList::from_verified_entries(first_entry.derive_account_id(), [&first_entry])
             .expect("create_account builds a valid first entry");
         Self { seed, first_entry, device_list }
+    }
+
+    /// Returns the ID of the account with `seed`. The ID does not depend on a signature, so this computes none.
+    pub fn derive_account_id(seed: u128) -> AccountId {
+        build_first_change(seed, &derive_key(seed, FIRST_DEVICE_INDEX)).sign(|_| [0; 64]).derive_account_id()
     }
 
     /// The account's ID.
@@ -108,6 +111,11 @@ fn derive_key(seed: u128, device_index: DeviceIndex) -> SigningKey {
     secret[..16].copy_from_slice(&seed.to_le_bytes());
     secret[16..20].copy_from_slice(&device_index.0.to_le_bytes());
     SigningKey::from_bytes(&secret)
+}
+
+fn build_first_change(seed: u128, first_key: &SigningKey) -> DeviceListChange {
+    let recovery_key = derive_key(seed, RECOVERY_KEY_INDEX).verifying_key().to_bytes();
+    DeviceListChange::create_account(build_device_keys(first_key), Some(&recovery_key))
 }
 
 fn build_device_keys(key: &SigningKey) -> DeviceKeys {

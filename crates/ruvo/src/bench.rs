@@ -1,11 +1,15 @@
-//! `ruvo bench`.
+//! `ruvo bench` and `ruvo bench-generator`.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::{Args, value_parser};
-use ruvo_bench::{BenchOptions, CpuList, RelayTarget, WorkloadError, run_benchmark};
+use ruvo_bench::{
+    BenchOptions, ControlKey, CpuList, GeneratorOptions, GeneratorServer, MonitorOptions, RelayTarget,
+    RemoteGenerators, WorkloadError, run_benchmark,
+};
 use ruvo_relay::read_toml_file;
 
 use crate::output::{Failure, Output};
@@ -18,6 +22,9 @@ pub struct BenchArguments {
     /// Write the JSON report to this file.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Multiply the workload's accounts, rates and backlog devices by this.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    scale: u32,
     /// Replace the workload's rate, in operations per second.
     #[arg(long, value_name = "N")]
     rate: Option<f64>,
@@ -42,6 +49,15 @@ pub struct BenchArguments {
     /// Use the existing cluster that this client.toml describes.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "relay_cpus", "cluster_spec"])]
     relay: Option<PathBuf>,
+    /// The cluster.toml of the existing cluster, which saves redirects and gives stalls per shard.
+    #[arg(long, value_name = "FILE", requires = "relay")]
+    cluster_map: Option<PathBuf>,
+    /// Use the `ruvo bench-generator` processes that this file lists, one host:port per line.
+    #[arg(long, value_name = "FILE", requires_all = ["relay", "key"], conflicts_with_all = ["generators", "generator_cpus"])]
+    generator_addresses: Option<PathBuf>,
+    /// The secret that those generators have.
+    #[arg(long, value_name = "FILE", requires = "generator_addresses")]
+    key: Option<PathBuf>,
     /// Create the run's temporary directory here [default: the system's temporary directory].
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
@@ -50,9 +66,52 @@ pub struct BenchArguments {
     keep_data: bool,
 }
 
+#[derive(Args)]
+pub struct GeneratorArguments {
+    /// The address of the control port, such as 0.0.0.0:7500.
+    #[arg(long, value_name = "ADDRESS")]
+    listen: SocketAddr,
+    /// A file with a random secret of at least 32 bytes, which the coordinator must have too.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Keep the records of the current run here, and resume from them after a restart.
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// Measure the relay node whose process ID is in this file. May be repeated.
+    #[arg(long, value_name = "FILE")]
+    relay_pid_file: Vec<PathBuf>,
+    /// Measure this machine's CPUs and memory, and the packets on this interface. Use it on one generator per machine.
+    #[arg(long, value_name = "NAME")]
+    interface: Option<String>,
+}
+
+pub fn run_generator(arguments: GeneratorArguments, output: Output) -> Result<(), Failure> {
+    let server = GeneratorServer::bind(GeneratorOptions {
+        listen_address: arguments.listen,
+        key: ControlKey::read(&arguments.key)?,
+        directory: arguments.dir,
+        monitor: MonitorOptions { relay_pid_paths: arguments.relay_pid_file, interface: arguments.interface },
+    })?;
+    let address = server.local_address()?;
+    output.print_result(&serde_json::json!({"address": address}), || format!("listening on {address}"))?;
+    server.serve()
+}
+
+fn read_generators(list_path: &Path, key_path: &Path) -> anyhow::Result<RemoteGenerators> {
+    let list = fs::read_to_string(list_path).with_context(|| format!("cannot read {}", list_path.display()))?;
+    RemoteGenerators::new(&list, ControlKey::read(key_path)?)
+        .with_context(|| format!("invalid {}", list_path.display()))
+}
+
 pub fn run_command(arguments: BenchArguments, output: Output) -> Result<(), Failure> {
     let relay = match &arguments.relay {
-        Some(path) => RelayTarget::Existing(read_toml_file(path)?),
+        Some(path) => RelayTarget::Existing {
+            client_config: read_toml_file(path)?,
+            cluster_map: arguments.cluster_map.as_deref().map(read_toml_file).transpose()?,
+            generators: (arguments.generator_addresses.zip(arguments.key))
+                .map(|(list_path, key_path)| read_generators(&list_path, &key_path))
+                .transpose()?,
+        },
         None => RelayTarget::Local {
             node_count: arguments.nodes.into(),
             cpus: arguments.relay_cpus,
@@ -62,6 +121,7 @@ pub fn run_command(arguments: BenchArguments, output: Output) -> Result<(), Fail
     let options = BenchOptions {
         workload_text: fs::read_to_string(&arguments.workload)
             .with_context(|| format!("cannot read {}", arguments.workload.display()))?,
+        scale: arguments.scale,
         rate: arguments.rate,
         find_capacity: arguments.find_capacity,
         relay,

@@ -4,8 +4,8 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
-use std::sync::Mutex;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{LockResult, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ruvo_cluster::{ClusterOptions, LocalCluster};
@@ -24,6 +24,10 @@ const SMALL_WORKLOAD: &str = "
 
 /// Serializes the runs on a small machine, since each one is sized for 2 cores.
 static RUN_LOCK: Mutex<()> = Mutex::new(());
+
+fn lock_small_machine() -> Option<LockResult<MutexGuard<'static, ()>>> {
+    (std::thread::available_parallelism().unwrap().get() < 8).then(|| RUN_LOCK.lock())
+}
 
 /// The files of one run.
 struct BenchRun {
@@ -50,8 +54,7 @@ impl BenchRun {
     }
 
     fn run_command(&self, arguments: &[&str]) -> Output {
-        let is_small_machine = std::thread::available_parallelism().unwrap().get() < 8;
-        let _guard = is_small_machine.then(|| RUN_LOCK.lock());
+        let _guard = lock_small_machine();
         self.build_command(arguments).output().unwrap()
     }
 
@@ -80,7 +83,10 @@ fn run_without_violations(workload_text: &str, arguments: &[&str]) -> Value {
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{stdout}{stderr}");
     run.assert_clean();
-    let report = run.read_report();
+    assert_no_violations(run.read_report())
+}
+
+fn assert_no_violations(report: Value) -> Value {
     let violations = report["violations"].as_object().unwrap();
     assert!(violations.len() == 8 && violations.values().all(|count| count == 0), "{violations:?}");
     assert_eq!(report["undelivered_count"], 0);
@@ -89,6 +95,13 @@ fn run_without_violations(workload_text: &str, arguments: &[&str]) -> Value {
         &["/checked_envelope_count", "/delivery_ms/count", "/ack_ms/p50", "/sdk_sample/operation_count"],
     );
     report
+}
+
+fn start_cluster() -> LocalCluster {
+    let cluster = LocalCluster::create_temporary(ClusterOptions::new(RUVO_PATH)).unwrap();
+    cluster.start().unwrap();
+    cluster.wait_until_ready(Duration::from_secs(120)).unwrap();
+    cluster
 }
 
 fn assert_positive(report: &Value, pointers: &[&str]) {
@@ -148,9 +161,7 @@ fn expiry_hot_accounts_and_slow_readers_have_no_violations() {
 
 #[test]
 fn existing_cluster_serves_repeated_runs() {
-    let cluster = LocalCluster::create_temporary(ClusterOptions::new(RUVO_PATH)).unwrap();
-    cluster.start().unwrap();
-    cluster.wait_until_ready(Duration::from_secs(120)).unwrap();
+    let cluster = start_cluster();
     let config_path = cluster.client_config_path();
     for rate in ["100", "50"] {
         let report =
@@ -178,4 +189,135 @@ fn unknown_workload_key_is_an_error() {
     let error = &serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"];
     assert_eq!(error["code"], "invalid_workload");
     assert!(error["message"].as_str().unwrap().contains("unknown field `warm_up_s`"), "{error}");
+}
+
+/// A `ruvo bench-generator` process, which is killed on drop.
+struct Generator {
+    directory: TempDir,
+    address: String,
+    process: Child,
+}
+
+impl Generator {
+    /// It has a loopback address of its own, so that its port is still free at a restart.
+    fn start(secret: &str, relay_pid: u32) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("key"), secret).unwrap();
+        std::fs::write(directory.path().join("relay.pid"), format!("{relay_pid}\n")).unwrap();
+        let (process, address) = Self::spawn_process(directory.path(), &format!("127.0.75.{}:0", relay_pid % 250 + 1));
+        Self { directory, address, process }
+    }
+
+    fn spawn_process(directory: &Path, address: &str) -> (Child, String) {
+        let mut command = Command::new(RUVO_PATH);
+        command.args(["--json", "bench-generator", "--listen", address, "--key", "key", "--dir", "records"]);
+        command.args(["--relay-pid-file", "relay.pid", "--interface", "lo"]);
+        let mut process = command.current_dir(directory).stdout(Stdio::piped()).spawn().unwrap();
+        let mut values = serde_json::Deserializer::from_reader(process.stdout.take().unwrap()).into_iter::<Value>();
+        let address = values.next().unwrap().unwrap()["address"].as_str().unwrap().to_owned();
+        (process, address)
+    }
+
+    /// Kills the process, which loses the records that it has not written, and starts it again after `alter_journal`.
+    fn restart(&mut self, alter_journal: impl FnOnce(&Path)) {
+        self.process.kill().unwrap();
+        self.process.wait().unwrap();
+        alter_journal(&self.directory.path().join("records/records.journal"));
+        self.process = Self::spawn_process(self.directory.path(), &self.address).0;
+    }
+}
+
+impl Drop for Generator {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+const SECRET: &str = "0123456789abcdef0123456789abcdef";
+
+/// Executes `run` on one generator per node, and calls `handle_line` with each line of the progress. Returns
+/// whether the run succeeded, and those lines.
+fn run_distributed(
+    run: &BenchRun,
+    generator_secret: &str,
+    mut handle_line: impl FnMut(&str, &mut [Generator]),
+) -> (bool, String) {
+    let _guard = lock_small_machine();
+    let cluster = start_cluster();
+    let start_generator =
+        |node: &ruvo_cluster::LocalNode| Generator::start(generator_secret, node.find_pid().unwrap().unwrap());
+    let mut generators: Vec<_> = cluster.nodes().iter().map(start_generator).collect();
+    let address_list: String = generators.iter().map(|generator| format!("{}\r\n", generator.address)).collect();
+    std::fs::write(run.directory.path().join("generators.txt"), address_list).unwrap();
+    std::fs::write(run.directory.path().join("key"), format!("{SECRET}\n")).unwrap();
+
+    let mut command = run.build_command(&["--generator-addresses", "generators.txt", "--key", "key", "--scale", "3"]);
+    command.arg("--relay").arg(cluster.client_config_path());
+    command.arg("--cluster-map").arg(cluster.directory().join("cluster.toml"));
+    let mut coordinator = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(coordinator.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let lines: Vec<_> = lines.inspect(|line| handle_line(line, &mut generators)).collect();
+    (coordinator.wait().unwrap().success(), lines.join("\n"))
+}
+
+#[test]
+fn remote_generators_resume_after_a_kill_in_each_phase() {
+    let run = BenchRun::new(&read_workload("tests/workloads/distributed.toml"));
+    let append_torn_batch = |path: &Path| {
+        let torn_batch = [200, 0, 0, 0, 0, 0, 0, 0, 1, 2, 3];
+        std::fs::write(path, [&std::fs::read(path).unwrap_or_default()[..], &torn_batch].concat()).unwrap();
+    };
+    let kills = [
+        ("creating", 150),
+        ("logging in", 50),
+        ("preloading", 400),
+        ("running for", 3_500),
+        ("draining", 50),
+        ("checking", 0),
+    ];
+    let mut kill_count = 0;
+    let (is_success, progress) = run_distributed(&run, SECRET, |line, generators| {
+        if let Some(&(_, delay_ms)) = kills.iter().find(|(text, _)| line.contains(text)) {
+            std::thread::sleep(Duration::from_millis(delay_ms));
+            generators[1].restart(append_torn_batch);
+            kill_count += 1;
+        }
+    });
+    assert!(is_success && kill_count == kills.len(), "{progress}");
+    let report = assert_no_violations(run.read_report());
+    assert_eq!((&report["generator_count"], &report["ramp"]["highest_rate"]), (&3.into(), &300.0.into()));
+    assert_eq!(report["steps"].as_array().unwrap().len(), 2);
+    assert_positive(
+        &report,
+        &[
+            "/interrupted_generator_count",
+            "/backlogs/0/max_drain_s",
+            "/max_clock_error_ms",
+            "/steps/1/delivery_ms/p50",
+            "/steps/1/relay_cpu_us_per_operation",
+            "/steps/1/machines/packets_per_operation",
+            "/ramp/steps/1/operations_per_s",
+        ],
+    );
+}
+
+#[test]
+fn generator_without_its_records_fails_the_run_but_not_the_report() {
+    let run = BenchRun::new(SMALL_WORKLOAD);
+    let (is_success, progress) = run_distributed(&run, SECRET, |line, generators| {
+        if line.contains("running for") {
+            std::thread::sleep(Duration::from_secs(2));
+            generators[2].restart(|path| std::fs::remove_file(path).unwrap());
+        }
+    });
+    assert!(!is_success && progress.contains("generator 2 at 127.0.75."), "{progress}");
+    let report = run.read_report();
+    assert!(report["generator_failures"][0].as_str().unwrap().contains("restarted without its records"), "{report}");
+    assert_positive(&report, &["/checked_envelope_count"]);
+}
+
+#[test]
+fn generator_with_another_key_is_refused() {
+    let (is_success, progress) = run_distributed(&BenchRun::new(SMALL_WORKLOAD), &SECRET.repeat(2), |_, _| ());
+    assert!(!is_success && progress.contains("the keys or the versions may differ"), "{progress}");
 }

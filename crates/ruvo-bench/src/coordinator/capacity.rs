@@ -22,7 +22,8 @@ const MIN_RATE_FRACTION: f64 = 1.0 / 64.0;
 /// Whether a run was within capacity.
 pub fn is_within_capacity(measurements: &Measurements) -> bool {
     measurements.merge_delivery_classes().compute_percentiles().p99 <= MAX_DELIVERY_P99_MS
-        && measurements.refused_count + measurements.unacknowledged_count + measurements.undelivered_count == 0
+        && measurements.merge_steps().refused_count + measurements.unacknowledged_count + measurements.undelivered_count
+            == 0
 }
 
 /// Returns the highest rate up to `max_rate` at which `run_probe` passed, or the lowest that it tried if none did.

@@ -13,10 +13,10 @@ use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster};
 use serde_json::json;
 use walkdir::WalkDir;
 
-use super::print_message;
-use super::usage::{Usage, UsageMonitor};
 use crate::options::{BenchOptions, CpuList};
+use crate::print_message;
 use crate::report::Counters;
+use crate::usage::{ProcessMonitor, ProcessUsage};
 use crate::workload::{FaultAction, Workload};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -39,7 +39,7 @@ pub struct LocalRelay {
 struct SupervisorState {
     /// Per node, whether a fault is in progress, during which its process may be absent.
     is_faulted: Vec<bool>,
-    usage: UsageMonitor,
+    usage: ProcessMonitor,
     /// By process ID, the last known counters.
     counters: BTreeMap<u32, Counters>,
     unexpected_exits: Vec<String>,
@@ -77,7 +77,7 @@ impl LocalRelay {
         cluster.start()?;
         let state = SupervisorState {
             is_faulted: vec![false; node_count],
-            usage: UsageMonitor::default(),
+            usage: ProcessMonitor::default(),
             counters: BTreeMap::new(),
             unexpected_exits: Vec::new(),
             supervised_at: Instant::now(),
@@ -127,13 +127,11 @@ impl LocalRelay {
         self.lock_state().unexpected_exits.clone()
     }
 
-    /// Returns the resource use of all node processes so far, and starts a new interval for its peak.
-    pub fn take_usage(&self) -> Usage {
+    /// Returns the resource use of all node processes since the previous call.
+    pub fn take_usage(&self) -> ProcessUsage {
         let mut state = self.lock_state();
         self.sample_nodes(&mut state);
-        let usage = state.usage.sum_usage();
-        state.usage.reset_peaks();
-        usage
+        state.usage.take_usage()
     }
 
     /// Returns the sums of the counters of all node processes so far.

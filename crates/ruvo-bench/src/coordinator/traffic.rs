@@ -1,27 +1,25 @@
 //! Runs traffic phases, with their faults, and measures their cost.
 
-use anyhow::bail;
+use std::sync::Arc;
+
+use anyhow::{bail, ensure};
 
 use super::capacity::{CONFIRMATION_FRACTIONS, PROBE_DURATION_S, PROBE_WARMUP_S, is_within_capacity, search_rate};
 use super::faults::FaultInjector;
 use super::local_relay::LocalRelay;
-use super::usage::{Usage, UsageMonitor};
+use super::worker_pool::WorkerReply;
 use super::{Coordinator, supervise_run};
-use crate::clock::convert_to_us;
 use crate::control::{Command, Reply};
 use crate::measurements::Measurements;
-use crate::report::{CapacityReport, CapacityStep, CostReport, FaultReport};
+use crate::report::{CapacityReport, CapacityStep, RampReport, TrafficOutcome, build_step_reports};
 use crate::schedule::{Phase, TrafficPlan};
+use crate::usage::{ProcessMonitor, Usage};
 
-/// The time for all workers to receive the command that starts a phase.
+/// The time for all local workers, and for all remote ones, to receive the command that starts a phase.
 const START_DELAY_US: u64 = 100_000;
-
-/// The result of one traffic phase.
-pub struct TrafficOutcome {
-    pub measurements: Measurements,
-    pub cost: CostReport,
-    pub faults: Vec<FaultReport>,
-}
+const REMOTE_START_DELAY_US: u64 = 1_000_000;
+/// The traffic before each measured run of a ramp.
+const RAMP_WARMUP_S: f64 = 3.0;
 
 impl Coordinator<'_> {
     /// Runs the whole workload once.
@@ -32,14 +30,38 @@ impl Coordinator<'_> {
             self.relay.map_or(Ok(()), LocalRelay::evict_page_cache)?;
         }
         let (warmup_s, duration_s) = (self.workload.warmup_s, self.workload.duration_s);
-        self.log_progress(&format!(
-            "running for {warmup_s} + {duration_s} s at up to {} operations/s",
-            self.workload.peak_rate()
-        ));
         let plan = TrafficPlan { rate: self.workload.traffic.rate.clone(), warmup_s, duration_s, has_events: true };
         let outcome = self.run_traffic(plan)?;
+        if self.has_remote_workers {
+            build_step_reports(&outcome).iter().for_each(|step| self.log_progress(&step.to_string()));
+        }
         self.run_untimed_phase(Phase::Upload)?;
         Ok(outcome)
+    }
+
+    /// Runs the workload's ramp, if it has one.
+    pub fn run_ramp(&mut self) -> anyhow::Result<Option<RampReport>> {
+        let Some(spec) = self.workload.ramp.clone() else { return Ok(None) };
+        let mut report = RampReport::default();
+        for rate in spec.rates {
+            let plan = TrafficPlan {
+                rate: vec![(0.0, rate)],
+                warmup_s: RAMP_WARMUP_S,
+                duration_s: spec.duration_s,
+                has_events: false,
+            };
+            let outcome = self.run_traffic(plan)?;
+            let step = build_step_reports(&outcome).remove(0);
+            self.log_progress(&step.to_string());
+            let incomplete_count = outcome.measurements.unacknowledged_count + outcome.measurements.undelivered_count;
+            let is_within_limit = step.delivery_ms.p99 <= spec.max_delivery_p99_ms && incomplete_count == 0;
+            report.steps.push(step);
+            if !is_within_limit {
+                break;
+            }
+            report.highest_rate = Some(rate);
+        }
+        Ok(Some(report))
     }
 
     /// Probes for the capacity, and returns the last of the full runs that confirm it.
@@ -73,8 +95,9 @@ impl Coordinator<'_> {
         let is_within_capacity = is_within_capacity(measurements);
         let duration_s = (measurements.interval_us.end - measurements.interval_us.start) as f64 / 1e6;
         let delivery_p99_ms = measurements.merge_delivery_classes().compute_percentiles().p99;
-        let generator_lag_p99_ms = measurements.generator_lag.compute_percentiles().p99;
-        let refused_count = measurements.refused_count;
+        let total = measurements.merge_steps();
+        let (generator_lag_p99_ms, refused_count) =
+            (total.generator_lag.compute_percentiles().p99, total.refused_count);
         self.log_progress(&format!(
             "{rate} operations/s for {duration_s} s: p99 {delivery_p99_ms:.1} ms, {refused_count} refusals, \
              generator lag {generator_lag_p99_ms:.1} ms: {} capacity",
@@ -91,47 +114,84 @@ impl Coordinator<'_> {
         is_within_capacity
     }
 
+    /// Returns how many envelopes each worker must wait for.
+    fn prepare_phase(&mut self, phase: Phase) -> anyhow::Result<Vec<u64>> {
+        let (phase_index, mut awaited_counts) = (self.phase_count, vec![0; self.workers.worker_count()]);
+        self.phase_count += 1;
+        self.broadcast_command(Command::Prepare { phase_index, phase }, |worker| {
+            let Reply::AwaitedCounts(counts) = worker.reply else { bail!("expected AwaitedCounts from a generator") };
+            awaited_counts.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
+            Ok(())
+        })?;
+        Ok(awaited_counts)
+    }
+
+    /// Returns the merged measurements, and how many workers were interrupted.
+    fn execute_phase(
+        &mut self,
+        start_us: u64,
+        awaited_counts: &[u64],
+        observe: impl FnMut(),
+    ) -> anyhow::Result<(Measurements, usize)> {
+        let (mut measurements, mut interrupted_count) = (Measurements::default(), 0);
+        let select_command =
+            |index| Some(Arc::new(Command::Execute { start_us, awaited_envelope_count: awaited_counts[index] }));
+        let merge_reply = |worker: WorkerReply| {
+            let Reply::Measurements(mut part) = worker.reply else { bail!("expected Measurements from a generator") };
+            if worker.was_interrupted {
+                part.stalls.discard_waits();
+                interrupted_count += 1;
+            }
+            measurements.merge(&part);
+            Ok(())
+        };
+        self.run_commands(select_command, merge_reply, observe)?;
+        Ok((measurements, interrupted_count))
+    }
+
     fn run_untimed_phase(&mut self, phase: Phase) -> anyhow::Result<()> {
-        self.run_command(&Command::Prepare(phase))?;
-        self.run_command(&Command::Execute { start_us: self.clock.read_us() }).map(drop)
+        let awaited_counts = self.prepare_phase(phase)?;
+        self.execute_phase(self.clock.read_us(), &awaited_counts, || ()).map(drop)
     }
 
     fn run_traffic(&mut self, plan: TrafficPlan) -> anyhow::Result<TrafficOutcome> {
-        self.run_command(&Command::Prepare(Phase::Traffic(plan.clone())))?;
-        let (clock, relay) = (self.clock, self.relay);
+        let awaited_counts = self.prepare_phase(Phase::Traffic(plan.clone()))?;
+        let (clock, relay, has_remote_workers) = (self.clock, self.relay, self.has_remote_workers);
         let injector =
             relay.filter(|_| plan.has_events).map(|relay| FaultInjector::prepare(relay, &self.workload)).transpose()?;
         let start_counters = relay.map(LocalRelay::sum_counters);
 
-        let start_us = clock.read_us() + START_DELAY_US;
-        let boundaries_us =
-            [plan.warmup_s, plan.warmup_s + plan.duration_s].map(|second| start_us + convert_to_us(second));
+        let start_us = clock.read_us() + if has_remote_workers { REMOTE_START_DELAY_US } else { START_DELAY_US };
+        if plan.has_events {
+            let (warmup_s, duration_s, rate) = (plan.warmup_s, plan.duration_s, self.workload.peak_rate());
+            self.log_progress(&format!("running for {warmup_s} + {duration_s} s at up to {rate} operations/s"));
+        }
+        let boundary_seconds = plan.list_step_seconds().into_iter().chain([plan.duration_s]);
+        let boundaries_us: Vec<_> = boundary_seconds.map(|second| start_us + plan.convert_second(second)).collect();
         let generator_pids = [self.workers.list_pids(), vec![std::process::id()]].concat();
-        let mut samples: Vec<(Usage, Option<Usage>)> = Vec::new();
+        let (mut generators, mut samples) = (ProcessMonitor::default(), Vec::new());
         let sample_boundaries = || {
             while boundaries_us.get(samples.len()).is_some_and(|&boundary_us| boundary_us <= clock.read_us()) {
-                let mut generators = UsageMonitor::default();
                 generator_pids.iter().for_each(|&pid| generators.sample_process(pid));
-                samples.push((generators.sum_usage(), relay.map(LocalRelay::take_usage)));
+                let relay = relay.map(LocalRelay::take_usage);
+                samples.push(Usage { relay, generator: generators.take_usage(), machine: None });
             }
         };
         let is_interrupted = self.is_interrupted;
-        let execute = || self.run_observed_command(&Command::Execute { start_us }, sample_boundaries);
-        let (replies, faults) = match injector {
+        let execute = || self.execute_phase(start_us, &awaited_counts, sample_boundaries);
+        let ((mut measurements, interrupted_generator_count), faults) = match injector {
             Some(injector) => injector
                 .run_with(clock.to_instant(boundaries_us[0]), execute, || supervise_run(relay, is_interrupted))?,
             None => (execute()?, Vec::new()),
         };
-
-        let mut measurements = Measurements::default();
-        for reply in replies {
-            let Reply::Measurements(part) = reply else { bail!("expected Measurements from a generator") };
-            measurements.merge(&part);
+        // Remote workers measure their own machines.
+        if !has_remote_workers {
+            ensure!(
+                samples.len() == boundaries_us.len(),
+                "the generators finished before the end of the measured interval"
+            );
+            measurements.steps.iter_mut().zip(&samples[1..]).for_each(|(step, usage)| step.usage.add(usage));
         }
-        let [(generator_start, relay_start), (generator_end, relay_end)] = samples[..] else {
-            bail!("the generators finished before the end of the measured interval")
-        };
-        let relay_usage = relay_end.zip(relay_start).map(|(end, start)| end.subtract(start));
         let relay_counters = relay.zip(start_counters).map(|(relay, start_counters)| {
             let mut counters = relay.sum_counters();
             counters.iter_mut().for_each(|(name, count)| {
@@ -139,20 +199,18 @@ impl Coordinator<'_> {
             });
             counters
         });
-        let write_count =
-            relay_counters.as_ref().and_then(|counters| counters.get("transport.device_write_count").copied());
-        let operation_count = measurements.count_acknowledged_operations() as f64;
-        let cost = CostReport {
-            relay_cpu_s: relay_usage.map(|usage| usage.cpu_s),
-            operations_per_cpu_s: relay_usage
-                .map(|usage| if usage.cpu_s > 0.0 { operation_count / usage.cpu_s } else { 0.0 }),
-            socket_writes_per_delivery: write_count
-                .map(|count| count as f64 / measurements.received_envelope_count.max(1) as f64),
-            disk_bytes_written: relay_usage.map(|usage| usage.disk_bytes_written),
-            peak_rss_bytes: relay_usage.map(|usage| usage.peak_rss_bytes),
+        let backlogs = if plan.has_events { self.workload.backlogs.clone() } else { Vec::new() };
+        let member_counts = self.workload.conversations.member_count.entries().iter().map(|entry| entry.0).collect();
+        let stalls = std::mem::take(&mut measurements.stalls).find_stalls();
+        Ok(TrafficOutcome {
+            plan,
+            backlogs,
+            member_counts,
+            measurements,
+            stalls,
+            interrupted_generator_count,
             relay_counters,
-            generator_cpu_s: generator_end.cpu_s - generator_start.cpu_s,
-        };
-        Ok(TrafficOutcome { measurements, cost, faults })
+            faults,
+        })
     }
 }

@@ -1,12 +1,14 @@
 //! The state of one simulated device.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use ruvo_checker::{DeviceNumber, MailboxRecord, OperationId};
+use ruvo_checker::{DeviceNumber, OperationId};
 use ruvo_protocol::wire::request;
 use ruvo_session::Session;
+use serde::{Deserialize, Serialize};
 
 use super::link::Link;
 
@@ -20,10 +22,10 @@ pub struct Device {
     pub waker: Waker,
     /// The earliest deadline that the worker's timer queue holds for this device.
     pub timer_deadline: Option<Instant>,
-    /// The first operation of the current online period, or `None` while the schedule has the device offline.
-    pub online_from: Option<OperationId>,
-    /// The first operation of the last online period of the phase, whose envelopes the phase waits for.
-    pub awaited_from: Option<OperationId>,
+    /// The start of the current online period, or `None` while the schedule has the device offline.
+    pub online_from_us: Option<u64>,
+    /// The start of the last online period of the phase, whose envelopes the phase waits for.
+    pub awaited_from_us: Option<u64>,
     /// The start of a login that has not reached `CaughtUp`.
     pub login_started_us: Option<u64>,
     /// Whether the device has returned to a backlog and has not caught up.
@@ -33,19 +35,20 @@ pub struct Device {
     /// The sends after `retired_sequence`. A completed one is `None` until all earlier ones have completed.
     pending_sends: VecDeque<Option<PendingSend>>,
     retired_sequence: u64,
-    pub mailbox_record: MailboxRecord,
+    /// The last operation whose outcome was restored from the journal, with those of all earlier ones.
+    pub restored_operation_id: Option<OperationId>,
 }
 
 /// Work outside the schedule, for which a device connects.
 pub enum Task {
-    /// Creates the account with this shard hash, and then makes the requests in order, each of which links a device.
-    SignUp { hash: u64, link_requests: std::vec::IntoIter<request::Kind> },
+    /// Creates the account, and then makes these requests in order, each of which links a device.
+    SignUp(std::vec::IntoIter<request::Kind>),
     /// Waits for a `CaughtUp` with at least this `check_id`.
     CatchUp(u64),
 }
 
 /// A send without an outcome.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PendingSend {
     pub operation_id: OperationId,
     pub envelope_count: u32,
@@ -72,25 +75,25 @@ impl Device {
         Self {
             number,
             shard_index,
+            retired_sequence: session.completed_sequence(),
             session,
             link: Link::Closed,
             waker,
             timer_deadline: None,
-            online_from: None,
-            awaited_from: None,
+            online_from_us: None,
+            awaited_from_us: None,
             login_started_us: None,
             is_draining_backlog: false,
             slow_reader: None,
             task: None,
             pending_sends: VecDeque::new(),
-            retired_sequence: 0,
-            mailbox_record: MailboxRecord::default(),
+            restored_operation_id: None,
         }
     }
 
     /// Connects or disconnects as needed. A device that goes offline first waits for the outcome of its sends.
     pub fn update_connection(&mut self, now: Instant) {
-        if self.online_from.is_some() || self.task.is_some() || !self.pending_sends.is_empty() {
+        if self.online_from_us.is_some() || self.task.is_some() || !self.pending_sends.is_empty() {
             self.session.connect(now);
         } else {
             self.session.disconnect();
@@ -107,15 +110,16 @@ impl Device {
         self.pending_sends.push_back(Some(send));
     }
 
-    /// Removes a send that the session has reported as complete, and confirms the completed prefix.
-    pub fn complete_send(&mut self, send_sequence: u64) -> PendingSend {
-        let index = (send_sequence - self.retired_sequence - 1) as usize;
+    /// Removes a send that the session has reported as complete. Returns it, and the sequences that this adds to the
+    /// completed prefix.
+    pub fn complete_send(&mut self, send_sequence: u64) -> (PendingSend, RangeInclusive<u64>) {
+        let first_sequence = self.retired_sequence + 1;
+        let index = (send_sequence - first_sequence) as usize;
         let send = self.pending_sends[index].take().expect("a session completes each send once");
         while self.pending_sends.pop_front_if(|send| send.is_none()).is_some() {
             self.retired_sequence += 1;
         }
-        self.session.confirm_sends(self.retired_sequence);
-        send
+        (send, first_sequence..=self.retired_sequence)
     }
 
     /// Returns the sends without an outcome.

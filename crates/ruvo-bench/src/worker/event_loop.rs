@@ -1,29 +1,39 @@
 //! The worker's state, and the loop that moves frames between its sessions and their sockets.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ruvo_checker::{DeviceNumber, OperationId, Report};
+use anyhow::Context;
+use foldhash::HashMap;
+use ruvo_checker::DeviceNumber;
 use ruvo_protocol::{AccountId, ClientConfig};
-use ruvo_session::Action;
 use ruvo_session::transport::Connector;
+use ruvo_session::{Action, SessionConfig, SessionOptions};
 
+use super::Environment;
 use super::device::Device;
+use super::journal::Journal;
+use super::ledger::{Ledger, Record};
 use super::link::{Link, ReadyQueue};
 use super::phase::PhaseState;
+use super::storage::Storage;
 use crate::clock::Clock;
 use crate::control::WorkerSetup;
 use crate::population::{AccountNumber, Population};
-use crate::schedule::Phase;
+use crate::schedule::{Event, Schedule};
+use crate::usage::MachineMonitor;
 use crate::workload::Workload;
 
-/// The loop sleeps until the next tick instead of blocking in `epoll_wait`, whose timeout has a resolution of 1 ms. A
+/// A local worker sleeps until the next tick instead of blocking in `epoll_wait`, whose timeout has a resolution of 1 ms. A
 /// tick also batches wake-ups. It adds at most its length to a send and to a receipt, and both count as latency.
 const TRAFFIC_TICK: Duration = Duration::from_micros(250);
 /// The tick outside timed phases.
 const IDLE_TICK: Duration = Duration::from_millis(1);
+/// A remote worker may share one CPU with the relay, so it has no tick and blocks, for at most this long.
+const MAX_BLOCKING_TIME: Duration = Duration::from_millis(50);
 /// A device yields to the others after reading this much.
 const MAX_READ_BYTES_PER_TURN: usize = 128 << 10;
 /// The time per tick for TLS handshakes, and again for backlogs, after which the other devices have their turn.
@@ -37,27 +47,35 @@ pub struct Worker<'a> {
     pub setup: &'a WorkerSetup,
     pub workload: &'a Workload,
     pub population: &'a Population,
+    pub environment: Environment,
     pub clock: Clock,
-    /// Each with its start time.
-    pub executed_phases: Vec<(Phase, u64)>,
+    /// The most by which `clock` differs from the coordinator's.
+    pub clock_error: Duration,
+    /// When the worker was ready for its first command. An earlier event is a repetition after a restart.
+    pub resumed_us: u64,
+    pub schedule: Schedule<'a>,
+    /// The events of each phase in `ledger`.
+    pub phase_events: Vec<Vec<Event>>,
     pub phase: PhaseState,
-    /// The IDs of all workers' accounts, by number.
-    pub account_ids: Vec<AccountId>,
+    pub ledger: Ledger,
+    /// Present in a remote worker.
+    pub storage: Option<Storage>,
+    pub monitor: Option<MachineMonitor>,
+    pub client_config: ClientConfig,
+    pub session_config: Arc<SessionConfig>,
+    /// The accounts that the worker owns or addresses.
+    pub account_ids: HashMap<AccountNumber, AccountId>,
     /// The worker's own devices, in ascending order of number.
     pub devices: Vec<Device>,
     /// For each own account, the index in `devices` of its first device.
-    pub first_device_indexes: Vec<u32>,
-    /// The home shards' addresses that sign-ups have learned, by the account's hash.
-    pub known_addresses: BTreeMap<u64, Vec<String>>,
+    first_device_indexes: Vec<u32>,
     pub active_task_count: usize,
-    pub pending_send_count: usize,
-    pub resync_required_count: u64,
-    pub refused_operations: Vec<OperationId>,
-    pub protocol_violations: Report,
+    /// The sends whose outcome, or that of an earlier send of their device, is not durable.
+    pub unconfirmed_send_count: usize,
     pub last_progress_at: Instant,
     /// The cause of the last lost connection, for error messages.
     pub last_disconnect_cause: Option<String>,
-    pub scratch_buffer: Vec<u8>,
+    pub scratch_buffers: [Vec<u8>; 2],
     pub ready_queue: ReadyQueue,
     ready_indexes: Vec<usize>,
     /// The connecting devices whose sockets are ready.
@@ -71,57 +89,88 @@ pub struct Worker<'a> {
     connect_count: usize,
 }
 
+/// Returns the seed of the keys of `account`.
+pub fn compute_account_seed(key_seed: u64, account: AccountNumber) -> u128 {
+    u128::from(key_seed) << 64 | u128::from(account)
+}
+
 impl<'a> Worker<'a> {
-    /// Creates a worker without devices.
-    pub fn new(setup: &'a WorkerSetup, workload: &'a Workload, population: &'a Population) -> anyhow::Result<Self> {
-        Ok(Self {
+    /// Creates a worker with offline devices, or the one that its journal describes.
+    pub fn new(
+        setup: &'a WorkerSetup,
+        environment: Environment,
+        workload: &'a Workload,
+        population: &'a Population,
+    ) -> anyhow::Result<Self> {
+        let (mut first_device_indexes, mut device_count) = (Vec::new(), 0);
+        for account in setup.partition.select_numbers(0..population.account_count()) {
+            first_device_indexes.push(device_count as u32);
+            device_count += population.list_devices(account).len();
+        }
+        let mut ledger = Ledger::new(device_count);
+        let (storage, monitor) = match &environment {
+            Environment::Local(_) => (None, None),
+            Environment::Remote { journal_path, monitor, .. } => {
+                let journal = Journal::open(journal_path, setup.key_seed, |record| ledger.apply_record(record))
+                    .with_context(|| format!("cannot open {}", journal_path.display()))?;
+                (Some(Storage::new(journal)), Some(MachineMonitor::new(monitor.clone())?))
+            }
+        };
+        let mut schedule = Schedule::new(workload, population, setup.partition);
+        let phase_events =
+            ledger.phases.iter().map(|(phase, _)| schedule.generate_phase(phase)).collect::<Result<_, _>>()?;
+        let client_config: ClientConfig = setup.client_config_text.parse()?;
+        let (clock, clock_error) = environment.read_clock()?;
+        let mut worker = Self {
             setup,
             workload,
             population,
-            clock: Clock::new(setup.clock_origin),
-            executed_phases: Vec::new(),
+            environment,
+            clock,
+            clock_error,
+            resumed_us: u64::MAX,
+            schedule,
+            phase_events,
             phase: PhaseState::default(),
-            account_ids: Vec::new(),
-            devices: Vec::new(),
-            first_device_indexes: Vec::new(),
-            known_addresses: BTreeMap::new(),
+            ledger,
+            storage,
+            monitor,
+            session_config: Arc::new(SessionConfig::new(&client_config, SessionOptions::default())),
+            account_ids: HashMap::default(),
+            devices: Vec::with_capacity(device_count),
+            first_device_indexes,
             active_task_count: 0,
-            pending_send_count: 0,
-            resync_required_count: 0,
-            refused_operations: Vec::new(),
-            protocol_violations: Report::default(),
+            unconfirmed_send_count: 0,
             last_progress_at: Instant::now(),
             last_disconnect_cause: None,
-            scratch_buffer: Vec::new(),
+            scratch_buffers: Default::default(),
             ready_queue: ReadyQueue::default(),
             ready_indexes: Vec::new(),
             handshake_indexes: VecDeque::new(),
             due_connects: VecDeque::new(),
             backlog_indexes: VecDeque::new(),
             timers: BinaryHeap::new(),
-            connectors: create_connectors(&setup.client_config)?,
+            connectors: create_connectors(&client_config)?,
             connect_count: 0,
-        })
+            client_config,
+        };
+        worker.create_devices()?;
+        worker.replay_earlier_phases()?;
+        worker.resumed_us = worker.clock.read_us();
+        Ok(worker)
     }
 
-    /// Returns the worker's own accounts.
-    pub fn list_own_accounts(&self) -> impl Iterator<Item = AccountNumber> + use<> {
-        (self.setup.worker_index..self.population.account_count()).step_by(self.setup.worker_count as usize)
+    /// Returns the index in `devices` of an own device.
+    pub fn find_own_index(&self, device: DeviceNumber) -> usize {
+        let account = self.population.find_account(device);
+        let first_index = self.first_device_indexes[self.setup.partition.find_local_index(account)];
+        (first_index + device - self.population.list_devices(account).start) as usize
     }
 
-    /// Returns the indexes in `devices` of the devices of `account`. The range is empty if another worker owns it.
-    pub fn list_own_indexes(&self, account: AccountNumber) -> std::ops::Range<usize> {
-        if account % self.setup.worker_count != self.setup.worker_index {
-            return 0..0;
-        }
-        let first_index = self.first_device_indexes[(account / self.setup.worker_count) as usize] as usize;
-        first_index..first_index + self.population.list_devices(account).len()
-    }
-
-    /// Returns the index in `devices` of `device`, unless another worker owns it.
-    pub fn find_own_index(&self, device: DeviceNumber) -> Option<usize> {
-        let mut indexes = self.list_own_indexes(self.population.find_account(device));
-        (!indexes.is_empty()).then(|| indexes.nth(self.population.find_device_index(device) as usize - 1))?
+    /// Adopts the newest estimate of the coordinator's clock. Fails if the run has ended.
+    pub fn update_clock(&mut self) -> anyhow::Result<()> {
+        (self.clock, self.clock_error) = self.environment.read_clock()?;
+        Ok(())
     }
 
     /// Runs the loop until `poll_condition` returns true. Returns false instead if progress stops.
@@ -139,12 +188,20 @@ impl<'a> Worker<'a> {
         Ok(true)
     }
 
-    /// Handles ready sockets, due events and timers, and sleeps for the rest of the tick.
+    /// Handles ready sockets, due events and timers. If it is idle, a remote worker waits before, and a local one after.
     pub async fn run_tick(&mut self) -> anyhow::Result<()> {
         let tick_end = Instant::now() + if self.phase.is_timed() { TRAFFIC_TICK } else { IDLE_TICK };
+        let wake_at = self.find_wake_time();
+        if let Some(wake_at) = wake_at {
+            // Either outcome ends the wait.
+            let _ = tokio::time::timeout_at(wake_at.into(), self.ready_queue.wait_for_index()).await;
+        }
+        self.update_clock()?;
         self.dispatch_due_events()?;
-        // The runtime polls the sockets and calls the wakers.
-        tokio::task::yield_now().await;
+        if wake_at.is_none() {
+            // The runtime polls the sockets and calls the wakers.
+            tokio::task::yield_now().await;
+        }
         let polled_at = Instant::now();
         let mut ready_indexes = std::mem::take(&mut self.ready_indexes);
         self.ready_queue.take_indexes(&mut ready_indexes);
@@ -162,14 +219,27 @@ impl<'a> Worker<'a> {
         self.fire_timers(polled_at)?;
         self.advance_connects()?;
         self.read_backlogs()?;
+        self.poll_journal()?;
         self.ready_queue.take_indexes(&mut ready_indexes);
-        if ready_indexes.len() + self.handshake_indexes.len() + self.due_connects.len() + self.backlog_indexes.len()
-            == 0
-        {
+        self.ready_indexes = ready_indexes;
+        if !self.environment.is_remote() && self.is_idle() {
             std::thread::sleep(tick_end.saturating_duration_since(Instant::now()));
         }
-        self.ready_indexes = ready_indexes;
         Ok(())
+    }
+
+    fn is_idle(&self) -> bool {
+        self.ready_indexes.len() + self.handshake_indexes.len() + self.due_connects.len() + self.backlog_indexes.len()
+            == 0
+    }
+
+    /// Returns until when a remote worker may block, if it may.
+    fn find_wake_time(&self) -> Option<Instant> {
+        let (storage, now) = (self.storage.as_ref().filter(|_| self.is_idle())?, Instant::now());
+        let event_at = self.find_next_event_us().map(|time_us| self.clock.to_instant(time_us));
+        let deadlines = [event_at, self.timers.peek().map(|timer| timer.0.0), storage.find_poll_time(now)];
+        Some(deadlines.into_iter().flatten().fold(now + MAX_BLOCKING_TIME, Instant::min))
+            .filter(|&wake_at| wake_at > now)
     }
 
     /// Continues handshakes, and then starts new ones, for a limited time. Real devices do not share a CPU, so a mass
@@ -181,7 +251,8 @@ impl<'a> Worker<'a> {
                 self.read_frames(index)?;
             } else if let Some((due_at, index)) = self.due_connects.pop_front() {
                 let now = Instant::now();
-                self.phase.measurements.record_lag(self.clock.convert_instant(due_at), self.clock.convert_instant(now));
+                let [due_us, now_us] = [due_at, now].map(|instant| self.clock.convert_instant(instant));
+                self.add_record(Record::Lag { due_us, now_us });
                 while self.execute_next_action(index, now) {}
                 self.read_frames(index)?;
             } else {
@@ -236,7 +307,7 @@ impl<'a> Worker<'a> {
                         reader.record_read(
                             frame.len(),
                             now,
-                            self.clock.to_instant(self.phase.measurements.interval_us.end),
+                            self.clock.to_instant(self.ledger.measurements.interval_us.end),
                         );
                     }
                     device.session.handle_frame(frame, now);

@@ -2,17 +2,25 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use parking_lot::Mutex;
 use ruvo_session::transport::{Connection, Connector, TransportError};
 use tungstenite::Message;
 
 /// The indexes of the devices whose sockets are ready.
 #[derive(Clone, Default)]
-pub struct ReadyQueue(Arc<Mutex<Vec<usize>>>);
+pub struct ReadyQueue(Arc<Mutex<ReadyState>>);
+
+#[derive(Default)]
+struct ReadyState {
+    device_indexes: Vec<usize>,
+    /// Of the task that waits in [`ReadyQueue::wait_for_index`].
+    waker: Option<Waker>,
+}
 
 impl ReadyQueue {
     /// Returns a waker that adds `device_index` to the queue.
@@ -22,7 +30,17 @@ impl ReadyQueue {
 
     /// Moves the queue's contents to the end of `device_indexes`.
     pub fn take_indexes(&self, device_indexes: &mut Vec<usize>) {
-        device_indexes.append(&mut self.0.lock().expect("the lock's holders do not panic"));
+        device_indexes.append(&mut self.0.lock().device_indexes);
+    }
+
+    /// Waits until the queue is not empty.
+    pub async fn wait_for_index(&self) {
+        std::future::poll_fn(|context| {
+            let mut state = self.0.lock();
+            state.waker = state.device_indexes.is_empty().then(|| context.waker().clone());
+            if state.waker.is_some() { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
     }
 }
 
@@ -37,7 +55,9 @@ impl Wake for DeviceWaker {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        self.queue.0.lock().expect("the lock's holders do not panic").push(self.device_index);
+        let mut state = self.queue.0.lock();
+        state.device_indexes.push(self.device_index);
+        state.waker.take().into_iter().for_each(Waker::wake);
     }
 }
 

@@ -1,37 +1,36 @@
-//! Prepares and executes the worker's part of one phase of the schedule.
+//! Prepares and executes the worker's part of one phase of the schedule, and restores its position after a restart.
 
-use std::collections::VecDeque;
 use std::time::Instant;
 
 use anyhow::Context;
 use bytes::Bytes;
-use ruvo_checker::DeviceNumber;
 use ruvo_checker::payload::Stamp;
-use ruvo_protocol::wire::{DeviceHeader, Recipient};
+use ruvo_checker::{OperationId, Outcome};
+use ruvo_protocol::AccountId;
+use ruvo_protocol::wire::{DeviceHeader, Recipient, Send};
+use ruvo_session::test_identity::TestAccount;
 
 use super::device::PendingSend;
-use super::event_loop::Worker;
-use crate::clock::convert_to_us;
+use super::event_loop::{Worker, compute_account_seed};
+use super::ledger::Record;
 use crate::measurements::{Measurements, UNSIZED_CLASS, find_latency_class};
-use crate::schedule::{Action, Event, Operation, Phase, Schedule};
+use crate::permutation::hash_value;
+use crate::population::AccountNumber;
+use crate::schedule::{Action, Event, Operation, Phase, list_sends};
 
-/// The incomplete sends of all workers together, in a phase without timing.
+/// The unconfirmed sends in a phase without timing: of all local workers together, and of each remote one.
 const TOTAL_SEND_WINDOW: usize = 1_024;
+const REMOTE_SEND_WINDOW: usize = 256;
 
-/// The state of the current phase.
+/// The state of the last phase.
 #[derive(Default)]
 pub struct PhaseState {
-    /// Present until the phase starts.
-    prepared_phase: Option<Phase>,
-    /// The remaining events of the worker's own devices.
-    events: VecDeque<Event>,
+    /// The index of the next event.
+    next_event_index: usize,
     /// The time of the phase's start, while it runs open loop.
     start_us: Option<u64>,
-    /// The envelopes that have not arrived at devices that stay online through the end of the phase.
-    pub awaited_envelope_count: u64,
     /// The backlog devices that have returned and have not caught up.
     pub draining_device_count: usize,
-    pub measurements: Measurements,
 }
 
 impl PhaseState {
@@ -41,125 +40,195 @@ impl PhaseState {
     }
 }
 
+/// A send has the same ID after a restart, so the relay recognizes it as a retry.
+pub fn compute_send_id(operation_id: OperationId) -> u64 {
+    hash_value(0, operation_id.into()) | 1
+}
+
+/// Adds the sender's account to a body, or removes it. A body is thus valid only in an envelope with that sender, and
+/// a recipient need not derive the sender's ID.
+pub fn mask_body(body: &mut [u8], sender_account_id: &[u8]) {
+    body.iter_mut().zip(sender_account_id).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
+}
+
 impl Worker<'_> {
-    /// Generates `phase` before it starts, so that the other workers' share of it costs no time while it runs.
-    pub fn prepare_phase(&mut self, schedule: &mut Schedule<'_>, phase: Phase) {
-        let first_operation_id = schedule.next_operation_id();
-        let mut awaited_from: Vec<_> =
-            self.devices.iter().map(|device| device.online_from.and(Some(first_operation_id))).collect();
-        let mut awaited_counts = vec![0_u64; self.devices.len()];
-        let mut events = VecDeque::new();
-        schedule.generate_phase(&phase, |event| {
-            let own_index = self.find_own_index(event.device);
-            events.extend(own_index.map(|_| event));
-            match (event.action, own_index) {
-                (Action::Send(operation), _) => {
-                    self.list_own_recipients(event.device, operation).for_each(|index| awaited_counts[index] += 1);
-                }
-                (Action::Connect(id), Some(index)) => (awaited_from[index], awaited_counts[index]) = (Some(id), 0),
-                (Action::Disconnect, Some(index)) => awaited_from[index] = None,
-                (_, None) => {}
-            }
-        });
-        self.phase = PhaseState { prepared_phase: Some(phase), events, ..PhaseState::default() };
-        for ((device, awaited_from), awaited_count) in self.devices.iter_mut().zip(awaited_from).zip(awaited_counts) {
-            device.awaited_from = awaited_from.filter(|_| device.slow_reader.is_none());
-            self.phase.awaited_envelope_count += device.awaited_from.map_or(0, |_| awaited_count);
+    /// Generates a phase before it starts, and returns how many of its envelopes each generator must wait for.
+    pub fn prepare_phase(&mut self, phase_index: usize, phase: Phase) -> anyhow::Result<Vec<u64>> {
+        if phase_index == self.phase_events.len() {
+            self.skip_past_events()?;
+            self.phase_events.push(self.schedule.generate_phase(&phase)?);
+            self.phase = PhaseState::default();
+            self.add_record(Record::PhasePrepared(phase));
         }
+        let events = self.phase_events.get(phase_index).context("an earlier phase is missing")?;
+        let counts = self.schedule.count_awaited_envelopes(events);
+        let list_accounts =
+            |(event, operation): (&Event, Operation)| operation.audience.list_accounts(self.population, event.device);
+        for account in list_sends(events).flat_map(list_accounts) {
+            find_account_id(&mut self.account_ids, self.setup.key_seed, account);
+        }
+        Ok(counts)
     }
 
-    /// Returns the indexes of the worker's own devices that `operation` addresses.
-    pub fn list_own_recipients(&self, sender: DeviceNumber, operation: Operation) -> impl Iterator<Item = usize> {
-        let sender_index = self.find_own_index(sender);
-        let accounts = operation.audience.list_accounts(self.population, sender);
-        accounts.flat_map(|account| self.list_own_indexes(account)).filter(move |&index| Some(index) != sender_index)
+    /// After a restart, returns per device how many of its first sends have an outcome, and the last of those.
+    pub fn find_confirmed_sends(&self) -> Vec<(u64, Option<OperationId>)> {
+        let mut confirmed_sends = vec![(0, None); self.ledger.mailboxes.len()];
+        let mut has_pending_send = vec![false; confirmed_sends.len()];
+        for (event, operation) in self.phase_events.iter().flat_map(|events| list_sends(events)) {
+            let index = self.find_own_index(event.device);
+            let outcome = self.ledger.get_outcome(self.setup.partition.find_local_index(operation.id));
+            has_pending_send[index] |= outcome == Outcome::Unknown;
+            if !has_pending_send[index] {
+                confirmed_sends[index] = (confirmed_sends[index].0 + 1, Some(operation.id));
+            }
+        }
+        confirmed_sends
+    }
+
+    /// After a restart, repeats the events of all phases but the last.
+    pub fn replay_earlier_phases(&mut self) -> anyhow::Result<()> {
+        (0..self.phase_events.len().saturating_sub(1)).try_for_each(|phase_index| self.replay_events(phase_index, 0))
+    }
+
+    /// Repeats the events of the last phase, if the worker has restarted since that phase ended.
+    pub fn skip_past_events(&mut self) -> anyhow::Result<()> {
+        let Some(events) = self.phase_events.last() else { return Ok(()) };
+        let first_event_index = std::mem::replace(&mut self.phase.next_event_index, events.len());
+        self.replay_events(self.phase_events.len() - 1, first_event_index)
+    }
+
+    fn replay_events(&mut self, phase_index: usize, first_event_index: usize) -> anyhow::Result<()> {
+        let start_us = self.ledger.phases[phase_index].1.context("a phase was never executed")?;
+        for event_index in first_event_index..self.phase_events[phase_index].len() {
+            self.dispatch_event(self.phase_events[phase_index][event_index], start_us, Instant::now())?;
+        }
+        self.devices.iter_mut().for_each(|device| device.is_draining_backlog = false);
+        self.phase.draining_device_count = 0;
+        Ok(())
     }
 
     /// Executes the prepared phase, and waits for its acknowledgements and deliveries until progress stops.
-    pub async fn execute_phase(&mut self, start_us: u64) -> anyhow::Result<Measurements> {
-        let phase = self.phase.prepared_phase.take().context("no phase is prepared")?;
-        self.executed_phases.push((phase.clone(), start_us));
-        if let Phase::Traffic(plan) = phase {
-            let interval_start_us = start_us + convert_to_us(plan.warmup_s);
-            let end_us = start_us + convert_to_us(plan.warmup_s + plan.duration_s);
-            self.phase.start_us = Some(start_us);
-            self.phase.measurements = Measurements::new(interval_start_us..end_us);
-            let connection_count = self.devices.iter().filter(|device| device.session.is_established()).count();
-            self.phase.measurements.connection_count = connection_count as u64;
-            while self.clock.read_us() < end_us || !self.phase.events.is_empty() {
-                self.run_tick().await?;
-            }
-        }
-        let send_window = TOTAL_SEND_WINDOW.div_ceil(self.setup.worker_count as usize);
-        let poll_settlement = |worker: &mut Self| {
-            while worker.pending_send_count < send_window
-                && let Some(event) = worker.phase.events.pop_front()
-            {
-                worker.dispatch_event(event, worker.clock.read_us(), Instant::now())?;
-            }
-            let phase = &worker.phase;
-            Ok(worker.pending_send_count == 0 && phase.awaited_envelope_count == 0 && phase.draining_device_count == 0)
-        };
-        self.run_until(poll_settlement).await?;
-        anyhow::ensure!(
-            self.phase.events.is_empty(),
-            "the relay stopped acknowledging sends outside the timed traffic"
-        );
-        Ok(self.finish_phase())
-    }
-
-    /// Records what has not completed, with the latency that it has at least.
-    fn finish_phase(&mut self) -> Measurements {
-        let PhaseState { mut measurements, awaited_envelope_count, .. } = std::mem::take(&mut self.phase);
-        let now_us = self.clock.read_us();
-        measurements.undelivered_count = awaited_envelope_count;
-        measurements.unacknowledged_count = self.pending_send_count as u64;
-        if awaited_envelope_count > 0 {
-            let last_scheduled_us = measurements.interval_us.end.saturating_sub(1);
-            measurements.record_delivery(UNSIZED_CLASS, last_scheduled_us, now_us, awaited_envelope_count);
+    pub async fn execute_phase(&mut self, start_us: u64, awaited_count: u64) -> anyhow::Result<Measurements> {
+        let (phase, recorded_start_us) = self.ledger.phases.last().context("no phase is prepared")?.clone();
+        if recorded_start_us.is_none() {
+            let connection_count = self.devices.iter().filter(|device| device.session.is_established()).count() as u64;
+            self.add_record(Record::PhaseStarted { start_us, connection_count });
         }
         for device in &mut self.devices {
-            device.awaited_from = None;
+            device.awaited_from_us =
+                self.schedule.find_awaited_from_us(device.number).map(|time_us| start_us + time_us);
+        }
+        if let Phase::Traffic(_) = phase {
+            let interval_us = self.ledger.measurements.interval_us.clone();
+            self.phase.start_us = Some(start_us);
+            let mut sample_us = interval_us.start;
+            loop {
+                let now_us = self.clock.read_us();
+                if now_us >= sample_us {
+                    self.record_usage(sample_us)?;
+                    sample_us = interval_us.end.min(sample_us + (now_us + 1 - sample_us).next_multiple_of(1_000_000));
+                }
+                if now_us >= interval_us.end {
+                    break;
+                }
+                self.run_tick().await?;
+            }
+            self.dispatch_due_events()?;
+        }
+        let send_window = match self.environment.is_remote() {
+            true => REMOTE_SEND_WINDOW,
+            false => TOTAL_SEND_WINDOW.div_ceil(self.setup.partition.count as usize),
+        };
+        // The window counts durable outcomes, so after a restart it covers every send that the relay may have accepted.
+        let poll_settlement = |worker: &mut Self| {
+            while worker.unconfirmed_send_count < send_window
+                && let Some(event) = worker.peek_event()
+            {
+                worker.phase.next_event_index += 1;
+                worker.dispatch_event(event, start_us, Instant::now())?;
+            }
+            Ok(worker.unconfirmed_send_count == 0
+                && worker.ledger.received_awaited_count >= awaited_count
+                && worker.phase.draining_device_count == 0)
+        };
+        self.run_until(poll_settlement).await?;
+        anyhow::ensure!(self.peek_event().is_none(), "the relay stopped acknowledging sends outside the timed traffic");
+        Ok(self.finish_phase(awaited_count))
+    }
+
+    /// Records the use since the previous call, in the step that contains the time just before `due_us`.
+    fn record_usage(&mut self, due_us: u64) -> anyhow::Result<()> {
+        if let Some(monitor) = &mut self.monitor {
+            let (usage, clock_error_us) = (Box::new(monitor.take_usage()?), self.clock_error.as_micros() as u64);
+            self.add_record(Record::Usage { time_us: due_us.saturating_sub(1), usage, clock_error_us });
+        }
+        Ok(())
+    }
+
+    /// Adds what has not completed, with the latency that it has at least.
+    fn finish_phase(&mut self, awaited_count: u64) -> Measurements {
+        let (mut measurements, now_us) = (self.ledger.measurements.clone(), self.clock.read_us());
+        (self.phase.start_us, self.phase.draining_device_count) = (None, 0);
+        measurements.undelivered_count = awaited_count.saturating_sub(self.ledger.received_awaited_count);
+        if measurements.undelivered_count > 0 {
+            let last_scheduled_us = measurements.interval_us.end.saturating_sub(1);
+            measurements.record_delivery(UNSIZED_CLASS, last_scheduled_us, now_us, measurements.undelivered_count);
+        }
+        for device in &mut self.devices {
             for send in device.list_pending_sends() {
                 measurements.record_send(device.shard_index, send.scheduled_us, now_us, None);
+                measurements.unacknowledged_count += 1;
             }
             if std::mem::take(&mut device.is_draining_backlog)
                 && let (Some(entry_index), Some(started_us)) =
                     (self.population.find_backlog_index(device.number), device.login_started_us)
             {
-                measurements.record_drain(entry_index, now_us - started_us);
+                measurements.record_drain(entry_index, now_us.saturating_sub(started_us));
             }
         }
         measurements
+    }
+
+    fn peek_event(&self) -> Option<Event> {
+        self.phase_events.last()?.get(self.phase.next_event_index).copied()
+    }
+
+    /// Returns when the next event of an open-loop phase is due.
+    pub fn find_next_event_us(&self) -> Option<u64> {
+        Some(self.phase.start_us? + self.peek_event()?.time_us)
     }
 
     /// Executes the events of an open-loop phase whose time has come.
     pub fn dispatch_due_events(&mut self) -> anyhow::Result<()> {
         let Some(start_us) = self.phase.start_us else { return Ok(()) };
         // Events that become due meanwhile wait for the next call, so that a worker that is behind still reads.
-        let due_us = self.clock.read_us();
-        while let Some(event) = self.phase.events.pop_front_if(|event| start_us + event.time_us <= due_us) {
-            let (scheduled_us, now) = (start_us + event.time_us, Instant::now());
-            self.phase.measurements.record_lag(scheduled_us, self.clock.convert_instant(now));
-            self.dispatch_event(event, scheduled_us, now)?;
+        let limit_us = self.clock.read_us();
+        while let Some(event) = self.peek_event().filter(|event| start_us + event.time_us <= limit_us) {
+            self.phase.next_event_index += 1;
+            let (due_us, now) = (start_us + event.time_us, Instant::now());
+            if due_us >= self.resumed_us {
+                self.add_record(Record::Lag { due_us, now_us: self.clock.convert_instant(now) });
+            }
+            self.dispatch_event(event, start_us, now)?;
         }
         Ok(())
     }
 
-    fn dispatch_event(&mut self, event: Event, scheduled_us: u64, now: Instant) -> anyhow::Result<()> {
-        let index = self.find_own_index(event.device).expect("a prepared event belongs to an own device");
+    fn dispatch_event(&mut self, event: Event, phase_start_us: u64, now: Instant) -> anyhow::Result<()> {
+        let (index, scheduled_us) = (self.find_own_index(event.device), phase_start_us + event.time_us);
         let device = &mut self.devices[index];
         match event.action {
+            Action::Send(operation) if Some(operation.id) <= device.restored_operation_id => return Ok(()),
             Action::Send(operation) => self.send_operation(index, operation, scheduled_us)?,
-            Action::Connect(first_operation_id) => {
-                device.online_from = Some(first_operation_id);
-                device.login_started_us = (!device.session.is_established()).then_some(scheduled_us);
-                if self.population.find_backlog_index(device.number).is_some() {
-                    device.is_draining_backlog = true;
-                    self.phase.draining_device_count += 1;
-                }
+            Action::Connect => {
+                device.online_from_us = Some(scheduled_us);
+                device.is_draining_backlog = self.population.find_backlog_index(device.number).is_some()
+                    && !self.ledger.drained_indexes.contains(&index);
+                self.phase.draining_device_count += usize::from(device.is_draining_backlog);
+                let is_timed = device.is_draining_backlog || scheduled_us >= self.resumed_us;
+                device.login_started_us = (is_timed && !device.session.is_established()).then_some(scheduled_us);
             }
-            Action::Disconnect => (device.online_from, device.login_started_us) = (None, None),
+            Action::Disconnect => (device.online_from_us, device.login_started_us) = (None, None),
         }
         self.drive_session(index, now)
     }
@@ -167,7 +236,7 @@ impl Worker<'_> {
     fn send_operation(&mut self, index: usize, operation: Operation, scheduled_us: u64) -> anyhow::Result<()> {
         let (population, device) = (self.population, &mut self.devices[index]);
         let sender = device.number;
-        let mut recipients = Vec::new();
+        let (mut recipients, mut envelope_count) = (Vec::new(), 0);
         for account in operation.audience.list_accounts(population, sender) {
             let devices = population.list_devices(account);
             let mut headers = Vec::new();
@@ -177,22 +246,37 @@ impl Worker<'_> {
                 if !header.is_empty() {
                     headers.push(DeviceHeader { device_index, header: header.into() });
                 }
+                envelope_count += 1;
             }
-            let account_id = self.account_ids[account as usize].to_bytes();
             recipients.push(Recipient {
-                account_id,
+                account_id: find_account_id(&mut self.account_ids, self.setup.key_seed, account).to_bytes(),
                 device_list_version: devices.len() as u32,
                 headers,
-                explicit_devices: false,
+                ..Recipient::default()
             });
         }
         let latency_class = find_latency_class(operation.audience);
         let stamp = Stamp { operation_id: operation.id, sender, scheduled_us, latency_class };
-        let body = Bytes::from(stamp.build_body(operation.body_bytes as usize));
-        device.session.send_operation(recipients, body).with_context(|| format!("device {sender} cannot send"))?;
-        let envelope_count = operation.audience.count_envelopes(population, sender);
+        let mut body = stamp.build_body(operation.body_bytes as usize);
+        mask_body(
+            &mut body,
+            &find_account_id(&mut self.account_ids, self.setup.key_seed, population.find_account(sender)).0,
+        );
+        let send =
+            Send { send_id: compute_send_id(operation.id), ..device.session.build_send(recipients, Bytes::from(body)) };
+        device.session.queue_send(send).with_context(|| format!("device {sender} cannot send"))?;
         device.push_send(PendingSend { operation_id: operation.id, envelope_count, scheduled_us });
-        self.pending_send_count += 1;
+        self.unconfirmed_send_count += 1;
         Ok(())
     }
+}
+
+fn find_account_id(
+    account_ids: &mut foldhash::HashMap<AccountNumber, AccountId>,
+    key_seed: u64,
+    account: AccountNumber,
+) -> AccountId {
+    *account_ids
+        .entry(account)
+        .or_insert_with(|| TestAccount::derive_account_id(compute_account_seed(key_seed, account)))
 }

@@ -1,115 +1,139 @@
 //! The work before and after the schedule, which devices do a limited number at a time: sign-up, login and drain.
 
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
-use ruvo_protocol::wire::SignUpToken;
-use ruvo_protocol::{AccountId, DeviceIndex};
+use ruvo_protocol::DeviceIndex;
+use ruvo_protocol::wire::{Cursor, SignUpToken};
 use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
-use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions};
+use ruvo_session::{Credentials, Session};
 
 use super::device::{Device, SlowReader, Task};
-use super::event_loop::Worker;
+use super::event_loop::{Worker, compute_account_seed};
+use super::ledger::{Record, Stage};
+use super::phase::compute_send_id;
 use crate::population::AccountNumber;
 
-/// The concurrent tasks of all workers together.
+/// The concurrent tasks of all local workers together.
 const TOTAL_TASK_WINDOW: u32 = 256;
-/// The concurrent tasks of each worker, at least.
+/// The concurrent tasks of each local worker, at least.
 const MIN_TASK_WINDOW: u32 = 8;
+/// The concurrent tasks of each remote worker.
+const REMOTE_TASK_WINDOW: u32 = 32;
 
 impl Worker<'_> {
-    /// Creates the worker's accounts and devices, and returns the accounts' IDs.
-    pub async fn create_accounts(&mut self) -> anyhow::Result<Vec<AccountId>> {
-        let client_config = &self.setup.client_config;
-        let session_config = Arc::new(SessionConfig::new(client_config, SessionOptions::default()));
-        let token_text =
-            client_config.sign_up_token.as_ref().context("the client configuration has no sign_up_token")?;
-        let token: SignUpToken = token_text.parse()?;
-        let mut account_ids = Vec::new();
-        let start_sign_up = |worker: &mut Self, account| {
-            let (account_id, task) = worker.add_account(account, &session_config, &token)?;
-            account_ids.push(account_id);
-            Ok((worker.list_own_indexes(account).start, task))
-        };
-        self.run_tasks("sign up", self.list_own_accounts(), start_sign_up).await?;
-        Ok(account_ids)
-    }
-
-    /// Adds the devices of `account`, and returns the task with which the first one registers all of them.
-    fn add_account(
-        &mut self,
-        account: AccountNumber,
-        session_config: &Arc<SessionConfig>,
-        token: &SignUpToken,
-    ) -> anyhow::Result<(AccountId, Task)> {
-        let mut test_account = TestAccount::new(u128::from(self.setup.key_seed) << 64 | u128::from(account));
-        let hash = test_account.account_id().shard_hash();
-        let shard_index = self.setup.shard_first_hashes.partition_point(|&first_hash| first_hash <= hash) as u32 - 1;
-        self.first_device_indexes.push(self.devices.len() as u32);
-        let mut link_requests = Vec::new();
-        for number in self.population.list_devices(account) {
-            let device_index = DeviceIndex(self.population.find_device_index(number));
-            let mut credentials = Credentials::new(test_account.build_identity(device_index), 1);
-            if device_index == FIRST_DEVICE_INDEX {
-                credentials.sign_up = Some(test_account.build_sign_up(token.clone()));
-            } else {
-                link_requests.push(test_account.add_device(Some(FIRST_DEVICE_INDEX))?.1);
+    /// Creates the worker's devices, with the cursors and the outcomes in its ledger.
+    pub fn create_devices(&mut self) -> anyhow::Result<()> {
+        let confirmed_sends = self.find_confirmed_sends();
+        for account in self.setup.partition.select_numbers(0..self.population.account_count()) {
+            let test_account = TestAccount::new(compute_account_seed(self.setup.key_seed, account));
+            self.account_ids.insert(account, test_account.account_id());
+            for (number, device_index) in self.population.list_devices(account).zip(1..) {
+                let index = self.devices.len();
+                let (confirmed_sequence, restored_operation_id) = confirmed_sends[index];
+                let cluster_id = self.client_config.cluster_id;
+                let build_cursor = |(epoch, sequence)| Cursor { cluster_id: cluster_id.to_bytes(), epoch, sequence };
+                let mut device = self.build_device(
+                    number,
+                    Credentials {
+                        confirmed_sequence,
+                        confirmed_send_id: restored_operation_id.map_or(0, compute_send_id),
+                        cursor: self.ledger.mailboxes[index].cursor.map(build_cursor),
+                        ..Credentials::new(test_account.build_identity(DeviceIndex(device_index)), 1)
+                    },
+                );
+                device.restored_operation_id = restored_operation_id;
+                self.devices.push(device);
+                if self.ledger.stage == Stage::LoggedIn && self.population.is_initially_online(number) {
+                    self.devices[index].online_from_us = Some(0);
+                    self.drive_session(index, Instant::now())?;
+                }
             }
-            let mut session = Session::new(session_config.clone(), credentials, Instant::now(), rand::random());
-            // The account with the next lower hash is usually on the same shard, which saves a redirect.
-            if let Some((_, addresses)) = self.known_addresses.range(..hash).next_back() {
-                session.prefer_addresses(addresses.clone());
-            }
-            let waker = self.ready_queue.create_waker(self.devices.len());
-            self.devices.push(Device::new(number, shard_index, session, waker));
         }
-        Ok((test_account.account_id(), Task::SignUp { hash, link_requests: link_requests.into_iter() }))
+        if self.ledger.stage == Stage::LoggedIn {
+            self.start_slow_readers();
+        }
+        Ok(())
     }
 
-    /// Sends the next request of the sign-up task of the device at `index`, or completes the task.
-    pub fn continue_sign_up(&mut self, index: usize) {
+    fn build_device(&self, number: u32, credentials: Credentials) -> Device {
+        let hash = credentials.identity.account_id.shard_hash();
+        let shard_index = self.setup.shards.partition_point(|shard| shard.first_hash <= hash) - 1;
+        let node_indexes = &self.setup.shards[shard_index].node_indexes;
+        let mut session = Session::new(self.session_config.clone(), credentials, Instant::now(), rand::random());
+        session.prefer_addresses(node_indexes.iter().map(|&index| self.setup.node_addresses[index].clone()).collect());
+        Device::new(number, shard_index as u32, session, self.ready_queue.create_waker(self.find_own_index(number)))
+    }
+
+    /// Signs up the worker's accounts and links their devices.
+    pub async fn create_accounts(&mut self) -> anyhow::Result<()> {
+        let token_text = self.client_config.sign_up_token.as_ref();
+        let token: SignUpToken = token_text.context("the client configuration has no sign_up_token")?.parse()?;
+        let accounts = self.setup.partition.select_numbers(0..self.population.account_count());
+        self.run_tasks("sign up", accounts, |worker, account| worker.start_sign_up(account, &token)).await?;
+        self.add_record(Record::StageReached(Stage::SignedUp));
+        Ok(())
+    }
+
+    /// Returns the index of the first device of `account`, and the task with which it registers all of them.
+    fn start_sign_up(&mut self, account: AccountNumber, token: &SignUpToken) -> anyhow::Result<(usize, Task)> {
+        let mut test_account = TestAccount::new(compute_account_seed(self.setup.key_seed, account));
+        let devices = self.population.list_devices(account);
+        let mut credentials = Credentials::new(test_account.build_identity(FIRST_DEVICE_INDEX), 1);
+        credentials.sign_up = Some(test_account.build_sign_up(token.clone()));
+        let index = self.find_own_index(devices.start);
+        self.devices[index] = self.build_device(devices.start, credentials);
+        let link_requests = devices.skip(1).map(|_| Ok(test_account.add_device(Some(FIRST_DEVICE_INDEX))?.1));
+        Ok((index, Task::SignUp(link_requests.collect::<anyhow::Result<Vec<_>>>()?.into_iter())))
+    }
+
+    /// Sends the next request of the sign-up task of the device at `index`, or completes the task. After a login,
+    /// `device_list_version` shows which devices are already linked, as after a restart of the worker.
+    pub fn continue_sign_up(&mut self, index: usize, device_list_version: u32) {
         let device = &mut self.devices[index];
-        let Some(Task::SignUp { hash, ref mut link_requests }) = device.task else { return };
+        let Some(Task::SignUp(link_requests)) = &mut device.task else { return };
         if device.session.request_count() > 0 {
             return;
         }
-        if let Some(request) = link_requests.next() {
+        let device_count = self.population.list_devices(self.population.find_account(device.number)).len();
+        let linked_count = (device_list_version as usize + link_requests.len()).saturating_sub(device_count);
+        if let Some(request) = link_requests.nth(linked_count) {
             device.session.send_request(request);
             return;
         }
         let session = &device.session;
         let mut addresses = session.replica_addresses().to_vec();
         addresses.sort_by_key(|address| Some(address.as_str()) != session.current_address());
-        let account = self.population.find_account(device.number);
-        for sibling_index in self.list_own_indexes(account).skip(1) {
-            self.devices[sibling_index].session.prefer_addresses(addresses.clone());
+        for sibling in &mut self.devices[index + 1..index + device_count] {
+            sibling.session.prefer_addresses(addresses.clone());
         }
-        self.known_addresses.insert(hash, addresses);
         self.complete_task(index);
     }
 
     /// Logs in the devices that start online.
-    pub async fn connect_online_devices(&mut self, account_ids: Vec<AccountId>) -> anyhow::Result<()> {
-        self.account_ids = account_ids;
-        self.known_addresses.clear();
-        let is_online = |&index: &usize| self.population.initial_presence[self.devices[index].number as usize];
+    pub async fn connect_online_devices(&mut self) -> anyhow::Result<()> {
+        let is_online = |&index: &usize| self.population.is_initially_online(self.devices[index].number);
         let online_indexes: Vec<_> = (0..self.devices.len()).filter(is_online).collect();
         let start_login = |worker: &mut Self, index: usize| {
-            worker.devices[index].online_from = Some(0);
-            Ok((index, Task::CatchUp(0)))
+            worker.devices[index].online_from_us = Some(0);
+            Ok((index, Task::CatchUp(worker.devices[index].session.check_mailbox())))
         };
         self.run_tasks("log in", online_indexes.into_iter(), start_login).await?;
-        for &(device, read_bytes_per_s) in &self.population.slow_readers {
-            if let Some(index) = self.find_own_index(device) {
-                self.devices[index].slow_reader = Some(SlowReader { read_bytes_per_s, next_read_at: Instant::now() });
-            }
-        }
+        self.start_slow_readers();
+        self.add_record(Record::StageReached(Stage::LoggedIn));
         Ok(())
+    }
+
+    fn start_slow_readers(&mut self) {
+        for device in &mut self.devices {
+            let create_reader = |&read_bytes_per_s| SlowReader { read_bytes_per_s, next_read_at: Instant::now() };
+            device.slow_reader = self.population.slow_readers.get(&device.number).map(create_reader);
+        }
     }
 
     /// Makes every device receive everything that its mailbox holds.
     pub async fn drain_mailboxes(&mut self) -> anyhow::Result<()> {
+        self.skip_past_events()?;
         let start_drain =
             |worker: &mut Self, index: usize| Ok((index, Task::CatchUp(worker.devices[index].session.check_mailbox())));
         self.run_tasks("drain its mailbox", 0..self.devices.len(), start_drain).await
@@ -129,7 +153,10 @@ impl Worker<'_> {
         mut items: impl Iterator<Item = T>,
         mut start_task: impl FnMut(&mut Self, T) -> anyhow::Result<(usize, Task)>,
     ) -> anyhow::Result<()> {
-        let window = (TOTAL_TASK_WINDOW / self.setup.worker_count).max(MIN_TASK_WINDOW) as usize;
+        let window = match self.environment.is_remote() {
+            true => REMOTE_TASK_WINDOW,
+            false => (TOTAL_TASK_WINDOW / self.setup.partition.count).max(MIN_TASK_WINDOW),
+        } as usize;
         let poll_tasks = |worker: &mut Self| {
             while worker.active_task_count < window
                 && let Some(item) = items.next()

@@ -182,8 +182,8 @@ impl Ledger {
         data_loss_time: Option<Time>,
         records: &[FinalRecord],
     ) -> CheckResult {
-        let account_ids = records.iter().map(|copy| self.get_account_id(copy.mailbox.account_index)).collect();
-        let mut checker = Checker::new(retention, account_ids);
+        let find_account_id = |sender| self.get_account_id(records[sender as usize].mailbox.account_index);
+        let mut checker = Checker::new(retention, find_account_id);
         for (operation_id, model) in (0..).zip(&self.operations) {
             let mut addressees: BTreeMap<_, _> = self.list_addressees(operation_id).into_iter().collect();
             // A loss excuses only earlier operations, and only if a shard on their path has admitted to it.
