@@ -152,6 +152,7 @@ impl Node {
                 });
             };
             let has_incarnation = (listed_device.sends.incarnation, listed_device.sends.epoch) == (incarnation, epoch);
+            welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
             welcome.send_state = Some(listed_device.sends.build_ack(|_| true));
             let (signing_key, one_time_key_count) = shard.read_login_keys(device, incarnation)?;
             pending.verify(&signing_key)?;

@@ -6,8 +6,8 @@ use ruvo_client::{AccountId, Change, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{
-    DELETED, SdkDevice, assert_converged, list_files, run_sync_rounds, start_cluster_with_short_retention,
-    wait_for_expiry,
+    DELETED, SdkDevice, assert_converged, generate_texts, list_files, run_sync_rounds,
+    start_cluster_with_short_retention, wait_for_expiry,
 };
 
 #[test]
@@ -54,6 +54,8 @@ fn message_written_offline_does_not_reach_a_member_that_was_removed_meanwhile() 
     author.sync_once();
     author.send(conversation_id, "before");
     author.send_text(conversation_id, "secret of the author").unwrap();
+    // The removal follows a backlog, so the author's upload could precede it.
+    admin.send_all(admin.open_conversation(&author), &generate_texts("backlog", 3_000));
     admin.send_text(conversation_id, "secret of the admin").unwrap();
     admin.publish(conversation_id, Change::RemoveMembers(vec![removed.account_id()]));
     author.sync_once();
