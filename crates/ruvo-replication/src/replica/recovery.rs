@@ -224,7 +224,8 @@ impl Replica {
     /// Moves to the fence. A leader is elected again at once, without waiting for its followers' leases.
     pub(super) fn handle_term_fence(&mut self, term: u64, context: &mut Context) {
         if term > self.raft.term && (self.is_leader() || self.leader().is_none()) {
-            let was_leader = self.is_leader();
+            // Several replicas may recover at once, so the next fence can interrupt that election.
+            let was_leader = self.is_leader() || self.raft.state == raft::StateRole::Candidate;
             self.raft.become_follower(term, raft::INVALID_ID);
             self.collect_raft_output(context);
             if was_leader {

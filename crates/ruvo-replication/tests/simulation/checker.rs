@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use ruvo_protocol::{HashRange, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId};
 use ruvo_replication::Configuration;
 
 pub const BUCKET_SHIFT: u32 = 56;
@@ -27,6 +27,8 @@ pub struct Checker {
     histories: BTreeMap<(u64, u64), Vec<u64>>,
     /// The newest configuration of each shard that any replica has applied.
     pub configurations: BTreeMap<ShardId, Configuration>,
+    /// By shard and term.
+    leaders: BTreeMap<(ShardId, u64), NodeId>,
     /// Whether the faults may exceed a minority of the disks.
     pub permits_epoch_change: bool,
 }
@@ -45,6 +47,11 @@ impl Checker {
             assert_eq!(value, expected_values[*count], "shard {shard} diverges at entry {count} of {key:x?}");
             *count += 1;
         }
+    }
+
+    pub fn check_leader(&mut self, shard: ShardId, term: u64, leader: NodeId) {
+        let expected_leader = *self.leaders.entry((shard, term)).or_insert(leader);
+        assert!(leader == expected_leader || self.permits_epoch_change, "shard {shard} has two leaders in term {term}");
     }
 
     pub fn check_configuration(&mut self, shard: ShardId, configuration: &Configuration) {

@@ -37,6 +37,8 @@ pub struct Machine {
     pub process: Option<Process>,
     pub paused_until_ms: u64,
     pub max_job_ms: u64,
+    /// Store writes never run, until the next start.
+    pub is_store_stalled: bool,
     /// A disk failure has been injected, and has not ended the process yet.
     pub will_exit: bool,
     /// What arrived during the pause.
@@ -80,6 +82,7 @@ impl Cluster {
             process: None,
             paused_until_ms: 0,
             max_job_ms: 2,
+            is_store_stalled: false,
             will_exit: false,
             deferred_inputs: Vec::new(),
             start_count: 0,
@@ -364,6 +367,9 @@ impl Cluster {
     }
 
     fn schedule_job(&mut self, node: usize, job: Job<JobResult>) {
+        if self.machines[node].is_store_stalled && job.queue == JobQueue::StoreWrite {
+            return;
+        }
         let Machine { process: Some(process), max_job_ms, start_count, .. } = &mut self.machines[node] else { return };
         let queue_end_ms = process.queue_end_ms.entry(job.queue).or_default();
         let start_ms = if job.queue == JobQueue::StoreRead { self.time_ms } else { self.time_ms.max(*queue_end_ms) };

@@ -9,6 +9,8 @@ mod checker;
 mod cluster;
 mod controller;
 mod invalid_input;
+mod moves;
 mod process;
 mod random_faults;
 mod scenarios;
+mod splits;

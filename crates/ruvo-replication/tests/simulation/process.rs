@@ -120,7 +120,11 @@ impl Process {
                     self.commit_indexes.remove(&shard);
                     self.pending_reads.retain(|_, (read_shard, _)| *read_shard != shard);
                 }
-                Event::StatusChanged { .. } | Event::PeersChanged => {}
+                Event::StatusChanged { shard } => {
+                    let status = self.replication.replica_status(shard);
+                    status.leader.into_iter().for_each(|leader| checker.check_leader(shard, status.term, leader));
+                }
+                Event::PeersChanged => {}
             }
         }
         for (&shard, state) in &mut self.shards {

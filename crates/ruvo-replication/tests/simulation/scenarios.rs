@@ -21,14 +21,14 @@ pub fn start_cluster(seed: u64, options: Options) -> Cluster {
 }
 
 /// Proposes one entry every 10 ms.
-fn run_load(cluster: &mut Cluster, entry_count: usize) {
+pub fn run_load(cluster: &mut Cluster, entry_count: usize) {
     for _ in 0..entry_count {
         cluster.propose(SHARD, 500);
         cluster.run_for(10);
     }
 }
 
-fn count_committed(cluster: &Cluster) -> usize {
+pub fn count_committed(cluster: &Cluster) -> usize {
     sum_counts(&cluster.checker.count_values(), build_initial_range(SHARD), 0)
 }
 
@@ -41,7 +41,7 @@ fn measure_stall(cluster: &mut Cluster) -> u64 {
     })
 }
 
-fn write_checkpoints(cluster: &mut Cluster) {
+pub fn write_checkpoints(cluster: &mut Cluster) {
     for (node, shard) in (0..3).flat_map(|node| (0..3).map(move |shard| (node, ShardId(shard)))) {
         cluster.update_node(node, |process, _| (0..2).for_each(|_| process.advance_checkpoint(shard)));
     }
@@ -56,7 +56,7 @@ fn restart_and_converge(cluster: &mut Cluster) -> (u64, usize) {
     (history.epoch, history.values.len())
 }
 
-fn wipe_node(cluster: &mut Cluster, node: usize) {
+pub fn wipe_node(cluster: &mut Cluster, node: usize) {
     cluster.stop_node(node, true);
     cluster.machines[node].disk.wipe();
 }

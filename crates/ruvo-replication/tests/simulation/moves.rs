@@ -1,0 +1,227 @@
+//! Changes of members, with default timeouts, in virtual time.
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_replication::{Options, ReplicaCondition, restore_backup, write_backup};
+
+use crate::cluster::Cluster;
+use crate::scenarios::{SHARD, count_committed, run_load, wipe_node, write_checkpoints};
+
+/// Starts six nodes and commits 20 entries to [`SHARD`], the only shard, which is on nodes 0 to 2.
+pub fn start_sparse_cluster(seed: u64, options: Options) -> Cluster {
+    let mut cluster = Cluster::new(seed, 6, 1, 3, options);
+    cluster.run_until(100, |cluster| cluster.is_converged());
+    run_load(&mut cluster, 20);
+    cluster
+}
+
+pub fn synchronize_maps(cluster: &mut Cluster) {
+    (0..cluster.machines.len()).for_each(|node| cluster.synchronize_map(node));
+}
+
+/// Gives every running node the target once. Nothing else comes from the controller.
+pub fn set_target(cluster: &mut Cluster, shard: ShardId, voters: &[u32]) {
+    cluster.map.set_target(shard, voters.iter().copied().map(NodeId).collect());
+    synchronize_maps(cluster);
+}
+
+/// Proposes to `shard` every 5 ms until `condition` holds. Returns the longest time without a commit.
+pub fn measure_max_stall(cluster: &mut Cluster, shard: ShardId, mut condition: impl FnMut(&Cluster) -> bool) -> u64 {
+    let range = cluster.map.shards[&shard].range();
+    let (mut count, mut commit_time_ms, mut max_stall_ms) = (0, cluster.time_ms, 0);
+    cluster.run_until(10_000, |cluster| {
+        cluster.propose(shard, 0);
+        max_stall_ms = max_stall_ms.max(cluster.time_ms - commit_time_ms);
+        let new_count = crate::checker::sum_counts(&cluster.checker.count_values(), range, 0);
+        if std::mem::replace(&mut count, new_count) != new_count {
+            commit_time_ms = cluster.time_ms;
+        }
+        condition(cluster)
+    });
+    max_stall_ms
+}
+
+fn list_voters(cluster: &Cluster, node: usize) -> Vec<u32> {
+    cluster.get_process(node).replication.configuration(SHARD).list_voters().map(|node| node.0).collect()
+}
+
+fn list_replica_nodes(cluster: &Cluster) -> Vec<usize> {
+    (0..cluster.machines.len()).filter(|&node| cluster.get_status(node, SHARD).is_some()).collect()
+}
+
+fn cut_power(cluster: &mut Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        cluster.stop_node(node, false);
+        cluster.machines[node].disk.lose_power();
+    }
+    nodes.iter().for_each(|&node| cluster.start_node_without_map(node));
+}
+
+#[test]
+fn moves_under_load_stall_briefly() {
+    let measure = |voters: [u32; 3]| {
+        let results = (0..100).map(|seed| {
+            let mut cluster = start_sparse_cluster(seed, Options::default());
+            cluster.network.max_jitter_ms = 3;
+            set_target(&mut cluster, SHARD, &voters);
+            let (start_ms, mut expected_nodes) = (cluster.time_ms, voters.map(|node| node as usize));
+            expected_nodes.sort_unstable();
+            let stall_ms = measure_max_stall(&mut cluster, SHARD, |cluster| {
+                list_replica_nodes(cluster) == expected_nodes && cluster.list_leaders(SHARD) == [voters[0] as usize]
+            });
+            let duration_ms = cluster.time_ms - start_ms;
+            cluster.run_until(1000, |cluster| cluster.is_converged());
+            (stall_ms, duration_ms)
+        });
+        results.fold((0, 0), |max, result| (max.0.max(result.0), max.1.max(result.1)))
+    };
+    for (name, voters) in [("follower", [0, 1, 3]), ("leader", [3, 1, 2]), ("all", [3, 4, 5]), ("order", [2, 1, 0])] {
+        let (stall_ms, duration_ms) = measure(voters);
+        println!("{name}: longest stall {stall_ms} ms, longest duration {duration_ms} ms");
+        assert!(stall_ms <= 500, "{name}: {stall_ms} ms");
+    }
+}
+
+#[test]
+fn a_dead_voter_is_replaced_and_no_longer_awaited() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.stop_node(0, false);
+    set_target(&mut cluster, SHARD, &[3, 1, 2]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    cut_power(&mut cluster, &[1, 2, 3]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    assert_eq!(cluster.find_converged_history(SHARD).unwrap().values.len(), 20);
+}
+
+#[test]
+fn a_dead_learner_blocks_neither_a_recovery_nor_the_next_target() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.stop_node(3, true);
+    set_target(&mut cluster, SHARD, &[0, 1, 3]);
+    cluster.run_for(3000);
+    cut_power(&mut cluster, &[0, 1, 2]);
+    cluster.run_until(5000, |cluster| (0..3).all(|node| cluster.get_status(node, SHARD).unwrap().is_current));
+    assert_eq!(list_voters(&cluster, 0), [0, 1, 2]);
+    set_target(&mut cluster, SHARD, &[0, 1, 4]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+}
+
+#[test]
+fn a_group_grows_to_five_and_shrinks_only_to_healthy_voters() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut cluster, SHARD, &[0, 1, 2, 3, 4]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    cluster.stop_node(4, true);
+    cluster.run_for(1000);
+    set_target(&mut cluster, SHARD, &[0, 1, 4]);
+    cluster.run_for(5000);
+    assert_eq!(list_voters(&cluster, 0), [0, 1, 2, 3, 4]);
+    cluster.start_node_without_map(4);
+    cluster.run_until(5000, |cluster| cluster.is_converged() && list_replica_nodes(cluster) == [0, 1, 4]);
+}
+
+#[test]
+fn a_change_is_reverted_if_the_new_voter_dies_in_the_joint_configuration() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut cluster, SHARD, &[3, 1, 2]);
+    while !list_voters(&cluster, 0).contains(&3) {
+        cluster.run_for(1);
+        assert!(cluster.time_ms < 5000, "node 3 never became a voter");
+    }
+    cluster.stop_node(3, true);
+    cluster.run_until(5000, |cluster| (0..3).all(|node| list_voters(cluster, node) == [0, 1, 2]));
+}
+
+#[test]
+fn a_leader_with_a_stale_target_undoes_nothing() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut cluster, SHARD, &[0, 1, 3]);
+    let stale_map = cluster.map.clone();
+    set_target(&mut cluster, SHARD, &[4, 1, 2]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    cluster.update_node(4, |process, _| stale_map.apply(&mut process.replication, true));
+    cluster.update_node(0, |process, _| stale_map.apply(&mut process.replication, true));
+    cluster.run_for(3000);
+    assert_eq!((cluster.list_leaders(SHARD), list_replica_nodes(&cluster)), (vec![4], vec![1, 2, 4]));
+}
+
+#[test]
+fn a_replica_that_was_removed_while_away_disturbs_nobody_and_is_destroyed() {
+    for is_rebooted in [false, true] {
+        let mut cluster = start_sparse_cluster(1, Options::default());
+        cluster.stop_node(2, true);
+        // The other two know of its removal only through their tombstones.
+        set_target(&mut cluster, SHARD, &[3, 4, 5]);
+        cluster.run_until(5000, |cluster| cluster.is_converged() && list_replica_nodes(cluster) == [3, 4, 5]);
+        let term = cluster.get_status(3, SHARD).unwrap().term;
+        if is_rebooted {
+            cut_power(&mut cluster, &[2])
+        } else {
+            cluster.start_node_without_map(2)
+        }
+        cluster.run_until(3000, |cluster| cluster.get_status(2, SHARD).is_none());
+        cluster.run_for(3000);
+        assert_eq!(cluster.get_status(3, SHARD).unwrap().term, term);
+        assert_eq!(cluster.get_process(2).replication.list_peers().count(), 0);
+    }
+}
+
+#[test]
+fn restarted_former_members_with_an_old_map_do_not_revive_a_stale_replica() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    let bootstrap_map = cluster.map.clone();
+    cluster.stop_node(2, true);
+    set_target(&mut cluster, SHARD, &[3, 4, 5]);
+    cluster.run_until(5000, |cluster| cluster.is_converged() && list_replica_nodes(cluster) == [3, 4, 5]);
+    cluster.run_for(100);
+    cut_power(&mut cluster, &[0, 1, 2]);
+    for node in 0..3 {
+        cluster.update_node(node, |process, _| bootstrap_map.apply(&mut process.replication, true));
+    }
+    cluster.run_for(5000);
+    assert_eq!(list_replica_nodes(&cluster), [3, 4, 5]);
+}
+
+#[test]
+fn the_leader_rebuilds_a_wiped_voter_without_a_map() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    wipe_node(&mut cluster, 2);
+    cluster.start_node_without_map(2);
+    cluster.run_until(500, |cluster| cluster.get_status(2, SHARD).is_some());
+    assert_eq!(cluster.get_status(2, SHARD).unwrap().condition, ReplicaCondition::Lost);
+    cluster.run_until(3000, |cluster| cluster.is_converged());
+}
+
+#[test]
+fn a_backup_from_before_a_move_is_restored_on_the_new_members() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    write_checkpoints(&mut cluster);
+    let (mut backup, backup_count) = (Vec::new(), count_committed(&cluster));
+    write_backup(&*cluster.get_process(0).storage.store.snapshot(), [SHARD], &mut backup).unwrap();
+    set_target(&mut cluster, SHARD, &[3, 4, 5]);
+    run_load(&mut cluster, 300);
+    synchronize_maps(&mut cluster);
+
+    (3..6).for_each(|node| wipe_node(&mut cluster, node));
+    restore_backup(&cluster.machines[4].disk.open().unwrap(), [Ok(&backup[..])]).unwrap();
+    (3..6).for_each(|node| cluster.start_node(node));
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    let history = cluster.find_converged_history(SHARD).unwrap();
+    assert_eq!((history.epoch != 0, history.values.len()), (true, backup_count));
+}
+
+#[test]
+fn followers_exchange_no_idle_messages_and_the_leader_reports_their_silence() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.run_for(1000);
+    cluster.recorded_messages = Some(Vec::new());
+    cluster.run_for(1000);
+    let messages = cluster.recorded_messages.take().unwrap();
+    assert!(messages.len() == 40 && messages.iter().all(|&(from, to, _)| from == NodeId(0) || to == 0));
+
+    cluster.stop_node(2, false);
+    cluster.run_for(3000);
+    let list_silences = |node| Vec::from_iter(cluster.get_process(node).replication.list_follower_silences());
+    let silent_seconds = list_silences(0).into_iter().map(|(node, silence)| (node.0, silence.as_secs_f64().round()));
+    assert_eq!((Vec::from_iter(silent_seconds), list_silences(1)), (vec![(1, 0.0), (2, 3.0)], vec![]));
+}

@@ -1,0 +1,205 @@
+//! Splits, with default timeouts, in virtual time.
+
+use ruvo_protocol::ShardId;
+use ruvo_replication::{Options, ReplicaCondition, SplitError, restore_backup, write_backup};
+
+use crate::checker::BUCKET_SHIFT;
+use crate::cluster::Cluster;
+use crate::moves::{measure_max_stall, set_target, start_sparse_cluster, synchronize_maps};
+use crate::scenarios::{SHARD, run_load, wipe_node, write_checkpoints};
+
+const FIRST_HASH: u64 = 4 << BUCKET_SHIFT;
+
+fn start_split(cluster: &mut Cluster) -> ShardId {
+    let child = cluster.map.request_split(SHARD, FIRST_HASH).unwrap();
+    synchronize_maps(cluster);
+    child
+}
+
+/// Returns the child, once it has a leader and is in the map.
+fn split_shard(cluster: &mut Cluster) -> ShardId {
+    let child = start_split(cluster);
+    cluster.run_until(1000, |cluster| !cluster.list_leaders(child).is_empty());
+    synchronize_maps(cluster);
+    child
+}
+
+fn count_values(cluster: &Cluster, shard: ShardId) -> usize {
+    cluster.find_converged_history(shard).unwrap().values.len()
+}
+
+fn count_keys(cluster: &Cluster, node: usize) -> usize {
+    let mut key_count = 0;
+    let mut count_key = |_: &[u8]| {
+        key_count += 1;
+        std::ops::ControlFlow::Continue(())
+    };
+    cluster.get_process(node).storage.store.scan_keys(b"s", b"t", &mut count_key).unwrap();
+    key_count
+}
+
+#[test]
+fn a_split_under_load_copies_nothing_and_stalls_briefly() {
+    let results = (0..100).map(|seed| {
+        let mut cluster = start_sparse_cluster(seed, Options::default());
+        cluster.network.max_jitter_ms = 3;
+        let (child, start_ms) = (start_split(&mut cluster), cluster.time_ms);
+        let stall_ms = measure_max_stall(&mut cluster, SHARD, |cluster| {
+            cluster.get_status(0, child).is_some_and(|status| status.is_leader && status.is_current)
+        });
+        let child_ms = cluster.time_ms - start_ms;
+        synchronize_maps(&mut cluster);
+        cluster.run_until(1000, |cluster| cluster.is_converged());
+        assert!((0..3).all(|node| cluster.get_process(node).replication.counters().installed_snapshot_count == 0));
+        (stall_ms, child_ms)
+    });
+    let (stall_ms, child_ms) = results.fold((0, 0), |max, result| (max.0.max(result.0), max.1.max(result.1)));
+    println!("longest stall of the parent {stall_ms} ms, longest time until the child has a leader {child_ms} ms");
+    assert!(stall_ms <= 100 && child_ms <= 100);
+}
+
+#[test]
+fn a_split_is_idempotent_and_needs_a_settled_configuration() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    let propose = |cluster: &mut Cluster, node, version, first_hash| {
+        let result = cluster
+            .update_node(node, |process, _| process.replication.propose_split(SHARD, version, ShardId(9), first_hash));
+        result.unwrap()
+    };
+    assert_eq!(propose(&mut cluster, 1, 1, FIRST_HASH), Err(SplitError::NotLeader));
+    assert!(matches!(propose(&mut cluster, 0, 1, 0), Err(SplitError::InvalidHash { .. })));
+    cluster.stop_node(3, true);
+    set_target(&mut cluster, SHARD, &[0, 1, 3]);
+    cluster.run_for(500);
+    assert_eq!(propose(&mut cluster, 0, 2, FIRST_HASH), Err(SplitError::ChangeInProgress));
+    set_target(&mut cluster, SHARD, &[0, 1, 2]);
+    cluster.run_for(500);
+    assert!(matches!(propose(&mut cluster, 0, 2, FIRST_HASH), Err(SplitError::WrongVersion { version: 3, .. })));
+    for _ in 0..3 {
+        assert_eq!(propose(&mut cluster, 0, 3, FIRST_HASH), Ok(()));
+        cluster.run_for(100);
+    }
+    assert_eq!(cluster.get_process(0).replication.configuration(SHARD).list_children().count(), 1);
+}
+
+#[test]
+fn moving_the_child_deletes_only_its_keys() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    let child = split_shard(&mut cluster);
+    set_target(&mut cluster, child, &[3, 4, 5]);
+    cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.list_local_shards(0) == [SHARD]);
+    cluster.run_for(100);
+    let counts = [SHARD, child].map(|shard| count_values(&cluster, shard));
+    assert!(counts[0] > 0 && counts[1] > 0 && counts[0] + counts[1] == 20, "{counts:?}");
+    assert_eq!([0, 3].map(|node| count_keys(&cluster, node)), counts);
+}
+
+#[test]
+fn a_follower_that_skips_the_split_completes_the_childs_quorum() {
+    let mut cluster = start_sparse_cluster(1, Options { max_retained_entry_count: 4, ..Options::default() });
+    cluster.stop_node(2, true);
+    let child = split_shard(&mut cluster);
+    run_load(&mut cluster, 20);
+    write_checkpoints(&mut cluster);
+    cluster.stop_node(0, true);
+    cluster.start_node_without_map(2);
+    cluster.run_until(5000, |cluster| cluster.get_status(2, child).is_some_and(|status| status.is_current));
+    assert_eq!(cluster.get_process(2).replication.counters().installed_snapshot_count, 2);
+}
+
+#[test]
+fn a_follower_that_acknowledged_the_split_applies_it_before_a_snapshot() {
+    let mut cluster = start_sparse_cluster(1, Options { max_retained_entry_count: 4, ..Options::default() });
+    cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, true));
+    let child = split_shard(&mut cluster);
+    cluster.isolate_node(2);
+    run_load(&mut cluster, 20);
+    write_checkpoints(&mut cluster);
+    cluster.network.cut_links.clear();
+    cluster.run_for(2000);
+    cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, false));
+    cluster.run_until(5000, |cluster| cluster.get_status(2, child).is_some());
+    assert!(!cluster.get_process(2).shards[&child].history.values.is_empty());
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+}
+
+#[test]
+fn a_split_that_is_replayed_after_a_recovery_creates_a_child_that_must_recover() {
+    for expected_condition in [ReplicaCondition::Recovering, ReplicaCondition::Lost] {
+        let mut cluster = start_sparse_cluster(1, Options::default());
+        cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, true));
+        let child = split_shard(&mut cluster);
+        // The image has the split in its log, and the child has not voted yet.
+        let image = cluster.machines[2].disk.save_image();
+        cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, false));
+        cluster.run_for(500);
+        cluster.stop_node(2, true);
+        cluster.machines[2].disk.restore_image(&image);
+        if expected_condition == ReplicaCondition::Recovering {
+            cluster.machines[2].disk.reboot();
+        }
+        // The parent recovers, and its process restarts once more, before it writes the split.
+        cluster.machines[2].is_store_stalled = true;
+        cluster.start_node_without_map(2);
+        cluster.run_for(1000);
+        assert_eq!(cluster.get_status(2, SHARD).unwrap().condition, ReplicaCondition::Intact);
+        cluster.stop_node(2, true);
+        cluster.isolate_node(2);
+        cluster.machines[2].is_store_stalled = false;
+        cluster.start_node_without_map(2);
+        cluster.run_for(100);
+        assert_eq!(cluster.get_status(2, child).unwrap().condition, expected_condition);
+        cluster.network.cut_links.clear();
+        cluster.run_until(5000, |cluster| cluster.is_converged());
+    }
+}
+
+#[test]
+fn a_read_that_follows_the_split_waits_for_the_parents_new_range() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, true));
+    let child = split_shard(&mut cluster);
+    cluster.propose(child, 0);
+    cluster.run_for(200);
+    cluster.request_read(2, SHARD);
+    cluster.run_for(200);
+    cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, false));
+    cluster.run_until(1000, |cluster| cluster.get_process(2).pending_reads.is_empty());
+}
+
+#[test]
+fn a_backup_separates_the_shards_that_share_a_state() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let child = split_shard(&mut cluster);
+    cluster.run_until(1000, |cluster| cluster.is_converged());
+    let (counts, mut backup) = ([SHARD, child].map(|shard| count_values(&cluster, shard)), Vec::new());
+    let summaries = write_backup(&*cluster.get_process(0).storage.store.snapshot(), [SHARD, child], &mut backup);
+    assert!(summaries.unwrap().iter().map(|summary| summary.key_count as usize).eq(counts));
+
+    (0..3).for_each(|node| wipe_node(&mut cluster, node));
+    restore_backup(&cluster.machines[1].disk.open().unwrap(), [Ok(&backup[..])]).unwrap();
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    assert_eq!([SHARD, child].map(|shard| count_values(&cluster, shard)), counts);
+}
+
+#[test]
+fn a_backup_from_before_the_split_restores_the_whole_range() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    cluster.run_for(200);
+    write_checkpoints(&mut cluster);
+    let mut backup = Vec::new();
+    write_backup(&*cluster.get_process(0).storage.store.snapshot(), [SHARD], &mut backup).unwrap();
+    split_shard(&mut cluster);
+
+    (0..3).for_each(|node| wipe_node(&mut cluster, node));
+    restore_backup(&cluster.machines[1].disk.open().unwrap(), [Ok(&backup[..])]).unwrap();
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_until(5000, |cluster| {
+        synchronize_maps(cluster);
+        cluster.is_converged()
+    });
+    assert_eq!((cluster.map.shards.len(), count_values(&cluster, SHARD)), (1, 20));
+}
