@@ -7,7 +7,7 @@ use prost::Message;
 use ruvo_protocol::wire::Response;
 use ruvo_protocol::{AccountId, DeviceAddress, HashRange, NodeId};
 use ruvo_replication::StateReader;
-use ruvo_storage::StorageError;
+use ruvo_storage::{StorageError, prefetch};
 use smallvec::SmallVec;
 
 use crate::FORMAT_VERSION;
@@ -23,6 +23,9 @@ use crate::outbox::Outbox;
 use crate::recipients::Recipients;
 use crate::record_overlay::RecordOverlay;
 use crate::watermarks::Watermarks;
+
+/// Larger entries consist mostly of bodies, which are copied sequentially.
+const MAX_PREFETCHED_ENTRY_BYTES: usize = 64 << 10;
 
 /// One replica's state.
 ///
@@ -122,6 +125,8 @@ impl Shard {
     /// Applies a committed entry. Every replica ignores a malformed entry or command alike.
     pub fn apply_entry(&mut self, data: Bytes) -> Result<(), StorageError> {
         self.is_modified = true;
+        // The entry arrived rounds ago, and decoding it would miss the cache at each field.
+        prefetch(&data[..data.len().min(MAX_PREFETCHED_ENTRY_BYTES)]);
         let entry = LogEntry::decode(data).unwrap_or_else(|error| {
             tracing::error!(%error, "ignoring a malformed log entry");
             LogEntry::default()

@@ -8,10 +8,11 @@ const CACHE_LINE_BYTES: usize = 64;
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
-        prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
+    // The number of steps must not depend on the address: a mispredicted branch would wait for the miss that loads it.
+    for offset in (0..size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+        prefetch_line(start.wrapping_add(offset));
     }
+    prefetch_line(start.wrapping_add(size_of_val(value).saturating_sub(1)));
 }
 
 #[inline]
