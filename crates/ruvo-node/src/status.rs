@@ -57,10 +57,19 @@ pub struct ShardStatus {
     pub epoch: u64,
     /// The operations that wait for other shards.
     pub outbox_operation_count: usize,
+    /// The position of the oldest of them. It stays the same while a destination is stuck.
+    pub oldest_outbox_position: Option<u64>,
     /// The accounts with a device connected to this replica.
     pub connected_account_count: usize,
     /// The memory of changes that are not yet in the store.
     pub unstored_bytes: usize,
+}
+
+impl ShardStatus {
+    /// Whether the replica is a current voter with a leader.
+    pub fn is_available(&self) -> bool {
+        self.replica.is_current && self.replica.leader.is_some()
+    }
 }
 
 /// An account, as one replica of its home shard has applied it.
@@ -101,6 +110,7 @@ impl Node {
             replica: self.replication.replica_status(shard_id),
             epoch: replica.shard.epoch(),
             outbox_operation_count: replica.shard.outbox().operation_count(),
+            oldest_outbox_position: replica.shard.outbox().oldest_position(),
             connected_account_count: replica.devices.len(),
             unstored_bytes: replica.shard.modified_bytes() + replica.shard.checkpoint_bytes(),
         });

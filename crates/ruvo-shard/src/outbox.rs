@@ -93,6 +93,11 @@ impl Outbox {
         self.operations.len()
     }
 
+    /// The position of the operation that has waited longest.
+    pub fn oldest_position(&self) -> Option<u64> {
+        self.operations.keys().next().copied()
+    }
+
     /// Returns the number of operations at or below `position`.
     pub fn count_operations_through(&self, position: u64) -> usize {
         self.operations.range(..=position).count()
