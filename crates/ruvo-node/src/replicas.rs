@@ -32,7 +32,7 @@ pub struct Replica {
     pub unavailable_since: Option<Instant>,
     /// The logged-in devices, without recovery logins.
     pub devices: HashMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>>,
-    pub migration: Migration,
+    pub migration: Option<Migration>,
     pub send_load: SendLoad,
     pub streams: Streams,
     pub read_checks: ReadChecks,
@@ -127,7 +127,7 @@ impl Node {
             is_leader: false,
             unavailable_since: Some(now),
             devices: HashMap::default(),
-            migration: Migration::default(),
+            migration: None,
             send_load: SendLoad::new(self.options.send_burst_count, now),
             streams: Streams::new(),
             read_checks,
@@ -150,6 +150,7 @@ impl Node {
             replica.next_time_entry_at = now;
         }
         (replica.term, replica.leader, replica.is_leader) = (status.term, status.leader, status.is_leader);
+        replica.schedule_migration(now);
         let is_available = status.is_current && status.leader.is_some();
         replica.unavailable_since = (!is_available).then(|| replica.unavailable_since.unwrap_or(now));
         self.router.handle_hint(shard_id, self.node_id, status.term, status.leader, now);
