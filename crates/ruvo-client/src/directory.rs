@@ -24,6 +24,8 @@ pub struct Directory {
     unrequested_accounts: BTreeSet<AccountId>,
     /// Versions that the relay was asked for and did not have.
     unavailable_versions: BTreeMap<AccountId, u32>,
+    /// The accounts whose known list has grown since [`Self::take_changed_accounts`].
+    changed_accounts: BTreeSet<AccountId>,
 }
 
 /// A request in flight.
@@ -143,12 +145,18 @@ impl Directory {
             (account_id.0, list.version(), record),
         )?;
         self.cache.insert(account_id, Arc::new(list));
+        self.changed_accounts.extend((old_list.version() > 0).then_some(account_id));
         Ok(())
+    }
+
+    pub fn take_changed_accounts(&mut self) -> BTreeSet<AccountId> {
+        std::mem::take(&mut self.changed_accounts)
     }
 
     /// Discards what a rolled-back transaction may have changed.
     pub fn clear_cache(&mut self) {
         self.cache.clear();
+        self.changed_accounts.clear();
     }
 }
 

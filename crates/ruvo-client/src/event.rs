@@ -1,13 +1,12 @@
 //! What a client reports to the app without being asked.
 
-use ruvo_history::{Conflict, ConversationId};
-use ruvo_protocol::{DeviceAddress, wire};
+use ruvo_history::{Conflict, ConversationId, Identity};
+use ruvo_protocol::{AccountId, DeviceAddress, wire};
 use ruvo_session::DisconnectReason;
 
 use crate::Error;
 
-/// A notification for the listener of [`Client::set_listener`](crate::Client::set_listener). Whatever it reports is
-/// already stored.
+/// A notification from [`Client::subscribe`](crate::Client::subscribe). Whatever it reports is already stored.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub enum Event {
@@ -19,6 +18,26 @@ pub enum Event {
     Stopped(Error),
     /// The messages, members or state of a conversation changed, or one of its own operations was acknowledged.
     ConversationChanged(ConversationId),
+    /// Messages appeared, were edited, deleted or acknowledged, or disappeared because their author was removed.
+    MessagesChanged {
+        /// Their conversation, which is also reported as changed.
+        conversation_id: ConversationId,
+        /// The arguments for [`Client::get_message`](crate::Client::get_message), in no particular order.
+        messages: Vec<Identity>,
+    },
+    /// A member reported which of the account's messages it has received.
+    DeliveryReceipt {
+        /// The messages' conversation.
+        conversation_id: ConversationId,
+        /// The member.
+        account_id: AccountId,
+    },
+    /// [`Conversation::has_gap`](crate::Conversation::has_gap) may have changed for any conversation.
+    GapsChanged,
+    /// This account or a correspondent added or revoked a device, which changes its safety numbers.
+    DevicesChanged(AccountId),
+    /// The subscription was not read for too long, and dropped earlier events. Reload what the app shows.
+    Lagged,
     /// Envelopes expired or were lost before this device received them. It recovers them from other devices.
     ResyncRequired,
     /// The store turned out to be a restored backup or a clone. It recovers what the other copy sent and received.

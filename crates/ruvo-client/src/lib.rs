@@ -21,10 +21,11 @@ pub mod history_store;
 mod link;
 mod profile;
 mod recovery;
+mod safety_number;
 mod store;
 
-pub use client::{Client, SyncReport};
-pub use device::{Conversation, DeviceInfo, Message, MessageState, Receipt};
+pub use client::{Client, Subscription, SyncReport};
+pub use device::{Conversation, Delivery, DeviceInfo, Message, MessageState, Receipt, SyncProgress};
 pub use error::{Error, Result};
 pub use event::Event;
 pub use link::LinkCode;
@@ -34,6 +35,7 @@ pub use ruvo_history::{
     OperationId, Position, StateScope,
 };
 pub use ruvo_protocol::{AccountId, ClientConfig, DeviceId};
+pub use safety_number::SafetyNumber;
 
 /// The messages of the `.proto` files.
 #[allow(missing_docs)]

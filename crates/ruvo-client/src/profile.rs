@@ -60,6 +60,7 @@ pub struct Progress {
     pub own_gap: OwnGap,
     /// Whether the recovery record must be read, and extended with new correspondents.
     pub is_recovery_record_stale: bool,
+    pub sends_delivery_receipts: bool,
 }
 
 /// One unbroken history of the store, as the relay knows it.

@@ -71,7 +71,7 @@ impl Client {
 
     /// Returns what the client has done since it was opened, and what remains.
     pub fn get_sync_progress(&self) -> Result<SyncReport> {
-        self.call(sdk::Client::get_sync_progress).map(Into::into)
+        self.call(sdk::Client::get_sync_report).map(Into::into)
     }
 
     /// Waits until the change is durable in every recipient's mailbox. After a timeout it stays in the outbox.

@@ -111,6 +111,8 @@ pub enum MessageState {
     Pending,
     /// It is durable in every recipient's mailbox, or it came from another device.
     Acknowledged,
+    /// It is an own message, and every other recipient account has sent a delivery receipt for it.
+    Delivered,
 }
 
 /// The order of a page of messages.

@@ -99,6 +99,11 @@ impl DeviceList {
         self.version
     }
 
+    /// The hash of the last entry, which covers all earlier ones.
+    pub fn head_hash(&self) -> &[u8; 32] {
+        &self.head_hash
+    }
+
     /// The Ed25519 public key that may sign entries in place of a device.
     pub fn recovery_key(&self) -> Option<&[u8; 32]> {
         self.recovery_key.as_ref()

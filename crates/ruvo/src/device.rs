@@ -1,9 +1,15 @@
 //! `ruvo device`: one device of an account, through the SDK.
 
 mod arguments;
+mod command_lock;
 mod input;
+mod lists;
+mod progress;
+mod text;
 mod views;
+mod watch;
 
+use std::cell::OnceCell;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -11,6 +17,9 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 pub use arguments::DeviceArguments;
 use arguments::{ChangeCommand, ContentArguments, DeviceCommand, QueryCommand, select_scope};
+use command_lock::CommandLock;
+use lists::{ConversationRow, DeviceRow, MemberRow, Row};
+use progress::{print_notice, show_progress};
 use ruvo_client::{AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, Receipt};
 use serde_json::{Value, json};
 pub use views::HistoryView;
@@ -27,12 +36,20 @@ struct Invocation<'a> {
     timeout: Duration,
     started_at: Instant,
     output: Output,
+    /// `None` inside if the directory does not exist, which opening the device then reports.
+    command_lock: OnceCell<Option<CommandLock>>,
 }
 
 pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCode, Failure> {
     let DeviceArguments { directory, offline, timeout, command } = arguments;
-    let mut invocation =
-        Invocation { directory: &directory, is_offline: offline, timeout, started_at: Instant::now(), output };
+    let mut invocation = Invocation {
+        directory: &directory,
+        is_offline: offline,
+        timeout,
+        started_at: Instant::now(),
+        output,
+        command_lock: OnceCell::new(),
+    };
     invocation.run(command).map_err(|failure| match failure.error.downcast_ref::<Error>() {
         Some(error) => Failure { code: error.code().to_owned(), ..failure },
         None => failure,
@@ -48,6 +65,10 @@ impl Invocation<'_> {
                 let client = self.open_client()?;
                 client.resume()?;
                 json!({"device_id": client.device_id()})
+            }
+            DeviceCommand::SetDeliveryReceipts { is_enabled } => {
+                self.open_client()?.set_delivery_receipts(is_enabled)?;
+                json!({"delivery_receipts": is_enabled})
             }
             _ if self.is_offline => {
                 return Err(Failure {
@@ -67,7 +88,7 @@ impl Invocation<'_> {
             }
             DeviceCommand::RequestLink { relay } => {
                 let code = Client::request_link(self.directory, &read_config(&relay)?, self.timeout)?;
-                json!({"link_code": code.to_string(), "device_id": code.device_id(), "expires_at_ms": code.expires_at_ms()})
+                json!({"link_code": code.to_string(), "device_id": code.device_id(), "expires_at": text::format_time(code.expires_at_ms())})
             }
             DeviceCommand::ApproveLink { link_code } => {
                 let code = input::read_argument(link_code)?.parse()?;
@@ -85,22 +106,28 @@ impl Invocation<'_> {
                 self.open_client()?.revoke_device(device_id, self.compute_remaining_time())?;
                 json!({"device_id": device_id})
             }
+            DeviceCommand::SafetyNumber { account_id } => {
+                let number = self.open_client()?.compute_safety_number(account_id, self.compute_remaining_time())?;
+                json!({"safety_number": number.to_string()})
+            }
+            DeviceCommand::Watch(arguments) => return watch::watch_device(self, arguments).map(|()| ExitCode::SUCCESS),
             DeviceCommand::Sync { audit } => return self.run_sync(audit),
         };
         self.print_fields(&result).map(|()| ExitCode::SUCCESS)
     }
 
     fn run_sync(&self, audits_history: bool) -> Result<ExitCode, Failure> {
-        let client = Client::complete_link(self.directory, self.timeout)?;
+        self.announce_command();
+        let client = self.complete_link()?;
         client.set_listener(print_warning);
         if audits_history {
             client.schedule_history_audit()?;
         }
-        match client.sync(self.compute_remaining_time()) {
+        match show_progress(&client, || client.sync(self.compute_remaining_time())) {
             Ok(report) => self.print_fields(&serde_json::to_value(report)?).map(|()| ExitCode::SUCCESS),
             // What was applied stays applied, and the relay reports missing envelopes only once.
             Err(error @ Error::Timeout { .. }) => {
-                let mut result = serde_json::to_value(client.get_sync_progress()?)?;
+                let mut result = serde_json::to_value(client.get_sync_report()?)?;
                 let (code, message) = (error.code(), format!("{:#}", anyhow!(error)));
                 eprintln!("error: {message}");
                 if self.output.json {
@@ -186,15 +213,16 @@ impl Invocation<'_> {
 
     /// Uploads the outbox, and prints `result` with the state of the command's operations.
     fn finish_change(&self, client: &Client, receipt: Option<Receipt>, mut result: Value) -> Result<ExitCode, Failure> {
-        let (state, exit_code) = match (!self.is_offline).then(|| self.upload_outbox(client, receipt)) {
-            None => ("pending", ExitCode::SUCCESS),
-            Some(Ok(())) => ("acknowledged", ExitCode::SUCCESS),
-            Some(Err(error @ Error::Timeout { .. })) => {
-                eprintln!("error: {:#}; a later command uploads what is pending", anyhow!(error));
-                ("pending", TIMEOUT_EXIT_CODE.into())
-            }
-            Some(Err(error)) => return Err(error.into()),
-        };
+        let (state, exit_code) =
+            match (!self.is_offline).then(|| show_progress(client, || self.upload_outbox(client, receipt))) {
+                None => ("pending", ExitCode::SUCCESS),
+                Some(Ok(())) => ("acknowledged", ExitCode::SUCCESS),
+                Some(Err(error @ Error::Timeout { .. })) => {
+                    eprintln!("error: {:#}; a later command uploads what is pending", anyhow!(error));
+                    ("pending", TIMEOUT_EXIT_CODE.into())
+                }
+                Some(Err(error)) => return Err(error.into()),
+            };
         result["state"] = state.into();
         self.print_fields(&result).map(|()| exit_code)
     }
@@ -212,33 +240,41 @@ impl Invocation<'_> {
 
     fn run_query(&self, command: QueryCommand) -> Result<(), Failure> {
         let client = self.open_client()?;
-        let (name, rows): (_, Vec<Value>) = match command {
+        match command {
             QueryCommand::History { conversation_id } => {
                 let history = HistoryView::load(&client, conversation_id)?;
                 drop(client);
-                return self.output.print_result(&history, || history.to_string());
+                self.output.print_result(&history, || history.to_string())
             }
             QueryCommand::GetState(register) => {
                 let value =
                     client.get_state(register.conversation_id, select_scope(register.private), &register.key)?;
-                return self.print_fields(&json!({"value": value.as_deref().map(String::from_utf8_lossy)}));
+                self.print_fields(&json!({"value": value.as_deref().map(String::from_utf8_lossy)}))
             }
             QueryCommand::ListConversations => {
-                ("conversations", client.list_conversations()?.iter().map(views::describe_conversation).collect())
+                let rows = client.list_conversations()?.into_iter().map(|entry| ConversationRow::load(&client, entry));
+                self.print_rows(rows.collect::<Result<_, _>>()?)
             }
             QueryCommand::ListMembers { conversation_id } => {
-                ("members", client.list_members(conversation_id)?.iter().map(views::describe_member).collect())
+                self.print_rows(client.list_members(conversation_id)?.into_iter().map(MemberRow::from).collect())
             }
             QueryCommand::ListDevices => {
-                ("devices", client.list_devices()?.iter().map(views::describe_device).collect())
+                self.print_rows(client.list_devices()?.into_iter().map(DeviceRow::from).collect())
             }
-        };
-        let format_rows = || rows.iter().map(|row| views::format_fields(row, "  ") + "\n").collect();
-        self.output.print_result(&json!({name: rows}), format_rows)
+        }
     }
 
     fn open_client(&self) -> Result<Client, Error> {
+        self.announce_command();
         Client::open(self.directory, self.timeout)
+    }
+
+    fn complete_link(&self) -> Result<Client, Error> {
+        Client::complete_link(self.directory, self.timeout)
+    }
+
+    fn announce_command(&self) {
+        self.command_lock.get_or_init(|| CommandLock::announce_command(self.directory).ok());
     }
 
     /// Returns whole milliseconds, because error messages show it.
@@ -247,25 +283,29 @@ impl Invocation<'_> {
     }
 
     fn print_fields(&self, result: &Value) -> Result<(), Failure> {
-        self.output.print_result(result, || views::format_fields(result, "\n"))
+        self.output.print_result(result, || text::format_fields(result))
+    }
+
+    fn print_rows<T: Row>(&self, rows: Vec<T>) -> Result<(), Failure> {
+        self.output
+            .print_result(&json!({T::FIELD: rows}), || text::format_table(T::HEADER, rows.iter().map(T::format_cells)))
     }
 }
 
 fn print_warning(event: Event) {
-    match event {
-        Event::InvalidEnvelope { sender, reason } => {
-            eprintln!("warning: discarded an envelope of device {sender}: {reason}")
-        }
+    let warning = match event {
+        Event::InvalidEnvelope { sender, reason } => format!("discarded an envelope of device {sender}: {reason}"),
         Event::OperationRefused { conversation_id, error } => {
-            eprintln!("warning: the relay refused an operation in conversation {conversation_id}: {error}")
+            format!("the relay refused an operation in conversation {conversation_id}: {error}")
         }
-        Event::Conflict(conflict) => eprintln!("warning: an account sent conflicting operations: {conflict:?}"),
+        Event::Conflict(conflict) => format!("an account sent conflicting operations: {conflict:?}"),
         Event::DigestMismatch(conversation_id) => {
-            eprintln!("warning: conversation {conversation_id} differs on another device, and is being repaired")
+            format!("conversation {conversation_id} differs on another device, and is being repaired")
         }
-        Event::RestoreDetected => eprintln!("warning: this device is a restored copy, and is recovering what it lacks"),
-        _ => {}
-    }
+        Event::RestoreDetected => "this device is a restored copy, and is recovering what it lacks".to_owned(),
+        _ => return,
+    };
+    print_notice(&format!("warning: {}", text::Escaped(&warning)));
 }
 
 fn read_config(path: &Path) -> Result<ClientConfig, Failure> {

@@ -126,14 +126,30 @@ impl ConnectionHandle {
 
     /// Blocks until `call` completes, and returns its response if it is a request.
     pub fn wait_for_call(&self, call: Call, deadline: Deadline) -> Result<Option<response::Kind>> {
+        self.poll_call(call, deadline, Duration::MAX, &mut || ())
+    }
+
+    /// Like [`Self::wait_for_call`], and calls `report` after each `interval` of waiting.
+    pub fn poll_call(
+        &self,
+        call: Call,
+        deadline: Deadline,
+        interval: Duration,
+        report: &mut dyn FnMut(),
+    ) -> Result<Option<response::Kind>> {
         let (reply, result) = sync_channel(1);
         self.send_command(Command::Call { call, deadline: deadline.instant, reply });
-        match result.recv_timeout(deadline.compute_remaining_time()) {
-            Ok(result) => result,
-            Err(RecvTimeoutError::Disconnected) if !deadline.compute_remaining_time().is_zero() => {
-                Err(self.status.lock().failure.clone().unwrap_or(Error::Disconnected))
+        loop {
+            match result.recv_timeout(deadline.compute_remaining_time().min(interval)) {
+                Ok(result) => return result,
+                Err(_) if deadline.compute_remaining_time().is_zero() => {
+                    return Err(deadline.build_error(self.status.lock().disconnect_reason.clone()));
+                }
+                Err(RecvTimeoutError::Timeout) => report(),
+                Err(RecvTimeoutError::Disconnected) => {
+                    return Err(self.status.lock().failure.clone().unwrap_or(Error::Disconnected));
+                }
             }
-            Err(_) => Err(deadline.build_error(self.status.lock().disconnect_reason.clone())),
         }
     }
 
@@ -208,7 +224,7 @@ impl Worker {
             Err(error) => {
                 self.handle.status.lock().failure = Some(error.clone());
                 self.inputs.close();
-                self.shared.notify_listener(vec![Event::Stopped(error)]);
+                self.shared.publish_events(vec![Event::Stopped(error)]);
             }
         }
     }
@@ -274,6 +290,7 @@ impl Worker {
             if !is_session_usable {
                 self.restart_session(&mut device)?;
             }
+            *shared.progress.lock() = device.measure_progress()?;
             Ok(device.poll_timeout(Instant::now()))
         });
         for job in device.take_decryption_jobs() {
@@ -283,7 +300,7 @@ impl Worker {
         let replies = if result.is_ok() { self.take_completed_calls(&device) } else { Vec::new() };
         let events = device.take_events();
         parking_lot::MutexGuard::unlock_fair(device);
-        shared.notify_listener(events);
+        shared.publish_events(events);
         for (reply, result) in replies {
             let _ = reply.send(result.map(|()| None));
         }

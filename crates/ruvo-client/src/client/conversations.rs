@@ -1,11 +1,13 @@
 //! Reads and changes conversations. Every call is local: a change takes effect at once and waits in the outbox.
 
 use bytes::Bytes;
-use ruvo_history::{Change, Content, ConversationId, Direction, Draft, Member, OperationId, Position, StateScope};
+use ruvo_history::{
+    Change, Content, ConversationId, Direction, Draft, Identity, Member, OperationId, Position, StateScope,
+};
 use ruvo_protocol::{AccountId, Now};
 
 use super::Client;
-use crate::{Conversation, Message, Receipt, Result};
+use crate::{Conversation, Delivery, Message, Receipt, Result};
 
 impl Client {
     /// Starts the direct conversation with `peer`, unless it exists. Its ID is the same on both sides.
@@ -33,7 +35,12 @@ impl Client {
         self.submit(conversation_id, Change::Delete { message_id })
     }
 
-    /// Makes any change: typed content, read markers, members, admins or app state.
+    /// Marks the messages that this device shows as read, on all of the account's devices.
+    pub fn mark_read(&self, conversation_id: ConversationId) -> Result<Receipt> {
+        self.submit(conversation_id, Change::MarkRead)
+    }
+
+    /// Makes any change: typed content, members, admins or app state.
     pub fn submit(&self, conversation_id: ConversationId, change: Change) -> Result<Receipt> {
         self.submit_draft(Draft::Change { conversation_id, change })
     }
@@ -72,6 +79,16 @@ impl Client {
         limit: usize,
     ) -> Result<Vec<Message>> {
         self.shared.lock_device().read_messages(conversation_id, direction, after, limit)
+    }
+
+    /// Returns the message that an event or a `relates_to` names, or `None` if this device does not show it.
+    pub fn get_message(&self, conversation_id: ConversationId, identity: Identity) -> Result<Option<Message>> {
+        self.shared.lock_device().get_message(conversation_id, identity)
+    }
+
+    /// Returns which recipients have sent a delivery receipt for one of the account's messages.
+    pub fn get_delivery(&self, conversation_id: ConversationId, message_id: OperationId) -> Result<Delivery> {
+        self.shared.lock_device().get_delivery(conversation_id, message_id)
     }
 
     /// Returns the value that [`Change::SetState`] wrote last, if any.

@@ -13,7 +13,7 @@ use super::Client;
 use super::connection::{Call, Deadline};
 use crate::crypto::identity::PublicKeys;
 use crate::profile::Membership;
-use crate::{DeviceInfo, Error, LinkCode, Result};
+use crate::{DeviceInfo, Error, LinkCode, Result, SafetyNumber};
 
 /// The requests that [`Client::verify_accounts`] has in flight.
 const CONCURRENT_REQUEST_COUNT: usize = 32;
@@ -49,6 +49,14 @@ impl Client {
             Err(Error::DeviceRevoked) if device_id == self.device_id() => Ok(()),
             result => result,
         }
+    }
+
+    /// Fetches the device lists of this account and of `account_id`, and returns the number that both users see if
+    /// their account IDs are genuine and the relay hides no device or revocation from either.
+    pub fn compute_safety_number(&self, account_id: AccountId, timeout: Duration) -> Result<SafetyNumber> {
+        let deadline = Deadline::start(timeout);
+        let own_list = self.fetch_device_list(self.account_id(), deadline)?;
+        Ok(SafetyNumber::derive([&own_list, &*self.fetch_device_list(account_id, deadline)?]))
     }
 
     /// After [`Error::AccountLost`], creates the account again with all of its devices, using the sign-up `token`. Any
@@ -94,9 +102,10 @@ impl Client {
         let known_version = self.shared.lock_device().load_device_list(account_id)?.version();
         let request = request::Kind::GetDeviceList(GetDeviceList { account_id: account_id.to_bytes(), known_version });
         let entries = decode_list_entries(account_id, self.send_request(request, deadline))?;
-        let mut device = self.shared.lock_device();
-        device.extend_device_list(account_id, known_version, &entries)?;
-        device.load_device_list(account_id)
+        self.change_device(|device| {
+            device.extend_device_list(account_id, known_version, &entries)?;
+            device.load_device_list(account_id)
+        })
     }
 
     fn send_request(&self, kind: request::Kind, deadline: Deadline) -> Result<Option<response::Kind>> {

@@ -4,7 +4,9 @@ mod connection;
 mod conversations;
 mod devices;
 mod enrollment;
+mod progress;
 mod single_request;
+mod subscription;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,11 +14,14 @@ use std::time::Duration;
 
 use connection::{Call, Connection, ConnectionHandle, Deadline};
 use parking_lot::{Mutex, MutexGuard};
+pub use progress::SyncReport;
 use ruvo_protocol::{AccountId, DeviceId};
+use subscription::Subscriber;
+pub use subscription::Subscription;
 
-use crate::device::{Counters, Device};
+use crate::device::Device;
 use crate::profile::Membership;
-use crate::{Event, Receipt, Result};
+use crate::{Event, Receipt, Result, SyncProgress};
 
 /// One device of an account. Any number of threads may share it.
 ///
@@ -39,20 +44,9 @@ struct Shared {
     /// The threads in [`Self::lock_device`].
     waiting_caller_count: Arc<AtomicUsize>,
     listener: Mutex<Option<Listener>>,
-}
-
-/// What [`Client::sync`] did and what remains.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
-#[non_exhaustive]
-pub struct SyncReport {
-    /// The operations that were newly applied.
-    pub applied_count: u64,
-    /// The own operations that are not acknowledged.
-    pub pending_count: u64,
-    /// The operations that wait for a dependency.
-    pub buffered_count: u64,
-    /// Whether the relay reported missing envelopes.
-    pub resync_required: bool,
+    subscribers: Mutex<Vec<Subscriber>>,
+    /// As of the last step.
+    progress: Mutex<SyncProgress>,
 }
 
 impl Client {
@@ -65,6 +59,8 @@ impl Client {
                 device: Mutex::new(device),
                 waiting_caller_count: Arc::default(),
                 listener: Mutex::new(None),
+                subscribers: Mutex::default(),
+                progress: Mutex::default(),
             }),
         }
     }
@@ -79,8 +75,16 @@ impl Client {
         self.device_id
     }
 
-    /// Replaces the function that is told of changes. It runs on the thread that made the change, which is usually
-    /// the connection's, so it may read and submit but must not make a call with a timeout.
+    /// Returns all events from now on. Subscribe before reading, so that no change falls between the two.
+    pub fn subscribe(&self) -> Subscription {
+        let (subscription, subscriber) = Subscription::new();
+        self.shared.subscribers.lock().push(subscriber);
+        subscription
+    }
+
+    /// Replaces the function that is called with each event, for an app that has no thread for a [`Subscription`]. It
+    /// runs on the thread that made the change, which is usually the connection's, so it may read and submit but must
+    /// not make a call with a timeout.
     pub fn set_listener(&self, listener: impl Fn(Event) + Send + Sync + 'static) {
         *self.shared.listener.lock() = Some(Arc::new(listener));
     }
@@ -95,19 +99,6 @@ impl Client {
     pub fn disconnect(&self) {
         let connection = self.connection.lock().take();
         drop(connection);
-    }
-
-    /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
-    /// devices. Whatever is done when it times out stays done.
-    pub fn sync(&self, timeout: Duration) -> Result<SyncReport> {
-        let old_counters = self.shared.lock_device().counters();
-        self.wait_for_call(Call::Sync, timeout)?;
-        self.build_sync_report(old_counters)
-    }
-
-    /// Returns what the client has done since it was opened, and what remains. It shows the progress of a sync.
-    pub fn get_sync_progress(&self) -> Result<SyncReport> {
-        self.build_sync_report(Counters::default())
     }
 
     /// Waits until the operations of `receipt` are durable in every recipient's mailbox. After a timeout they stay in
@@ -129,25 +120,21 @@ impl Client {
         self.change_device(Device::resume)
     }
 
+    /// Sets whether this device tells authors that their messages have reached it. The setting is stored, and is off
+    /// at first. It applies to direct conversations, and to groups of at most 32 members.
+    pub fn set_delivery_receipts(&self, is_enabled: bool) -> Result<()> {
+        self.change_device(|device| device.set_delivery_receipts(is_enabled))
+    }
+
     /// Makes the next sync compare this device's history with that of the account's other devices, and repair any
     /// difference. It otherwise happens once a day.
     pub fn schedule_history_audit(&self) -> Result<()> {
         self.change_device(Device::schedule_audit)
     }
 
-    fn build_sync_report(&self, old_counters: Counters) -> Result<SyncReport> {
-        let mut device = self.shared.lock_device();
-        Ok(SyncReport {
-            applied_count: device.counters().applied_count - old_counters.applied_count,
-            pending_count: device.count_pending_operations()?,
-            buffered_count: device.count_buffered_operations()?,
-            resync_required: device.counters().resync_count > old_counters.resync_count,
-        })
-    }
-
     fn wait_for_call(&self, call: Call, timeout: Duration) -> Result<()> {
         let deadline = Deadline::start(timeout);
-        self.open_connection(matches!(call, Call::Sync))?.wait_for_call(call, deadline).map(drop)
+        self.open_connection(false)?.wait_for_call(call, deadline).map(drop)
     }
 
     /// `is_subscribed` applies only to a connection that this call starts.
@@ -174,7 +161,7 @@ impl Client {
         if let Some(connection) = &*self.connection.lock() {
             connection.handle().wake();
         }
-        self.shared.notify_listener(events);
+        self.shared.publish_events(events);
         result
     }
 }
@@ -188,7 +175,11 @@ impl Shared {
         device
     }
 
-    fn notify_listener(&self, events: Vec<Event>) {
+    fn publish_events(&self, events: Vec<Event>) {
+        if events.is_empty() {
+            return;
+        }
+        self.subscribers.lock().retain(|subscriber| subscriber.publish_events(&events));
         let listener = self.listener.lock().clone();
         for event in events {
             tracing::debug!(?event);

@@ -1,8 +1,8 @@
 //! Runs the merge engine on the device's store, and collects what it changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{Conflict, ConversationId, History, HistoryError, LocalDevice, MembershipCache};
+use ruvo_history::{Conflict, ConversationId, History, HistoryError, Identity, LocalDevice, MembershipCache};
 
 use crate::Result;
 use crate::history_store::SqliteHistoryStore;
@@ -20,6 +20,8 @@ pub struct HistoryAccess {
 pub struct HistoryChanges {
     pub applied_count: u64,
     pub conversations: BTreeSet<ConversationId>,
+    /// Possibly with repetitions.
+    pub messages: BTreeMap<ConversationId, Vec<Identity>>,
     pub conflicts: Vec<Conflict>,
     pub has_erased_content: bool,
     /// Whether the account may have a new correspondent.
@@ -42,15 +44,13 @@ impl HistoryAccess {
         let changes = history.take_changes();
         self.changes.applied_count += changes.applied_count;
         self.changes.conversations.extend(changes.conversations);
+        for (conversation_id, identity) in changes.messages {
+            self.changes.messages.entry(conversation_id).or_default().push(identity);
+        }
         self.changes.conflicts.extend(changes.conflicts);
         self.changes.has_erased_content |= changes.has_erased_content;
         self.changes.has_control_operation |= !changes.memberships.is_empty();
         Ok(value)
-    }
-
-    /// Records a change that the engine does not see, such as an acknowledgement.
-    pub fn mark_changed(&mut self, conversation_id: ConversationId) {
-        self.changes.conversations.insert(conversation_id);
     }
 
     /// Records that an operation of the control lane was added, with which every direct conversation starts.

@@ -63,6 +63,7 @@ impl Device {
         self.session_state.one_time_key_count = welcome.one_time_key_count as usize;
         self.session_state.requests.must_check_prekeys = true;
         self.session_state.inbox.restart_catch_up();
+        self.session_state.backlog = self.progress.stored_sequence()..welcome.mailbox_sequence;
         self.events.push(Event::Connected);
         self.handle_own_list_version(welcome.device_list_version)
     }

@@ -7,11 +7,13 @@
 
 mod accept;
 mod decryption;
+mod delivery_receipts;
 mod download;
 mod history_access;
 mod key_distribution;
 mod login;
 mod outbox;
+mod progress;
 mod query;
 mod registration;
 mod requests;
@@ -25,10 +27,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use decryption::{DecryptedBatch, THREAD_POOL};
+pub use delivery_receipts::Delivery;
 use download::Inbox;
 use history_access::HistoryAccess;
 pub use login::build_session_config;
 pub use outbox::Receipt;
+pub use progress::SyncProgress;
 pub use query::{Conversation, DeviceInfo, Message, MessageState};
 use requests::Requests;
 use ruvo_history::LocalDevice;
@@ -73,6 +77,7 @@ struct SessionState {
     requests: Requests,
     send_window: SendWindow,
     outbox_hold: outbox::OutboxHold,
+    backlog: progress::Backlog,
     sync: sync::SyncState,
     /// The relay's count at login, adjusted for later publications.
     one_time_key_count: usize,
@@ -208,6 +213,13 @@ impl Device {
             self.invalidate_recovery_record();
         }
         self.session_state.sync.changed_conversations.extend(&changes.conversations);
+        for (conversation_id, mut messages) in changes.messages {
+            messages.sort_unstable();
+            messages.dedup();
+            self.schedule_delivery_receipts(conversation_id, &messages)?;
+            self.events.push(Event::MessagesChanged { conversation_id, messages });
+        }
+        self.events.extend(self.directory.take_changed_accounts().into_iter().map(Event::DevicesChanged));
         self.events.extend(changes.conversations.into_iter().map(Event::ConversationChanged));
         self.events.extend(changes.conflicts.into_iter().map(Event::Conflict));
         Ok(())

@@ -21,7 +21,7 @@ const MAX_STEP_OPERATION_COUNT: usize = 256;
 const MAX_REFUSAL_COUNT: usize = 1_024;
 
 /// Identifies what one call added to the outbox.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Receipt {
     /// The conversation, which may be new.
     pub conversation_id: ConversationId,
@@ -263,7 +263,7 @@ impl Device {
     pub(super) fn complete_outbox_entry(&mut self, send_sequence: u64, refusal: Option<wire::Error>) -> Result<()> {
         let sql = "SELECT position, handle, conversation_id, is_no_op FROM outbox WHERE send_sequence = ?";
         let Some(entry) = self.store.query_optional(sql, [send_sequence], Entry::read)? else { return Ok(()) };
-        self.history.mark_changed(entry.conversation_id);
+        self.history.run(&self.store, |history| history.mark_changed(entry.handle))?;
         let refusal = refusal.filter(|_| !entry.is_no_op);
         let sql = if refusal.is_some()
             && self.history.run(&self.store, |history| history.replace_with_no_op(entry.handle))?

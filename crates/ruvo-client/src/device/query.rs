@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use ruvo_history::{
-    Content, ConversationId, ConversationSummary, Digest, Direction, HistoryError, Member, OperationId, Position,
-    StateScope,
+    Content, ConversationId, ConversationSummary, Digest, Direction, HistoryError, Identity, Member, OperationId,
+    Position, StateScope,
 };
 use ruvo_protocol::{AccountId, DeviceId};
 
 use super::Device;
+use super::delivery_receipts::{Delivery, Receipts};
 use crate::{Error, Result};
 
 /// A conversation as this device knows it.
@@ -20,6 +21,8 @@ pub struct Conversation {
     pub direct_peer: Option<AccountId>,
     /// The undeleted messages of other accounts that no read marker covers.
     pub unread_count: u64,
+    /// The last message in display order.
+    pub last_message: Option<Message>,
     /// Whether operations may be missing. The device keeps asking other devices for them.
     pub has_gap: bool,
     /// Equal on all devices of the account that show the same history and read state. It ignores unsent operations.
@@ -42,11 +45,21 @@ pub struct Message {
     pub is_edited: bool,
     /// Whether the message counts as unread.
     pub is_unread: bool,
-    /// Whether the message is saved in its recipients' mailboxes.
+    /// How far the message has come.
     pub state: MessageState,
 }
 
 impl Message {
+    /// What `relates_to` and events name the message by.
+    pub fn identity(&self) -> Identity {
+        Identity { author: self.author, id: self.id }
+    }
+
+    /// The relay's time at upload in Unix milliseconds, or `None` before the upload.
+    pub fn time_ms(&self) -> Option<u64> {
+        self.position.time_ms()
+    }
+
     /// The latest revision, if the message is a text and is not deleted.
     pub fn text(&self) -> Option<&str> {
         self.content.as_ref()?.as_text()
@@ -60,6 +73,8 @@ pub enum MessageState {
     Pending,
     /// It is durable in every recipient's mailbox, or it came from another device.
     Acknowledged,
+    /// It is an own message, and every other recipient account has sent a delivery receipt for it.
+    Delivered,
 }
 
 /// A device of the account.
@@ -87,7 +102,14 @@ impl Device {
             return Ok(self.describe_conversations(vec![summary])?.remove(0));
         }
         let digest = self.history.run(&self.store, |history| history.compute_digest(conversation_id))?;
-        Ok(Conversation { id: conversation_id, direct_peer: None, unread_count: 0, has_gap: true, digest })
+        Ok(Conversation {
+            id: conversation_id,
+            direct_peer: None,
+            unread_count: 0,
+            last_message: None,
+            has_gap: true,
+            digest,
+        })
     }
 
     pub fn list_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>> {
@@ -106,14 +128,20 @@ impl Device {
         }
         let messages =
             self.history.run(&self.store, |history| history.read_messages(conversation_id, direction, after, limit))?;
-        let build_message = |message: ruvo_history::Message| {
-            let ruvo_history::Message { id, author, position, content, is_edited, is_unread, handle, .. } = message;
-            let is_pending = author == self.account_id()
-                && self.store.query_value("SELECT EXISTS (SELECT 1 FROM outbox WHERE handle = ?)", [handle.0])?;
-            let state = if is_pending { MessageState::Pending } else { MessageState::Acknowledged };
-            Ok(Message { id, author, position, content, is_edited, is_unread, state })
-        };
-        messages.into_iter().map(build_message).collect()
+        self.describe_messages(conversation_id, messages)
+    }
+
+    pub fn get_message(&mut self, conversation_id: ConversationId, identity: Identity) -> Result<Option<Message>> {
+        let message = self.history.run(&self.store, |history| history.find_message(conversation_id, identity))?;
+        Ok(self.describe_messages(conversation_id, Vec::from_iter(message))?.pop())
+    }
+
+    pub fn get_delivery(&mut self, conversation_id: ConversationId, message_id: OperationId) -> Result<Delivery> {
+        let identity = Identity { author: self.account_id(), id: message_id };
+        let message = self.history.run(&self.store, |history| {
+            history.find_message(conversation_id, identity)?.ok_or(HistoryError::UnknownMessage { message_id })
+        })?;
+        self.find_delivery(&self.load_receipts(conversation_id)?, &message)
     }
 
     pub fn get_state(
@@ -160,12 +188,36 @@ impl Device {
 
     fn describe_conversations(&mut self, summaries: Vec<ConversationSummary>) -> Result<Vec<Conversation>> {
         let gaps = self.load_gap_view()?;
-        self.history.run(&self.store, |history| {
-            let describe_conversation = |ConversationSummary { id, direct_peer, unread_count, has_gap, .. }| {
+        let describe_conversation = |ConversationSummary { id, direct_peer, unread_count, has_gap, .. }| {
+            let (has_gap, digest, last_messages) = self.history.run(&self.store, |history| {
                 let has_gap = has_gap || gaps.affects_conversation(history, id)?;
-                Ok(Conversation { id, direct_peer, unread_count, has_gap, digest: history.compute_digest(id)? })
-            };
-            summaries.into_iter().map(describe_conversation).collect()
-        })
+                Ok((has_gap, history.compute_digest(id)?, history.read_messages(id, Direction::Backward, None, 1)?))
+            })?;
+            let last_message = self.describe_messages(id, last_messages)?.pop();
+            Ok(Conversation { id, direct_peer, unread_count, last_message, has_gap, digest })
+        };
+        summaries.into_iter().map(describe_conversation).collect()
+    }
+
+    fn describe_messages(&mut self, id: ConversationId, messages: Vec<ruvo_history::Message>) -> Result<Vec<Message>> {
+        let receipts = self.load_receipts(id)?;
+        let describe_message = |message: ruvo_history::Message| {
+            let state = self.find_message_state(&receipts, &message)?;
+            let ruvo_history::Message { id, author, position, content, is_edited, is_unread, .. } = message;
+            Ok(Message { id, author, position, content, is_edited, is_unread, state })
+        };
+        messages.into_iter().map(describe_message).collect()
+    }
+
+    fn find_message_state(&mut self, receipts: &Receipts, message: &ruvo_history::Message) -> Result<MessageState> {
+        if message.author != self.account_id() {
+            return Ok(MessageState::Acknowledged);
+        }
+        if self.store.query_value("SELECT EXISTS (SELECT 1 FROM outbox WHERE handle = ?)", [message.handle.0])? {
+            return Ok(MessageState::Pending);
+        }
+        let delivery = if receipts.is_empty() { Delivery::default() } else { self.find_delivery(receipts, message)? };
+        let is_delivered = delivery.unconfirmed_accounts.is_empty() && !delivery.delivered_accounts.is_empty();
+        Ok(if is_delivered { MessageState::Delivered } else { MessageState::Acknowledged })
     }
 }

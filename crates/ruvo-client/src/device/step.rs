@@ -95,6 +95,7 @@ impl Device {
             self.upload_outbox(session, input.is_subscribed)?;
             self.run_sync(session, now)?;
             self.absorb_history_changes()?;
+            self.upload_delivery_receipts(session)?;
         }
         self.send_requests(session)?;
         Ok(None)

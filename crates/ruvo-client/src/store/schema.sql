@@ -162,3 +162,19 @@ CREATE TABLE sync_transfers (
     UNIQUE (account_id, device_index, conversation_id)
 );
 CREATE INDEX sync_transfers_by_peer ON sync_transfers (account_id, device_index, id);
+
+-- The latest DeliveryReceipt of each device of another account.
+CREATE TABLE delivery_receipts (
+    conversation_id BLOB NOT NULL,
+    account_id BLOB NOT NULL,
+    device_index INTEGER NOT NULL,
+    version_vector BLOB NOT NULL,
+    PRIMARY KEY (conversation_id, account_id, device_index)
+);
+
+-- The authors to whom this device owes a DeliveryReceipt.
+CREATE TABLE due_receipts (
+    conversation_id BLOB NOT NULL,
+    account_id BLOB NOT NULL,
+    PRIMARY KEY (conversation_id, account_id)
+) WITHOUT ROWID;

@@ -75,6 +75,16 @@ impl History<'_> {
         Ok(Sealed { operation: self.get_operation(handle)?, recipients })
     }
 
+    /// Reports the conversation and the message of the own operation `handle` as changed, as after its acknowledgement.
+    pub fn mark_changed(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
+        let payload = &self.load_record(handle)?.header.payload;
+        self.changes.conversations.insert(payload.conversation_id);
+        if payload.action == Action::Message {
+            self.changes.messages.push((payload.conversation_id, payload.identity));
+        }
+        Ok(())
+    }
+
     /// Undoes the own operation `handle`, which the relay refused permanently, and fills its dot with a pending no-op.
     ///
     /// The no-op keeps the identity, so that its edits do not wait forever. Seal and upload it under the same handle.

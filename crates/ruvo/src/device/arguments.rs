@@ -1,10 +1,12 @@
 //! The arguments of `ruvo device`.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use clap::{Args, Subcommand};
+use clap::builder::BoolishValueParser;
+use clap::{ArgAction, Args, Subcommand};
 use ruvo_client::{AccountId, Content, ConversationId, DeviceId, Identity, OperationId, StateScope};
 
 #[derive(Args)]
@@ -33,7 +35,7 @@ pub enum DeviceCommand {
         #[arg(long, allow_hyphen_values = true)]
         token: Option<String>,
     },
-    /// Create a device, and print the code that an existing device approves. Then run `sync`.
+    /// Create a device, and print the code that an existing device approves within 15 minutes. Then run `sync`.
     RequestLink {
         /// The cluster's client.toml.
         #[arg(long, value_name = "FILE")]
@@ -70,6 +72,15 @@ pub enum DeviceCommand {
         /// Also compare the history with that of the account's other devices.
         #[arg(long)]
         audit: bool,
+    },
+    /// Stay connected, and print each message when it arrives or changes. With --json, print one value per line.
+    Watch(WatchArguments),
+    /// Print the number that you and another user compare to verify each other's devices.
+    SafetyNumber { account_id: AccountId },
+    /// Choose whether this device tells authors that their messages have reached it.
+    SetDeliveryReceipts {
+        #[arg(value_name = "on|off", action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+        is_enabled: bool,
     },
     #[command(flatten)]
     Change(ChangeCommand),
@@ -135,6 +146,15 @@ pub enum QueryCommand {
     ListDevices,
     /// Print a value of a conversation.
     GetState(RegisterArguments),
+}
+
+#[derive(Args)]
+pub struct WatchArguments {
+    /// Print only this conversation.
+    pub conversation_id: Option<ConversationId>,
+    /// Exit after this many lines.
+    #[arg(long)]
+    pub count: Option<NonZeroU64>,
 }
 
 #[derive(Args)]

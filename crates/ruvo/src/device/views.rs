@@ -1,13 +1,13 @@
-//! The JSON and text forms of what a device stores.
+//! The JSON and text forms of messages.
 
 use std::fmt;
 
 use ruvo_client::{
-    AccountId, Client, Content, Conversation, ConversationId, DeviceInfo, Direction, Member, Message, MessageState,
-    OperationId,
+    AccountId, Client, Content, Conversation, ConversationId, Direction, Message, MessageState, OperationId, Position,
 };
 use serde::Serialize;
-use serde_json::{Value, json};
+
+use super::text::{Quoted, format_time, shorten_text};
 
 const PAGE_LENGTH: usize = 4_096;
 
@@ -20,7 +20,7 @@ pub struct HistoryView {
     pub digest: String,
 }
 
-#[derive(PartialEq, Serialize)]
+#[derive(Clone, PartialEq, Hash, Serialize)]
 pub struct MessageView {
     pub message_id: OperationId,
     pub author: AccountId,
@@ -33,20 +33,48 @@ pub struct MessageView {
     relates_to: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pending: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    delivered: bool,
+    /// Shown only in the text form.
+    #[serde(skip)]
+    time_ms: Option<u64>,
 }
 
 impl HistoryView {
     pub fn load(client: &Client, conversation_id: ConversationId) -> ruvo_client::Result<Self> {
         let Conversation { unread_count, has_gap, digest, .. } = client.get_conversation(conversation_id)?;
-        let (mut messages, mut position) = (Vec::new(), None);
-        loop {
-            let page = client.read_messages(conversation_id, Direction::Forward, position, PAGE_LENGTH)?;
-            let Some(last_message) = page.last() else {
-                return Ok(Self { messages, unread_count, has_gap, digest: digest.to_string() });
-            };
-            position = Some(last_message.position);
-            messages.extend(page.iter().map(MessageView::from));
+        let mut messages = Vec::new();
+        for page in read_pages(client, conversation_id, None) {
+            messages.extend(page?.iter().map(MessageView::from));
         }
+        Ok(Self { messages, unread_count, has_gap, digest: digest.to_string() })
+    }
+}
+
+/// Returns the messages beyond `position`, oldest first.
+pub fn read_pages(
+    client: &Client,
+    conversation_id: ConversationId,
+    mut position: Option<Position>,
+) -> impl Iterator<Item = ruvo_client::Result<Vec<Message>>> {
+    std::iter::from_fn(move || {
+        let page = client.read_messages(conversation_id, Direction::Forward, position, PAGE_LENGTH);
+        if let Ok(messages) = &page {
+            position = Some(messages.last()?.position);
+        }
+        Some(page)
+    })
+}
+
+impl MessageView {
+    /// Returns the message with its time, ID and author.
+    pub fn format_line(&self) -> String {
+        let time = self.time_ms.map(format_time).unwrap_or_default();
+        format!("{time:20}  {}  {:.8}  {self}", self.message_id, self.author)
+    }
+
+    pub fn shorten(&self, max_length: usize) -> Self {
+        Self { text: self.text.as_deref().map(|text| shorten_text(text, max_length)), ..self.clone() }
     }
 }
 
@@ -67,6 +95,8 @@ impl From<&Message> for MessageView {
                 .and_then(|content| content.relates_to)
                 .map(|target| format!("{}/{}", target.author, target.id)),
             pending: message.state == MessageState::Pending,
+            delivered: message.state == MessageState::Delivered,
+            time_ms: message.time_ms(),
         }
     }
 }
@@ -74,43 +104,20 @@ impl From<&Message> for MessageView {
 impl fmt::Display for HistoryView {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for message in &self.messages {
-            writeln!(formatter, "{}  {:.8}  {message}", message.message_id, message.author)?;
+            writeln!(formatter, "{}", message.format_line())?;
         }
         write!(formatter, "{} unread, digest {:.16}", self.unread_count, self.digest)?;
         if self.has_gap { write!(formatter, "; messages may be missing") } else { Ok(()) }
     }
 }
 
-/// Shows the text in quotes and with escapes, so that it cannot control the terminal or pass for another message.
 impl fmt::Display for MessageView {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.text {
-            Some(text) => write!(formatter, "{text:?}")?,
+            Some(text) => write!(formatter, "{}", Quoted(text))?,
             None => write!(formatter, "(deleted)")?,
         }
-        let labels = [(self.edited, " (edited)"), (self.pending, " (pending)")];
+        let labels = [(self.edited, " (edited)"), (self.pending, " (pending)"), (self.delivered, " (delivered)")];
         labels.iter().filter(|(applies, _)| *applies).try_for_each(|(_, label)| formatter.write_str(label))
     }
-}
-
-pub fn describe_conversation(conversation: &Conversation) -> Value {
-    let Conversation { id, direct_peer, unread_count, has_gap, .. } = conversation;
-    json!({"conversation_id": id, "direct_peer": direct_peer, "unread_count": unread_count, "has_gap": has_gap})
-}
-
-pub fn describe_member(member: &Member) -> Value {
-    json!({"account_id": member.account_id, "admin": member.is_admin})
-}
-
-pub fn describe_device(device: &DeviceInfo) -> Value {
-    json!({"device_id": device.id, "current": device.is_current, "revoked": device.is_revoked})
-}
-
-/// Formats an object as `name: value` pairs, with control characters escaped.
-pub fn format_fields(object: &Value, separator: &str) -> String {
-    let format_field = |(name, value): (&String, &Value)| match value {
-        Value::String(text) => format!("{name}: {}", text.escape_debug()),
-        value => format!("{name}: {value}"),
-    };
-    object.as_object().into_iter().flatten().map(format_field).collect::<Vec<_>>().join(separator)
 }

@@ -1,6 +1,6 @@
 //! The results, errors and exit codes of `ruvo device` and `ruvo demo`.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 
@@ -246,6 +246,55 @@ fn command_without_a_new_operation_still_needs_the_relay() {
     phone.run(&["revoke-device", &get_text(&account, "device_id")]);
     laptop.expect_failure(&["mark-read", id], "device_revoked");
     laptop.expect_failure(&create_arguments, "device_revoked");
+}
+
+#[test]
+fn watch_prints_changes_reconnects_and_lets_other_commands_run() {
+    let cluster = TestCluster::start();
+    let [(laptop, _), (friend, friend_account)] = [(); 2].map(|()| CommandDevice::create_account(&cluster));
+    let created = laptop.run(&["create-conversation", &get_text(&friend_account, "account_id")]);
+    let id = &get_text(&created, "conversation_id");
+    laptop.run(&["send", id, "already shown"]);
+    friend.run(&["sync"]);
+    let mut command = friend.build_command(&["--json", "watch", "--count", "4"]);
+    let mut watch = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    let mut expect_line = |text: Value| {
+        let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        assert_eq!((&line["conversation_id"], &line["text"]), (&json!(id), &text));
+    };
+
+    let message_id = get_text(&laptop.run(&["send", id, "question"]), "message_id");
+    expect_line(json!("question"));
+    friend.run(&["--timeout", "2m", "send", id, "answer"]);
+    expect_line(json!("answer"));
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    cluster.start_stopped_nodes();
+    laptop.run(&["edit", id, &message_id, "edited"]);
+    expect_line(json!("edited"));
+    laptop.run(&["delete", id, &message_id]);
+    expect_line(Value::Null);
+    assert!(watch.wait().unwrap().success());
+}
+
+#[test]
+fn text_output_shows_other_users_text_on_one_line_without_control_characters() {
+    let cluster = TestCluster::start();
+    let (laptop, _) = CommandDevice::create_account(&cluster);
+    let id = &get_text(&laptop.run(&["create-conversation", "--group"]), "conversation_id");
+    let text = "नमस्ते\x1b]0;title\x07\n\t\u{202e}";
+    laptop.run(&["--offline", "set-state", id, "title", text]);
+    laptop.run(&["--offline", "send", id, text]);
+    for (arguments, line_count) in [
+        (&["list-conversations"][..], 2),
+        (&["history", id], 2),
+        (&["get-state", id, "title"], 1),
+        (&["watch", "--count", "1"], 1),
+    ] {
+        let output = String::from_utf8(laptop.run_with_input(arguments, b"").stdout).unwrap();
+        assert!(output.contains(r"नमस्ते\u{1b}]0;title\u{7}\n\t\u{202e}"), "{output}");
+        assert_eq!(output.matches(char::is_control).count(), line_count, "{output}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod app_api;
 mod commands;
 #[allow(dead_code)]
 #[path = "../cluster/device.rs"]

@@ -119,6 +119,7 @@ impl Device {
             |row| <(i64, Vec<u8>)>::try_from(row),
         )? {
             next_index = message_index + 1;
+            self.report_gap_change();
             let task =
                 self.prepare_decryption(sender, &MegolmCiphertext { session_id, ciphertext: ciphertext.into() })?;
             self.apply_decrypted_messages(task.iter().map(DecryptionTask::run).collect())?;
@@ -166,6 +167,7 @@ impl Device {
             (account_id, device_index, session_id, message_index, self.progress.sync_clock, ciphertext),
         )?;
         self.session_state.sync.must_review = true;
+        self.report_gap_change();
         Ok(())
     }
 }

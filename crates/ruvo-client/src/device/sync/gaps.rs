@@ -8,11 +8,11 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
 use super::peers::{Peer, Peers, load_peers};
 use super::select_filter;
-use crate::Result;
 use crate::device::Device;
 use crate::profile::{OwnGap, Progress};
 use crate::store::{Store, read_account_id};
 use crate::wire::ReportedGaps;
+use crate::{Event, Result};
 
 /// The accounts or groups that fit in one `SyncComplete`.
 const MAX_REPORTED_GAP_COUNT: usize = 6_000;
@@ -112,18 +112,18 @@ pub fn open_enrollment_gap(
 ) -> Result<()> {
     progress.own_gap = OwnGap { is_unbounded: true, asks_correspondents, ..OwnGap::default() };
     progress.is_recovery_record_stale = true;
-    insert_gap(store, account_id, progress.advance_sync_clock(0))
+    insert_gap(store, account_id, progress.advance_sync_clock(0)).map(drop)
 }
 
-/// Opens a gap, or extends an open one. Answers to earlier requests no longer count.
-fn insert_gap(store: &Store, account_id: AccountId, opened_at: u64) -> Result<()> {
-    store.execute(
+/// Opens a gap, or extends an open one, and returns whether that changed it. Answers to earlier requests no longer count.
+fn insert_gap(store: &Store, account_id: AccountId, opened_at: u64) -> Result<bool> {
+    let changed_count = store.execute(
         "INSERT INTO gaps (account_id, opened_at, caught_up_version)
          VALUES (?1, ?2, coalesce((SELECT caught_up_version FROM device_lists WHERE account_id = ?1), 0))
-         ON CONFLICT DO UPDATE SET opened_at = max(opened_at, excluded.opened_at)",
+         ON CONFLICT DO UPDATE SET opened_at = excluded.opened_at WHERE excluded.opened_at > opened_at",
         (account_id.0, opened_at),
     )?;
-    Ok(())
+    Ok(changed_count > 0)
 }
 
 impl Device {
@@ -268,10 +268,17 @@ impl Device {
         Ok(())
     }
 
+    pub(in crate::device) fn report_gap_change(&mut self) {
+        if !matches!(self.events.last(), Some(Event::GapsChanged)) {
+            self.events.push(Event::GapsChanged);
+        }
+    }
+
     pub(super) fn close_gap(&mut self, gap: Gap) -> Result<()> {
         if gap.account_id == self.account_id() {
             self.progress.own_gap = OwnGap::default();
         }
+        self.report_gap_change();
         self.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0]).map(drop)
     }
 
@@ -289,7 +296,9 @@ impl Device {
 
     fn open_gaps(&mut self, account_ids: impl IntoIterator<Item = AccountId>, opened_at: u64) -> Result<()> {
         for account_id in account_ids {
-            insert_gap(&self.store, account_id, opened_at)?;
+            if insert_gap(&self.store, account_id, opened_at)? {
+                self.report_gap_change();
+            }
         }
         self.session_state.sync.must_review = true;
         Ok(())

@@ -98,6 +98,7 @@ impl Device {
             Some(device_message::Kind::Operations(batch)) => self.handle_supplied_operations(peer, batch),
             Some(device_message::Kind::SyncComplete(complete)) => self.handle_sync_complete(peer, complete),
             Some(device_message::Kind::MegolmKey(key)) => self.install_key(peer, &key),
+            Some(device_message::Kind::DeliveryReceipt(receipt)) => self.handle_delivery_receipt(peer, receipt),
             None => self.handle_undecryptable_sync_message(peer),
         }
     }
@@ -142,8 +143,8 @@ impl Device {
         })
     }
 
-    /// Sends `message` to a device that is [`Reachability::Ready`].
-    fn send_sync_message(
+    /// Sends `message` to `peer`, unless it has no Olm session.
+    pub(super) fn send_olm_message(
         &mut self,
         session: &mut Session,
         peer: DeviceAddress,

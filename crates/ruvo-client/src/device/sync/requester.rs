@@ -71,7 +71,7 @@ impl Device {
                 data: request.slice(offset..end),
                 is_last: end == request.len(),
             };
-            self.send_sync_message(session, peer, device_message::Kind::SyncRequestFragment(fragment))?;
+            self.send_olm_message(session, peer, device_message::Kind::SyncRequestFragment(fragment))?;
         }
         Ok(())
     }
@@ -114,6 +114,7 @@ impl Device {
             return Ok(());
         }
         self.session_state.sync.must_review = true;
+        self.report_gap_change();
         if gaps.is_restored && !was_restored && self.has_gap(peer.account_id)? {
             // This device's own answer may complete the peer's recovery. Asking again now saves a round.
             self.schedule_reply(peer)?;

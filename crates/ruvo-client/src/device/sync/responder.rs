@@ -213,7 +213,7 @@ impl Device {
             Transfer::Completion(complete) => {
                 let complete = decode_message("sync completion", complete)?;
                 return self
-                    .send_sync_message(session, peer, device_message::Kind::SyncComplete(complete))
+                    .send_olm_message(session, peer, device_message::Kind::SyncComplete(complete))
                     .map(|()| None);
             }
         };
@@ -230,7 +230,7 @@ impl Device {
         })?;
         if !page.operations.is_empty() {
             let batch = OperationBatch { operations: page.operations.iter().map(Operation::encode).collect() };
-            self.send_sync_message(session, peer, device_message::Kind::Operations(batch))?;
+            self.send_olm_message(session, peer, device_message::Kind::Operations(batch))?;
         }
         Ok(page.next_cursor)
     }

@@ -1,0 +1,66 @@
+//! What a sync has done, and what remains.
+
+use std::time::Duration;
+
+use super::Client;
+use super::connection::{Call, Deadline};
+use crate::device::Counters;
+use crate::{Result, SyncProgress};
+
+/// How often [`Client::sync_with_progress`] reports.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What [`Client::sync`] did and what remains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[non_exhaustive]
+pub struct SyncReport {
+    /// The operations that were newly applied.
+    pub applied_count: u64,
+    /// The own operations that are not acknowledged.
+    pub pending_count: u64,
+    /// The operations that wait for a dependency.
+    pub buffered_count: u64,
+    /// Whether the relay reported missing envelopes.
+    pub resync_required: bool,
+}
+
+impl Client {
+    /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
+    /// devices. Whatever is done when it times out stays done.
+    pub fn sync(&self, timeout: Duration) -> Result<SyncReport> {
+        self.sync_with_progress(timeout, |_| ())
+    }
+
+    /// Like [`Self::sync`], and calls `report_progress` on this thread ten times a second, and once more on success.
+    pub fn sync_with_progress(
+        &self,
+        timeout: Duration,
+        mut report_progress: impl FnMut(SyncProgress),
+    ) -> Result<SyncReport> {
+        let (deadline, old_counters) = (Deadline::start(timeout), self.shared.lock_device().counters());
+        let mut report = || report_progress(self.get_sync_progress());
+        self.open_connection(true)?.poll_call(Call::Sync, deadline, PROGRESS_INTERVAL, &mut report)?;
+        report();
+        self.build_sync_report(old_counters)
+    }
+
+    /// Returns the progress of the connection's work. It neither waits for that work nor delays it.
+    pub fn get_sync_progress(&self) -> SyncProgress {
+        *self.shared.progress.lock()
+    }
+
+    /// Returns what the client has done since it was opened, and what remains.
+    pub fn get_sync_report(&self) -> Result<SyncReport> {
+        self.build_sync_report(Counters::default())
+    }
+
+    fn build_sync_report(&self, old_counters: Counters) -> Result<SyncReport> {
+        let mut device = self.shared.lock_device();
+        Ok(SyncReport {
+            applied_count: device.counters().applied_count - old_counters.applied_count,
+            pending_count: device.count_pending_operations()?,
+            buffered_count: device.count_buffered_operations()?,
+            resync_required: device.counters().resync_count > old_counters.resync_count,
+        })
+    }
+}

@@ -1,0 +1,111 @@
+//! The JSON and table forms of the `list-*` commands.
+
+use ruvo_client::{AccountId, Client, Conversation, ConversationId, DeviceId, DeviceInfo, Member, StateScope};
+use serde::Serialize;
+
+use super::text::{Quoted, shorten_text};
+use super::views::MessageView;
+
+/// The characters of a title or of a last message in a table.
+const MAX_CELL_LENGTH: usize = 40;
+
+/// An element of a list.
+pub trait Row: Serialize {
+    /// The list's field in JSON.
+    const FIELD: &str;
+    /// The table's columns, separated by tabs.
+    const HEADER: &str;
+
+    /// Returns the cells, separated by tabs.
+    fn format_cells(&self) -> String;
+}
+
+#[derive(Serialize)]
+pub struct ConversationRow {
+    conversation_id: ConversationId,
+    direct_peer: Option<AccountId>,
+    title: Option<String>,
+    unread_count: u64,
+    has_gap: bool,
+    last_message: Option<MessageView>,
+}
+
+#[derive(Serialize)]
+pub struct MemberRow {
+    account_id: AccountId,
+    admin: bool,
+}
+
+#[derive(Serialize)]
+pub struct DeviceRow {
+    device_id: DeviceId,
+    current: bool,
+    revoked: bool,
+}
+
+impl ConversationRow {
+    pub fn load(client: &Client, conversation: Conversation) -> ruvo_client::Result<Self> {
+        let Conversation { id, direct_peer, unread_count, has_gap, last_message, .. } = conversation;
+        let title = client.get_state(id, StateScope::Conversation, "title")?;
+        Ok(Self {
+            conversation_id: id,
+            direct_peer,
+            title: title.map(|title| String::from_utf8_lossy(&title).into_owned()),
+            unread_count,
+            has_gap,
+            last_message: last_message.as_ref().map(MessageView::from),
+        })
+    }
+}
+
+impl Row for ConversationRow {
+    const FIELD: &str = "conversations";
+    const HEADER: &str = "CONVERSATION\tWITH\tUNREAD\tLAST MESSAGE";
+
+    fn format_cells(&self) -> String {
+        let name = match (self.direct_peer, &self.title) {
+            (Some(peer), _) => peer.to_string(),
+            (None, Some(title)) => format!("group {}", Quoted(&shorten_text(title, MAX_CELL_LENGTH))),
+            (None, None) => "group".to_owned(),
+        };
+        let last_message = self.last_message.as_ref().map(|message| message.shorten(MAX_CELL_LENGTH).to_string());
+        let gap_label = if self.has_gap { " (messages may be missing)" } else { "" };
+        format!(
+            "{}\t{name}\t{}\t{}{gap_label}",
+            self.conversation_id,
+            self.unread_count,
+            last_message.unwrap_or_default()
+        )
+    }
+}
+
+impl From<Member> for MemberRow {
+    fn from(member: Member) -> Self {
+        Self { account_id: member.account_id, admin: member.is_admin }
+    }
+}
+
+impl Row for MemberRow {
+    const FIELD: &str = "members";
+    const HEADER: &str = "ACCOUNT\tROLE";
+
+    fn format_cells(&self) -> String {
+        format!("{}\t{}", self.account_id, if self.admin { "admin" } else { "member" })
+    }
+}
+
+impl From<DeviceInfo> for DeviceRow {
+    fn from(device: DeviceInfo) -> Self {
+        Self { device_id: device.id, current: device.is_current, revoked: device.is_revoked }
+    }
+}
+
+impl Row for DeviceRow {
+    const FIELD: &str = "devices";
+    const HEADER: &str = "DEVICE\tSTATE";
+
+    fn format_cells(&self) -> String {
+        let state = if self.revoked { "revoked" } else { "active" };
+        format!("{}\t{state}{}", self.device_id, if self.current { " (this device)" } else { "" })
+    }
+}

@@ -1,0 +1,178 @@
+//! `ruvo device watch`: stays connected, and prints each message when it arrives or changes.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{ErrorKind, Write};
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use ruvo_client::{Client, ConversationId, Direction, Error, Event, Identity, Message, MessageState, Position};
+use serde::Serialize;
+
+use super::arguments::WatchArguments;
+use super::command_lock::CommandLock;
+use super::views::{MessageView, read_pages};
+use super::{Invocation, print_warning};
+use crate::output::Failure;
+
+/// How soon the device is closed for another command.
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The messages whose last line is remembered. Beyond it, a line may be repeated.
+const MAX_REMEMBERED_COUNT: usize = 100_000;
+
+/// `Break` once no more output is needed.
+type Outcome = Result<ControlFlow<()>, Failure>;
+
+#[derive(Serialize)]
+struct Line {
+    conversation_id: ConversationId,
+    #[serde(flatten)]
+    message: MessageView,
+}
+
+struct Watcher {
+    arguments: WatchArguments,
+    is_json: bool,
+    /// For each conversation, the last message that was printed or that preceded the command.
+    last_positions: BTreeMap<ConversationId, Position>,
+    line_hashes: HashMap<(ConversationId, Identity), u64>,
+    hasher: RandomState,
+    printed_count: u64,
+    is_disconnected: bool,
+}
+
+pub(super) fn watch_device(invocation: &Invocation<'_>, arguments: WatchArguments) -> Result<(), Failure> {
+    let mut client = invocation.complete_link()?;
+    let lock = CommandLock::open(invocation.directory)?;
+    if let Some(conversation_id) = arguments.conversation_id {
+        client.get_conversation(conversation_id)?;
+    }
+    let mut watcher = Watcher {
+        arguments,
+        is_json: invocation.output.json,
+        last_positions: find_last_positions(&client)?,
+        line_hashes: HashMap::new(),
+        hasher: RandomState::new(),
+        printed_count: 0,
+        is_disconnected: false,
+    };
+    while watcher.follow_events(&client, &lock)?.is_continue() {
+        drop(client);
+        client = loop {
+            lock.wait_for_commands()?;
+            match invocation.complete_link() {
+                Err(Error::StoreLocked { .. }) => {}
+                result => break result?,
+            }
+        };
+    }
+    Ok(())
+}
+
+impl Watcher {
+    /// Prints changes until another command needs the device.
+    fn follow_events(&mut self, client: &Client, lock: &CommandLock) -> Outcome {
+        let (subscription, mut timeout) = (client.subscribe(), LOCK_POLL_INTERVAL);
+        let mut flow = self.print_new_messages(client)?;
+        client.connect()?;
+        while flow.is_continue() {
+            if lock.has_commands()? {
+                client.disconnect();
+                timeout = Duration::ZERO;
+            }
+            match subscription.wait_for_event(timeout) {
+                Some(event) => flow = self.handle_event(client, event)?,
+                None if timeout.is_zero() => break,
+                None => {}
+            }
+        }
+        Ok(flow)
+    }
+
+    fn handle_event(&mut self, client: &Client, event: Event) -> Outcome {
+        match event {
+            Event::MessagesChanged { conversation_id, messages } if self.is_watched(conversation_id) => {
+                let messages = messages.into_iter().map(|identity| client.get_message(conversation_id, identity));
+                let mut messages: Vec<_> = messages.filter_map(Result::transpose).collect::<Result<_, _>>()?;
+                messages.sort_by_key(|message| message.position);
+                return self.print_messages(conversation_id, &messages);
+            }
+            Event::Lagged => {
+                eprintln!("warning: the output is too slow, and may omit edits, deletes and late messages");
+                return self.print_new_messages(client);
+            }
+            Event::Stopped(error) => return Err(error.into()),
+            Event::Disconnected(reason) if !std::mem::replace(&mut self.is_disconnected, true) => {
+                eprintln!("warning: {reason}; reconnecting");
+            }
+            Event::Connected if std::mem::take(&mut self.is_disconnected) => eprintln!("reconnected"),
+            event => print_warning(event),
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// Prints the messages that another command or a dropped event has added.
+    fn print_new_messages(&mut self, client: &Client) -> Outcome {
+        for id in client.list_conversations()?.iter().rev().map(|conversation| conversation.id) {
+            if self.is_watched(id) {
+                for page in read_pages(client, id, self.last_positions.get(&id).copied()) {
+                    if self.print_messages(id, &page?)?.is_break() {
+                        return Ok(ControlFlow::Break(()));
+                    }
+                }
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// An own message is printed once it is acknowledged.
+    fn print_messages(&mut self, conversation_id: ConversationId, messages: &[Message]) -> Outcome {
+        for message in messages.iter().filter(|message| message.state != MessageState::Pending) {
+            let last_position = self.last_positions.entry(conversation_id).or_insert(message.position);
+            *last_position = message.position.max(*last_position);
+            let line = Line { conversation_id, message: message.into() };
+            if self.line_hashes.len() == MAX_REMEMBERED_COUNT {
+                self.line_hashes.clear();
+            }
+            let hash = self.hasher.hash_one(&line.message);
+            if self.line_hashes.insert((conversation_id, message.identity()), hash) != Some(hash)
+                && self.print_line(&line)?.is_break()
+            {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn print_line(&mut self, line: &Line) -> Outcome {
+        let text = match self.is_json {
+            true => serde_json::to_string(line)?,
+            false => format!("{:.8}  {}", line.conversation_id, line.message.format_line()),
+        };
+        self.printed_count += 1;
+        match writeln!(std::io::stdout(), "{text}") {
+            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+            Ok(()) if self.arguments.count.is_none_or(|count| self.printed_count < count.get()) => {
+                Ok(ControlFlow::Continue(()))
+            }
+            _ => Ok(ControlFlow::Break(())),
+        }
+    }
+
+    fn is_watched(&self, conversation_id: ConversationId) -> bool {
+        self.arguments.conversation_id.is_none_or(|id| id == conversation_id)
+    }
+}
+
+/// Returns the position of each conversation's last uploaded message.
+fn find_last_positions(client: &Client) -> Result<BTreeMap<ConversationId, Position>, Error> {
+    let mut positions = BTreeMap::new();
+    for conversation in client.list_conversations()? {
+        let mut message = conversation.last_message;
+        while let Some(pending) = message.take_if(|message| message.time_ms().is_none()) {
+            message = client.read_messages(conversation.id, Direction::Backward, Some(pending.position), 1)?.pop();
+        }
+        positions.extend(message.map(|message| (conversation.id, message.position)));
+    }
+    Ok(positions)
+}

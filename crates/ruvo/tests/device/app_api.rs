@@ -1,0 +1,130 @@
+//! What an app builds its screens from: events, message states, progress and safety numbers.
+
+use ruvo_client::{Change, Direction, Event, MessageState, Subscription};
+use ruvo_cluster::LocalNode;
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::sdk_device::{SdkDevice, generate_texts, run_sync_rounds};
+
+/// Skips events until `select` returns a value for one.
+fn wait_for_event<T>(subscription: &Subscription, mut select: impl FnMut(Event) -> Option<T>) -> T {
+    std::iter::repeat_with(|| subscription.wait_for_event(TIMEOUT).expect("an event arrives"))
+        .find_map(&mut select)
+        .unwrap()
+}
+
+#[test]
+fn connected_clients_report_each_state_of_a_message_across_a_relay_restart() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let id = laptop.open_conversation(&friend);
+    friend.set_delivery_receipts(true).unwrap();
+    let (laptop_events, friend_events) = (laptop.subscribe(), friend.subscribe());
+    laptop.connect().unwrap();
+    wait_for_event(&laptop_events, |event| matches!(event, Event::Connected).then_some(()));
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+
+    laptop.send_text(id, "hello").unwrap();
+    let get_last_message = || laptop.get_conversation(id).unwrap().last_message.unwrap();
+    assert_eq!((get_last_message().state, get_last_message().time_ms()), (MessageState::Pending, None));
+    cluster.start_stopped_nodes();
+    wait_for_event(&laptop_events, |event| {
+        let is_acknowledged = get_last_message().state == MessageState::Acknowledged;
+        (matches!(event, Event::MessagesChanged { .. }) && is_acknowledged).then_some(())
+    });
+
+    friend.connect().unwrap();
+    let identity = wait_for_event(&friend_events, |event| match event {
+        Event::MessagesChanged { messages, .. } => Some(messages[0]),
+        _ => None,
+    });
+    let message = friend.get_message(id, identity).unwrap().unwrap();
+    assert_eq!((message.text(), message.time_ms()), (Some("hello"), get_last_message().time_ms()));
+    wait_for_event(&laptop_events, |event| matches!(event, Event::DeliveryReceipt { .. }).then_some(()));
+    assert_eq!(get_last_message().state, MessageState::Delivered);
+
+    // The iterator ends with its client.
+    drop(friend);
+    friend_events.for_each(drop);
+}
+
+#[test]
+fn receipts_are_optional_and_count_only_for_the_recipients_of_a_message() {
+    let cluster = TestCluster::start();
+    let [laptop, member, silent_member, late_member] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    for device in [&member, &late_member] {
+        device.set_delivery_receipts(true).unwrap();
+    }
+    let member = member.restart();
+    let id = laptop.upload(laptop.create_group(&[member.account_id()])).conversation_id;
+    let first_id = laptop.send(id, "for one member");
+    laptop.publish(id, Change::AddMembers(vec![silent_member.account_id(), late_member.account_id()]));
+    let second_id = laptop.send(id, "for three members");
+    run_sync_rounds(&[&laptop, &phone, &member, &silent_member, &late_member]);
+
+    for device in [&laptop, &phone] {
+        let messages = device.read_messages(id, Direction::Forward, None, 2).unwrap();
+        assert_eq!([messages[0].state, messages[1].state], [MessageState::Delivered, MessageState::Acknowledged]);
+        assert_eq!(device.get_delivery(id, first_id).unwrap().delivered_accounts, [member.account_id()]);
+        let delivery = device.get_delivery(id, second_id).unwrap();
+        assert_eq!(
+            (delivery.delivered_accounts.len(), delivery.unconfirmed_accounts),
+            (2, vec![silent_member.account_id()])
+        );
+    }
+}
+
+#[test]
+fn sync_reports_its_progress_through_the_backlog() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    friend.send_all(friend.open_conversation(&laptop), &generate_texts("backlog", 5_000));
+    let mut reports = Vec::new();
+    laptop.sync_with_progress(TIMEOUT, |progress| reports.push(progress)).unwrap();
+
+    assert!(reports.is_sorted_by_key(|progress| progress.downloaded_count));
+    let last = reports.last().unwrap();
+    assert_eq!((last.downloaded_count, last.backlog_count, last.applied_count), (5_001, 5_001, 5_001));
+}
+
+#[test]
+fn linked_device_is_told_when_its_gap_closes() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let id = laptop.open_conversation(&laptop);
+    let laptop_events = laptop.subscribe();
+    let phone = laptop.link_device(&cluster);
+    assert_eq!(
+        wait_for_event(&laptop_events, |event| match event {
+            Event::DevicesChanged(id) => Some(id),
+            _ => None,
+        }),
+        laptop.account_id()
+    );
+
+    phone.sync_once();
+    assert!(phone.has_gap(id));
+    laptop.sync_once();
+    let phone_events = phone.subscribe();
+    phone.connect().unwrap();
+    wait_for_event(&phone_events, |event| matches!(event, Event::GapsChanged).then_some(()));
+    assert!(!phone.has_gap(id));
+}
+
+#[test]
+fn safety_number_is_shared_by_two_accounts_and_changes_with_their_devices() {
+    let cluster = TestCluster::start();
+    let [laptop, friend, stranger] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let compute =
+        |device: &SdkDevice, peer: &SdkDevice| device.compute_safety_number(peer.account_id(), TIMEOUT).unwrap();
+    let first_number = compute(&laptop, &friend);
+    assert!(first_number.matches(&format!("{}\r\n", compute(&friend, &laptop)).replace(' ', "")));
+    assert!(!first_number.matches(&compute(&stranger, &laptop).to_string()) && !first_number.matches(""));
+
+    let phone = laptop.link_device(&cluster);
+    let second_number = compute(&friend, &laptop);
+    assert_eq!(compute(&phone, &friend), second_number);
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    assert!(second_number != first_number && ![first_number, second_number].contains(&compute(&friend, &laptop)));
+}
