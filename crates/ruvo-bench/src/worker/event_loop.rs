@@ -36,8 +36,8 @@ const IDLE_TICK: Duration = Duration::from_millis(1);
 const MAX_BLOCKING_TIME: Duration = Duration::from_millis(50);
 /// A device yields to the others after reading this much.
 const MAX_READ_BYTES_PER_TURN: usize = 128 << 10;
-/// The time per tick for TLS handshakes, and again for backlogs, after which the other devices have their turn.
-const BULK_TIME_PER_TICK: Duration = Duration::from_micros(500);
+/// TLS handshakes, and again backlogs, get as much of a tick as the other devices took, and at least this.
+const MIN_BULK_TIME: Duration = Duration::from_micros(500);
 /// Each has its own ephemeral ports, of which closed connections hold many for a minute.
 const SOURCE_ADDRESS_COUNT: usize = 16;
 /// A wait ends if no send, envelope or task has completed for this long.
@@ -217,8 +217,9 @@ impl<'a> Worker<'a> {
         }
         // A session must not time out on an answer that arrived while the worker was busy.
         self.fire_timers(polled_at)?;
-        self.advance_connects()?;
-        self.read_backlogs()?;
+        let bulk_time = polled_at.elapsed().max(MIN_BULK_TIME);
+        self.advance_connects(bulk_time)?;
+        self.read_backlogs(bulk_time)?;
         self.poll_journal()?;
         self.ready_queue.take_indexes(&mut ready_indexes);
         self.ready_indexes = ready_indexes;
@@ -244,9 +245,9 @@ impl<'a> Worker<'a> {
 
     /// Continues handshakes, and then starts new ones, for a limited time. Real devices do not share a CPU, so a mass
     /// reconnect must neither delay the connected ones nor make handshakes time out in the worker's own queue.
-    fn advance_connects(&mut self) -> anyhow::Result<()> {
+    fn advance_connects(&mut self, bulk_time: Duration) -> anyhow::Result<()> {
         let started_at = Instant::now();
-        while started_at.elapsed() < BULK_TIME_PER_TICK {
+        while started_at.elapsed() < bulk_time {
             if let Some(index) = self.handshake_indexes.pop_front() {
                 self.read_frames(index)?;
             } else if let Some((due_at, index)) = self.due_connects.pop_front() {
@@ -262,9 +263,9 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    fn read_backlogs(&mut self) -> anyhow::Result<()> {
+    fn read_backlogs(&mut self, bulk_time: Duration) -> anyhow::Result<()> {
         let started_at = Instant::now();
-        while started_at.elapsed() < BULK_TIME_PER_TICK
+        while started_at.elapsed() < bulk_time
             && let Some(index) = self.backlog_indexes.pop_front()
         {
             self.read_frames(index)?;
