@@ -1,6 +1,7 @@
 //! Runs traffic phases, with their faults, and measures their cost.
 
 use std::sync::Arc;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{bail, ensure};
 
@@ -164,7 +165,13 @@ impl Coordinator<'_> {
         let start_us = clock.read_us() + if has_remote_workers { REMOTE_START_DELAY_US } else { START_DELAY_US };
         if plan.has_events {
             let (warmup_s, duration_s, rate) = (plan.warmup_s, plan.duration_s, self.workload.peak_rate());
-            self.log_progress(&format!("running for {warmup_s} + {duration_s} s at up to {rate} operations/s"));
+            // An operator who injects faults on other machines needs the time of second 0.
+            let origin = SystemTime::now()
+                + clock.to_instant(start_us + plan.convert_second(0.0)).duration_since(Instant::now());
+            let origin_s = origin.duration_since(SystemTime::UNIX_EPOCH)?.as_secs_f64();
+            self.log_progress(&format!(
+                "running for {warmup_s} + {duration_s} s at up to {rate} operations/s; second 0 is Unix time {origin_s:.1}"
+            ));
         }
         let boundary_seconds = plan.list_step_seconds().into_iter().chain([plan.duration_s]);
         let boundaries_us: Vec<_> = boundary_seconds.map(|second| start_us + plan.convert_second(second)).collect();
