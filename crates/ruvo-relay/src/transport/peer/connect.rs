@@ -13,7 +13,7 @@ use ruvo_protocol::NodeId;
 use super::framing::FrameQueue;
 use super::hello::{Hello, HelloError};
 use super::link::{Link, LinkError, Phase};
-use super::{PeerEvent, Peers};
+use super::{Peer, PeerEvent, Peers};
 use crate::certificates::build_node_name;
 use crate::tls_config::{parse_name, verify_peer_name};
 use crate::transport::FIRST_PEER_TOKEN;
@@ -174,7 +174,7 @@ impl Peers {
         let link = &mut self.links[link_index];
         (link.phase, link.node_id, link.receive_deadline) = (Phase::Established(hello), Some(node_id), None);
         if !peer.queue.is_empty() {
-            link.record_send(self.settings.peer_timeout, self.now);
+            link.record_send(Some(self.settings.peer_timeout), self.now);
         }
         tracing::info!(peer = node_id.0, "connected to a peer");
         self.settings.counters.peer_connection_count.add(1);
@@ -185,7 +185,15 @@ impl Peers {
         let mut link = self.remove_link(link_index);
         // The output may end with an alert or a refusal that tells the other side why. It is closed either way.
         let _ = link.stream.flush();
+        let is_idle = link.is_established()
+            && link.receive_deadline.is_none()
+            && self.now >= link.last_use_time + self.settings.peer_timeout;
+        let needs_no_link = |peer: &Peer| !peer.is_persistent && peer.queue.is_empty();
         match link.node_id {
+            Some(node_id) if is_idle && self.peers.get(&node_id).is_some_and(needs_no_link) => {
+                tracing::debug!(peer = node_id.0, %error, "an idle peer connection ended");
+                self.peers.remove(&node_id);
+            }
             Some(node_id) => self.record_failure(node_id, link.is_established(), error),
             None => tracing::debug!(%error, "closed an unidentified peer connection"),
         }

@@ -3,6 +3,9 @@
 //! A side that receives data answers within a quarter of `peer_timeout`, with a keepalive if it has nothing to say. A
 //! side that sent data and then receives nothing for `peer_timeout` closes the link. So an idle link costs no packets,
 //! and a healed partition does not wait for TCP's retransmission backoff, which grows to two minutes.
+//!
+//! A keepalive also says that its sender waits for no answer. On a link that was opened on demand, one follows each frame
+//! that is itself an answer, in the same packet. A request and its response thus cost two packets instead of three.
 
 use std::time::{Duration, Instant};
 
@@ -115,7 +118,7 @@ impl Link {
         let max_bytes = if self.is_established() { MAX_QUEUED_BYTES } else { MAX_HELLO_BYTES };
         let frame = loop {
             match self.decoder.decode(input, max_bytes)? {
-                Some(frame) if frame.is_empty() => {}
+                Some(frame) if frame.is_empty() => self.keepalive_deadline = None,
                 frame => break frame,
             }
         };
@@ -129,9 +132,14 @@ impl Link {
         Ok(frame)
     }
 
-    /// Records that a frame with a payload was queued, which the peer must answer.
-    pub fn record_send(&mut self, peer_timeout: Duration, now: Instant) {
-        self.receive_deadline.get_or_insert(now + peer_timeout);
+    /// Whether the next frame answers received data, while this side waits for nothing.
+    pub fn is_answering(&self) -> bool {
+        self.keepalive_deadline.is_some() && self.receive_deadline.is_none()
+    }
+
+    /// Records that a frame with a payload was queued, which the peer must answer within `answer_timeout`.
+    pub fn record_send(&mut self, answer_timeout: Option<Duration>, now: Instant) {
+        self.receive_deadline = self.receive_deadline.or(answer_timeout.map(|timeout| now + timeout));
         self.keepalive_deadline = None;
         self.last_use_time = now;
     }

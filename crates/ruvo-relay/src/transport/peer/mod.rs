@@ -43,6 +43,7 @@ pub enum PeerEvent {
     Connected,
     Frame(Bytes),
     /// The connection ended, or frames were dropped because none could be opened. So it may repeat without `Connected`.
+    /// The end of an idle connection that was opened on demand loses nothing, and is not reported.
     Disconnected,
 }
 
@@ -216,7 +217,12 @@ impl Peers {
                 self.record_failure(node_id, false, &LinkError::QueueFull);
             }
             Some(link_index) if self.links[link_index].is_established() => {
-                self.links[link_index].record_send(self.settings.peer_timeout, self.now);
+                let link = &mut self.links[link_index];
+                let needs_answer = peer.is_persistent || !link.is_answering();
+                if !needs_answer {
+                    peer.queue.push(Bytes::new());
+                }
+                link.record_send(needs_answer.then_some(self.settings.peer_timeout), self.now);
                 self.activate_link(link_index);
             }
             Some(_) => {}

@@ -98,6 +98,27 @@ fn simultaneous_dials_agree_on_one_connection_and_lose_no_frame() {
 }
 
 #[test]
+fn answer_on_demand_needs_no_keepalive_and_the_idle_link_ends_silently() {
+    let cluster = TestCluster::new(2);
+    let peer_timeout = Duration::from_secs(1);
+    let mut nodes = start_pair(&cluster, |settings| settings.peer_timeout = peer_timeout);
+    nodes[0].send(1, "request");
+    run_until(&mut nodes, |nodes| nodes[1].has_frame("request"));
+    nodes[1].send(0, "response");
+    run_until(&mut nodes, |nodes| nodes[0].has_frame("response"));
+    let write_count = nodes[0].transport.load_counters().peer_write_count;
+    let end = Instant::now() + peer_timeout * 3 / 2;
+    run_until(&mut nodes, |_| Instant::now() >= end);
+    assert_eq!(nodes[0].transport.load_counters().peer_write_count, write_count);
+
+    let [node, other_node] = nodes;
+    drop(other_node);
+    let mut nodes = [node];
+    run_until(&mut nodes, |nodes| nodes[0].transport.peers.links.is_empty());
+    assert!(!nodes[0].has_event(&PeerEvent::Disconnected) && nodes[0].transport.peers.peers.is_empty());
+}
+
+#[test]
 fn persistent_peer_is_dialed_again_after_its_restart() {
     let cluster = TestCluster::new(2);
     let mut nodes = start_pair(&cluster, |_| {});
