@@ -141,7 +141,7 @@ fn write_peer_inputs(recorder: &Recorder) -> Vec<Step> {
         for kind in PeerFrame::decode(frame.clone()).unwrap().messages.into_iter().filter_map(|message| message.kind) {
             match &kind {
                 peer_message::Kind::Replication(_) => continue,
-                peer_message::Kind::Submit(submit) if submit.shard_id == 0 => {
+                peer_message::Kind::Submit(submit) if submit.first_hash == 0 => {
                     entries.push(Step::new(0, submit.commands.clone()));
                 }
                 peer_message::Kind::ForwardAck(ack) => {

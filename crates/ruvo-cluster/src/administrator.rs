@@ -1,9 +1,10 @@
 //! What an operator can do with `admin.toml`, for a cluster on any machines.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
-use ruvo_controller::ClusterMap;
+use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
 use ruvo_node::{AccountStatus, ShardStatus};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_relay::admin::{AdminClient, AdminConfig, AdminError, AdminNode, RelayStatus};
@@ -14,25 +15,66 @@ use crate::error::{ClusterError, Result};
 use crate::status::query_nodes;
 use crate::tokens::TokenIssuer;
 
-/// The answer of each node that was asked, in the order of `admin.toml`.
+/// The answer of each node that was asked, in order of node ID.
 pub type NodeResults<T> = Vec<(NodeId, std::result::Result<T, AdminError>)>;
 
-/// The operator's credentials, and the addresses of the nodes.
+/// The nodes that are asked for the map, besides the controller's.
+const MAP_SOURCE_COUNT: usize = 5;
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The operator's credentials, and the map.
 pub struct Administrator {
     config: AdminConfig,
     pub(crate) client: AdminClient,
+    pub(crate) cluster_map_path: PathBuf,
+    /// The newest map so far: at first the file's.
+    cluster_map: Mutex<ClusterMap>,
 }
 
 impl Administrator {
     /// Reads `admin.toml` at `config_path`. `timeout` applies to each step of a request to a node.
     pub fn open(config_path: &Path, timeout: Duration) -> Result<Self> {
         let config = AdminConfig::read(config_path)?;
-        Ok(Self { client: AdminClient::new(&config, timeout)?, config })
+        let cluster_map: ClusterMap = read_toml_file(&config.cluster_map)?;
+        cluster_map.validate()?;
+        let (client, cluster_map_path) = (AdminClient::new(&config, timeout)?, config.cluster_map.clone());
+        Ok(Self { client, config, cluster_map_path, cluster_map: Mutex::new(cluster_map) })
+    }
+
+    /// Returns the newest map that a few nodes have. If that changes whom to ask, it asks those too.
+    pub fn fetch_current_map(&self) -> Result<ClusterMap> {
+        let mut asked_nodes = Vec::new();
+        loop {
+            let mut cluster_map = self.get_known_map();
+            let is_source = |(index, node): &(usize, &NodeInfo)| {
+                (*index < MAP_SOURCE_COUNT || cluster_map.controller.has_node(node.node_id))
+                    && !asked_nodes.contains(&node.node_id)
+            };
+            let sources: Vec<AdminNode> =
+                cluster_map.list_members().enumerate().filter(is_source).map(|(_, node)| node.into()).collect();
+            let is_first_round = asked_nodes.is_empty();
+            asked_nodes.extend(sources.iter().map(|node| node.node_id));
+            let deltas = match self.fetch_deltas(sources, cluster_map.version, is_first_round) {
+                Err(error) if is_first_round => return Err(ClusterError::Unreachable(error)),
+                result => result.unwrap_or_default(),
+            };
+            if deltas.into_iter().filter(|delta| cluster_map.apply_delta(delta.clone())).count() == 0 {
+                return Ok(cluster_map);
+            }
+            *self.cluster_map.lock().expect("no holder of the lock panics") = cluster_map;
+        }
+    }
+
+    /// Like [`Self::fetch_current_map`], but returns the last known map if no node answers.
+    pub fn fetch_cluster_map(&self) -> ClusterMap {
+        self.fetch_current_map().unwrap_or_else(|_| self.get_known_map())
     }
 
     /// Asks every node for its state.
     pub fn list_statuses(&self) -> NodeResults<RelayStatus> {
-        query_nodes(&self.config.nodes, |node| (node.node_id, self.client.get_status(node)))
+        query_nodes(&select_nodes(&self.fetch_cluster_map(), |_| true), |node| {
+            (node.node_id, self.client.get_status(node))
+        })
     }
 
     /// Asks each replica of `shard_id` for its state.
@@ -44,12 +86,13 @@ impl Administrator {
 
     /// Returns the mailboxes of `account_id`, as the leader of its home shard has applied them.
     pub fn inspect_account(&self, account_id: AccountId) -> Result<AccountStatus> {
-        let shard_id = self.read_cluster_map()?.find_shard(account_id.shard_hash()).shard_id;
+        let shard_id = self.fetch_cluster_map().find_shard(account_id.shard_hash()).shard_id;
         let replicas = self.inspect_shard(shard_id)?.into_iter();
         let leaders = replicas.filter_map(|(node_id, status)| Some((node_id, status.ok()?.replica)));
         let leader = leaders.filter(|(_, replica)| replica.is_leader).max_by_key(|(_, replica)| replica.term);
         let (leader_id, _) = leader.ok_or(ClusterError::NoLeader { shard_id })?;
-        let account = self.client.inspect_account(&self.select_nodes(|node_id| node_id == leader_id)[0], account_id)?;
+        let leader = &select_nodes(&self.get_known_map(), |node_id| node_id == leader_id)[0];
+        let account = self.client.inspect_account(leader, account_id)?;
         account.ok_or(ClusterError::UnknownAccount { account_id, shard_id })
     }
 
@@ -75,36 +118,62 @@ impl Administrator {
     /// Returns `token_count` sign-up tokens that expire after `lifetime`. Each creates one account unless `reusable`.
     pub fn issue_tokens(&self, token_count: usize, lifetime: Duration, reusable: bool) -> Result<Vec<String>> {
         let key_path = require_path(&self.config.token_private_key, "token_private_key")?;
-        let issuer = TokenIssuer::read(self.read_cluster_map()?.cluster_id, key_path)?;
+        let issuer = TokenIssuer::read(self.get_known_map().cluster_id, key_path)?;
         Ok((0..token_count).map(|_| issuer.issue_token(lifetime, reusable)).collect())
     }
 
     /// Issues a new certificate for the node `node_id`, or for an operator if it is `None`.
     pub fn issue_credential(&self, node_id: Option<NodeId>) -> Result<Credential> {
-        let key_path = require_path(&self.config.ca_private_key, "ca_private_key")?;
-        let authority =
-            CertificateAuthority::from_credential(Credential::read(&self.config.tls.ca_certificate, key_path)?)?;
+        let authority = self.read_authority()?;
         Ok(match node_id {
             Some(node_id) => authority.issue_node_credential(node_id, &self.config.server_name)?,
             None => authority.issue_admin_credential(&self.config.server_name)?,
         })
     }
 
-    pub(crate) fn select_nodes(&self, is_selected: impl Fn(NodeId) -> bool) -> Vec<AdminNode> {
-        self.config.nodes.iter().filter(|node| is_selected(node.node_id)).cloned().collect()
+    pub(crate) fn read_authority(&self) -> Result<CertificateAuthority> {
+        let key_path = require_path(&self.config.ca_private_key, "ca_private_key")?;
+        Ok(CertificateAuthority::from_credential(Credential::read(&self.config.tls.ca_certificate, key_path)?)?)
+    }
+
+    /// Asks `nodes` concurrently. Once there is an answer, or unless `needs_answer`, a silent node costs little time.
+    fn fetch_deltas(
+        &self,
+        nodes: Vec<AdminNode>,
+        version: u64,
+        needs_answer: bool,
+    ) -> std::result::Result<Vec<MapDelta>, AdminError> {
+        let (sender, receiver) = mpsc::channel();
+        for node in nodes {
+            let (client, sender) = (self.client.clone(), sender.clone());
+            std::thread::spawn(move || _ = sender.send(client.get_map_delta(&node, version)));
+        }
+        drop(sender);
+        let (mut deltas, mut last_error) = (Vec::new(), None);
+        let get_timeout =
+            |deltas: &[_]| if needs_answer && deltas.is_empty() { Duration::MAX } else { LATE_ANSWER_TIMEOUT };
+        while let Ok(result) = receiver.recv_timeout(get_timeout(&deltas)) {
+            match result {
+                Ok(delta) => deltas.push(delta),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        last_error.filter(|_| deltas.is_empty()).map_or(Ok(deltas), Err)
+    }
+
+    fn get_known_map(&self) -> ClusterMap {
+        self.cluster_map.lock().expect("no holder of the lock panics").clone()
     }
 
     fn select_replicas(&self, shard_id: ShardId) -> Result<Vec<AdminNode>> {
-        let shard = self.read_cluster_map()?.shards.into_iter().find(|shard| shard.shard_id == shard_id);
-        let replicas = shard.ok_or(ClusterError::UnknownShard { shard_id })?.replicas;
-        Ok(self.select_nodes(|node_id| replicas.contains(&node_id)))
+        let cluster_map = self.fetch_cluster_map();
+        let group = cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
+        Ok(select_nodes(&cluster_map, |node_id| group.has_node(node_id)))
     }
+}
 
-    pub(crate) fn read_cluster_map(&self) -> Result<ClusterMap> {
-        let cluster_map: ClusterMap = read_toml_file(require_path(&self.config.cluster_map, "cluster_map")?)?;
-        cluster_map.validate()?;
-        Ok(cluster_map)
-    }
+pub(crate) fn select_nodes(cluster_map: &ClusterMap, is_selected: impl Fn(NodeId) -> bool) -> Vec<AdminNode> {
+    cluster_map.list_members().filter(|node| is_selected(node.node_id)).map(AdminNode::from).collect()
 }
 
 fn require_path<'a>(path: &'a Option<PathBuf>, key: &'static str) -> Result<&'a Path> {

@@ -7,6 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::{ClusterId, NodeId, ShardId};
 use ruvo_relay::admin::AdminNode;
 use ruvo_relay::{RelayConfig, read_toml_file};
@@ -14,9 +15,10 @@ use ruvo_replication::ShardBackup;
 use ruvo_storage::Storage;
 use serde::{Deserialize, Serialize};
 
-use crate::administrator::Administrator;
+use crate::administrator::{Administrator, select_nodes};
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, create_toml_file};
+use crate::provisioning::CLUSTER_MAP_NAME;
 use crate::status::query_nodes;
 
 const MANIFEST_NAME: &str = "backup.toml";
@@ -42,7 +44,7 @@ type CommitIndexes = BTreeMap<ShardId, u64>;
 impl Administrator {
     /// Copies each shard from its leader to `directory`, which must not contain a backup. The cluster keeps serving.
     pub fn create_backup(&self, directory: &Path) -> Result<BackupManifest> {
-        let (cluster_map, started_at) = (self.read_cluster_map()?, SystemTime::now());
+        let (cluster_map, started_at) = (self.fetch_current_map()?, SystemTime::now());
         let mut leaders = BTreeMap::new();
         for (node_id, status) in self.list_statuses() {
             for shard in status.iter().flat_map(|status| &status.node.shards) {
@@ -54,16 +56,25 @@ impl Administrator {
             }
         }
         let mut commit_indexes: BTreeMap<NodeId, CommitIndexes> = BTreeMap::new();
-        for shard_id in cluster_map.shards.iter().map(|shard| shard.shard_id) {
+        for shard_id in cluster_map.list_groups().map(|group| group.shard_id) {
             let &(_, node_id, commit_index) = leaders.get(&shard_id).ok_or(ClusterError::NoLeader { shard_id })?;
             commit_indexes.entry(node_id).or_default().insert(shard_id, commit_index);
         }
 
         create_directory(directory)?;
-        let nodes = self.select_nodes(|node_id| commit_indexes.contains_key(&node_id));
+        let nodes = select_nodes(&cluster_map, |node_id| commit_indexes.contains_key(&node_id));
         let results = query_nodes(&nodes, |node| self.copy_shards(node, &commit_indexes[&node.node_id], directory));
         let mut shards = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
         shards.sort_by_key(|shard| shard.shard);
+        let final_map = self.fetch_current_map()?;
+        if let Some(shard) = cluster_map
+            .shards
+            .iter()
+            .find(|shard| shard.is_splitting || !has_same_range(shard, &cluster_map, &final_map))
+        {
+            return Err(ClusterError::SplitBackup { shard_id: shard.shard_id, remedy: "start a new backup" });
+        }
+        create_toml_file(&directory.join(CLUSTER_MAP_NAME), &final_map)?;
         let sync_directory = || File::open(directory).and_then(|file| file.sync_all()).context("sync", directory);
         sync_directory()?;
         let manifest = BackupManifest { cluster_id: cluster_map.cluster_id, started_at, shards };
@@ -114,7 +125,7 @@ impl Administrator {
 /// Loads the shards of the stopped node with `config` from the backup in `directory`. Its disk must be empty.
 pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardBackup>> {
     let manifest: BackupManifest = read_toml_file(&directory.join(MANIFEST_NAME))?;
-    let cluster_map = config.read_cluster_map()?;
+    let mut cluster_map = config.read_cluster_map()?;
     if manifest.cluster_id != cluster_map.cluster_id {
         return Err(ClusterError::InvalidSetting {
             name: "the backup's cluster_id",
@@ -122,13 +133,27 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
             value: manifest.cluster_id.to_string(),
         });
     }
+    let backup_map: ClusterMap = read_toml_file(&directory.join(CLUSTER_MAP_NAME))?;
+    cluster_map.apply_delta(backup_map.build_delta(0));
     let mut inputs = Vec::new();
-    for shard in cluster_map.list_node_shards(config.node_id) {
+    for shard in cluster_map.list_groups().filter(|group| group.replicas.contains(&config.node_id)) {
+        if shard.shard_id != CONTROLLER_SHARD_ID && !has_same_range(shard, &cluster_map, &backup_map) {
+            let remedy = "use a later backup, or restore every node with the backup's cluster.toml";
+            return Err(ClusterError::SplitBackup { shard_id: shard.shard_id, remedy });
+        }
         inputs.push(Ok(open_file(&build_shard_path(directory, shard.shard_id))?));
     }
     let storage = Storage::open(&config.data_directory, &config.runtime_directory, &config.storage)?;
-    ruvo_replication::restore_backup(&storage, inputs)
-        .map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })
+    let result = ruvo_replication::restore_backup(&storage, inputs);
+    let shards = result.map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })?;
+    ruvo_node::write_map(&*storage.store, &cluster_map.build_delta(0))?;
+    Ok(shards)
+}
+
+/// Whether `shard` of `cluster_map` has the same ID and range in `other_map`.
+fn has_same_range(shard: &ShardInfo, cluster_map: &ClusterMap, other_map: &ClusterMap) -> bool {
+    other_map.find_shard(shard.first_hash).shard_id == shard.shard_id
+        && other_map.find_range(shard.first_hash) == cluster_map.find_range(shard.first_hash)
 }
 
 fn open_file(path: &Path) -> Result<BufReader<File>> {

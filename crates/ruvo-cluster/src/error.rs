@@ -33,6 +33,10 @@ pub enum ClusterError {
     UnknownShard { shard_id: ShardId },
     #[error("account {account_id} does not exist on shard {shard_id}")]
     UnknownAccount { account_id: AccountId, shard_id: ShardId },
+    #[error("none of the nodes that were asked for the cluster map answered")]
+    Unreachable(#[source] AdminError),
+    #[error("shard {shard_id} was split during or after the backup; {remedy}")]
+    SplitBackup { shard_id: ShardId, remedy: &'static str },
     #[error("shard {shard_id} has no reachable leader")]
     NoLeader { shard_id: ShardId },
     #[error("no replica of shard {shard_id} can be recovered: {reasons}")]

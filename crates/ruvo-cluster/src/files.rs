@@ -14,6 +14,13 @@ pub(crate) fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<()
     Ok(ruvo_relay::write_private_file(path, &format_toml(value))?)
 }
 
+/// Replaces a TOML file atomically. Hard links keep the old contents.
+pub(crate) fn replace_toml_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let new_path = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
+    create_toml_file(&new_path, value)?;
+    fs::rename(&new_path, path).context("replace", path)
+}
+
 pub(crate) fn format_toml(value: &impl Serialize) -> String {
     toml::to_string(value).expect("every configuration type has a TOML representation")
 }

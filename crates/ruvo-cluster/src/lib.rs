@@ -19,6 +19,7 @@ mod error;
 mod files;
 mod local_cluster;
 mod local_node;
+mod membership;
 mod partition;
 mod ports;
 mod process;

@@ -1,14 +1,16 @@
 //! A cluster of `ruvo relay` processes on loopback ports.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use ruvo_controller::{ClusterMap, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, NodeId};
-use ruvo_relay::admin::{AdminClient, AdminConfig};
+use ruvo_relay::admin::AdminNode;
 use ruvo_relay::{RelayConfig, read_toml_file};
 use tempfile::TempDir;
 
+use crate::administrator::Administrator;
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, lock_directory, remove_directory};
 use crate::local_node::LocalNode;
@@ -65,8 +67,8 @@ pub struct LocalCluster {
     nodes: Vec<LocalNode>,
     cluster_map: ClusterMap,
     client_config: ClientConfig,
-    admin_config: AdminConfig,
-    admin_client: AdminClient,
+    administrator: Administrator,
+    options: ClusterOptions,
     proxies: Option<PeerProxies>,
     temporary_directory: Option<TempDir>,
 }
@@ -126,9 +128,26 @@ impl LocalCluster {
         self.nodes.get(index).ok_or(ClusterError::UnknownNode { index, node_count: self.nodes.len() })
     }
 
-    /// The nodes' zones and addresses, in index order, and the shards.
+    /// The map in `cluster.toml`, with the nodes in index order. [`Self::administrator`] fetches later moves and splits.
     pub fn cluster_map(&self) -> &ClusterMap {
         &self.cluster_map
+    }
+
+    /// The operator's access to the cluster.
+    pub fn administrator(&self) -> &Administrator {
+        &self.administrator
+    }
+
+    /// Adds `node_count` nodes to the running cluster and starts them. Their links have no partition proxies.
+    pub fn add_nodes(&mut self, node_count: usize) -> Result<()> {
+        let _lock = lock_directory(&self.directory)?;
+        let first_index = self.nodes.len();
+        self.administrator.add_nodes(&describe_nodes(&self.directory, first_index..first_index + node_count)?)?;
+        self.cluster_map = self.administrator.fetch_cluster_map();
+        for index in first_index..first_index + node_count {
+            self.nodes.push_mut(load_node(&self.directory, index, &self.options)?).start()?;
+        }
+        Ok(())
     }
 
     /// The contents of `client.toml`, which include a reusable sign-up token.
@@ -146,21 +165,21 @@ impl LocalCluster {
         self.directory.join(ADMIN_CONFIG_NAME)
     }
 
-    /// Starts every node that is not running, and returns at once.
+    /// Starts every node that is neither running nor removed, and returns at once.
     pub fn start(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(LocalNode::start)
+        self.cluster_map.list_members().try_for_each(|node| self.find_node(node.node_id.0 as usize)?.start())
     }
 
     /// Calls `action`, such as [`LocalNode::stop`], for all nodes concurrently, and returns the first error.
     pub fn apply_to_nodes(&self, action: impl Fn(&LocalNode) -> Result<()> + Sync) -> Result<()> {
-        query_nodes(&self.admin_config.nodes, |node| action(self.find_node(node.node_id.0 as usize)?))
+        query_nodes(&self.list_admin_nodes(), |node| action(self.find_node(node.node_id.0 as usize)?))
             .into_iter()
             .collect()
     }
 
     /// Asks every running node for its state. A paused node delays the result by 2 s.
     pub fn get_status(&self) -> Result<ClusterStatus> {
-        let nodes = query_nodes(&self.admin_config.nodes, |node| self.get_node_status(node.node_id.0 as usize));
+        let nodes = query_nodes(&self.list_admin_nodes(), |node| self.get_node_status(node.node_id.0 as usize));
         Ok(ClusterStatus { nodes: nodes.into_iter().collect::<Result<_>>()? })
     }
 
@@ -168,19 +187,21 @@ impl LocalCluster {
     pub fn get_node_status(&self, index: usize) -> Result<LocalNodeStatus> {
         let pid = self.find_node(index)?.find_pid()?;
         let relay =
-            pid.and(self.admin_config.nodes.get(index)).and_then(|node| self.admin_client.get_status(node).ok());
+            pid.and_then(|_| self.administrator.client.get_status(&(&self.cluster_map.nodes[index]).into()).ok());
         Ok(LocalNodeStatus::new(index, pid, relay))
     }
 
-    /// Waits until every node is ready and every shard has a leader. Fails at once if a node is not running.
+    /// Waits until every member is ready and every shard has a leader. Fails at once if a member is not running.
     pub fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
         let deadline = Instant::now() + timeout;
         loop {
-            let nodes = self.get_status()?.nodes;
-            self.nodes.iter().try_for_each(LocalNode::check_running)?;
+            let cluster_map = self.administrator.fetch_cluster_map();
+            let mut nodes = self.get_status()?.nodes;
+            nodes.retain(|node| cluster_map.has_member(NodeId(node.index as u32)));
+            nodes.iter().try_for_each(|node| self.nodes[node.index].check_running())?;
             let unready_indexes: Vec<_> = nodes.iter().filter(|node| !node.ready).map(|node| node.index).collect();
             let leader_count: usize = nodes.iter().map(|node| node.leader_count).sum();
-            let shard_count = self.cluster_map.shards.len();
+            let shard_count = cluster_map.shards.len();
             if unready_indexes.is_empty() && leader_count == shard_count {
                 return Ok(());
             }
@@ -215,28 +236,21 @@ impl LocalCluster {
         proxies.block_links(|(source_index, target_index)| is_blocked(source_index, target_index));
     }
 
+    fn list_admin_nodes(&self) -> Vec<AdminNode> {
+        self.cluster_map.nodes.iter().map(AdminNode::from).collect()
+    }
+
     fn load(directory: PathBuf, options: ClusterOptions) -> Result<Self> {
         let cluster_map: ClusterMap = read_toml_file(&directory.join(CLUSTER_MAP_NAME))?;
-        let load_node = |index: usize| -> Result<LocalNode> {
-            let directory = directory.join(format_node_directory_name(NodeId(index as u32)));
-            Ok(LocalNode {
-                index,
-                config: RelayConfig::read(&directory.join(RELAY_CONFIG_NAME))?,
-                directory,
-                program: options.program.clone(),
-                cpus: options.node_cpus.get(index).cloned().unwrap_or_default(),
-                is_detached: options.is_detached,
-            })
-        };
-        let mut nodes = (0..cluster_map.nodes.len()).map(load_node).collect::<Result<Vec<_>>>()?;
+        let nodes = (0..cluster_map.nodes.len()).map(|index| load_node(&directory, index, &options));
+        let mut nodes = nodes.collect::<Result<Vec<_>>>()?;
         let proxies = options.has_partition_proxies.then(|| start_proxies(&mut nodes)).transpose();
-        let admin_config = AdminConfig::read(&directory.join(ADMIN_CONFIG_NAME))?;
         Ok(Self {
             nodes,
             cluster_map,
             client_config: read_toml_file(&directory.join(CLIENT_CONFIG_NAME))?,
-            admin_client: AdminClient::new(&admin_config, STATUS_TIMEOUT)?,
-            admin_config,
+            administrator: Administrator::open(&directory.join(ADMIN_CONFIG_NAME), STATUS_TIMEOUT)?,
+            options,
             proxies: proxies.context("start proxies for", &directory)?,
             directory,
             temporary_directory: None,
@@ -262,17 +276,36 @@ fn build_local_spec(directory: &Path, options: &ClusterOptions) -> Result<Cluste
         let (expectation, value) = (format!("{REPLICA_COUNT} to {MAX_NODE_COUNT}"), options.node_count.to_string());
         return Err(ClusterError::InvalidSetting { name: "the node count", expectation, value });
     }
-    let user_directory = PathBuf::from(format!("/dev/shm/ruvo-{}", rustix::process::geteuid().as_raw()));
-    let ports = reserve_ports(&user_directory.join("ports"), directory, 3 * options.node_count)?;
-    let describe_node = |(index, &ports): (usize, &[u16; 3])| NodeSpec {
-        host: "127.0.0.1".to_owned(),
-        zone: format!("zone-{}", index % ZONE_COUNT),
-        ports,
-    };
     Ok(ClusterSpec {
-        runtime_directory: user_directory.join(format!("cluster-{:016x}", rand::random::<u64>())),
-        nodes: ports.as_chunks().0.iter().enumerate().map(describe_node).collect(),
+        runtime_directory: get_user_directory().join(format!("cluster-{:016x}", rand::random::<u64>())),
+        nodes: describe_nodes(directory, 0..options.node_count)?,
         ..options.spec.clone()
+    })
+}
+
+/// Reserves loopback ports for the nodes with `indexes` of the cluster in `directory`.
+fn describe_nodes(directory: &Path, indexes: Range<usize>) -> Result<Vec<NodeSpec>> {
+    let ports = reserve_ports(&get_user_directory().join("ports"), directory, 3 * indexes.len())?;
+    let describe_node = |(index, &ports): (usize, &[u16; 3])| NodeSpec {
+        ports,
+        ..NodeSpec::new("127.0.0.1".to_owned(), format!("zone-{}", index % ZONE_COUNT))
+    };
+    Ok(indexes.zip(ports.as_chunks().0).map(describe_node).collect())
+}
+
+fn get_user_directory() -> PathBuf {
+    PathBuf::from(format!("/dev/shm/ruvo-{}", rustix::process::geteuid().as_raw()))
+}
+
+fn load_node(cluster_directory: &Path, index: usize, options: &ClusterOptions) -> Result<LocalNode> {
+    let directory = cluster_directory.join(format_node_directory_name(NodeId(index as u32)));
+    Ok(LocalNode {
+        index,
+        config: RelayConfig::read(&directory.join(RELAY_CONFIG_NAME))?,
+        directory,
+        program: options.program.clone(),
+        cpus: options.node_cpus.get(index).cloned().unwrap_or_default(),
+        is_detached: options.is_detached,
     })
 }
 

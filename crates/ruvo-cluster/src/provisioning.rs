@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, NodeInfo, Policy, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
-use ruvo_relay::admin::{AdminConfig, AdminNode};
+use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{
     CertificateAuthority, Credential, ListenAddresses, NodeOptions, RelayConfig, TlsFiles, TransportOptions,
+    read_toml_file,
 };
 use ruvo_storage::StorageOptions;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::error::{ClusterError, IoContext, Result};
-use crate::files::{create_directory, create_toml_file};
+use crate::files::{create_directory, create_toml_file, replace_toml_file};
 use crate::tokens::TokenIssuer;
 
 /// How long an unacknowledged envelope is kept unless the operator chooses otherwise.
@@ -25,6 +26,8 @@ pub(crate) const ADMIN_CONFIG_NAME: &str = "admin.toml";
 pub(crate) const CLIENT_CONFIG_NAME: &str = "client.toml";
 pub(crate) const CLUSTER_MAP_NAME: &str = "cluster.toml";
 pub(crate) const RELAY_CONFIG_NAME: &str = "relay.toml";
+/// The spec without its nodes, for the nodes that are added later.
+const SETTINGS_NAME: &str = "settings.toml";
 const CA_CERTIFICATE_NAME: &str = "ca.pem";
 const CA_KEY_NAME: &str = "ca.key";
 const TOKEN_KEY_NAME: &str = "token.key";
@@ -32,7 +35,7 @@ const TOKEN_KEY_NAME: &str = "token.key";
 const MAX_CLIENT_ADDRESS_COUNT: usize = 16;
 
 /// The operator's description of a new cluster.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClusterSpec {
     /// The name in every node's certificate. It need not resolve.
@@ -58,7 +61,7 @@ pub struct ClusterSpec {
 }
 
 /// The location of one node.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSpec {
     /// The name or IP address at which devices, peers and operators reach the node.
@@ -99,9 +102,7 @@ impl ClusterSpec {
         self.policy.validate()?;
         let mut addresses = BTreeSet::new();
         for node in &self.nodes {
-            if node.host.is_empty() || (node.host.contains(':') && node.host.parse::<Ipv6Addr>().is_err()) {
-                return reject("host", "a name or an IP address without a port".to_owned(), format!("{:?}", node.host));
-            }
+            node.validate()?;
             if let Some(address) =
                 node.format_addresses().into_iter().find(|address| !addresses.insert(address.clone()))
             {
@@ -124,7 +125,21 @@ impl ClusterSpec {
 }
 
 impl NodeSpec {
-    fn describe(&self, node_id: NodeId) -> NodeInfo {
+    /// Returns a node with the default ports.
+    pub fn new(host: String, zone: String) -> Self {
+        Self { host, zone, ports: get_default_ports() }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        if self.host.is_empty() || (self.host.contains(':') && self.host.parse::<Ipv6Addr>().is_err()) {
+            let (expectation, value) =
+                ("a name or an IP address without a port".to_owned(), format!("{:?}", self.host));
+            return Err(ClusterError::InvalidSetting { name: "host", expectation, value });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn describe(&self, node_id: NodeId) -> NodeInfo {
         NodeInfo::new(node_id, self.zone.clone(), self.format_addresses())
     }
 
@@ -166,31 +181,56 @@ pub fn provision_cluster(directory: &Path, spec: &ClusterSpec) -> Result<Cluster
     for (node_id, node) in spec.enumerate_nodes() {
         write_node_directory(directory, spec, &authority, node_id, node)?;
     }
+    create_toml_file(&directory.join(SETTINGS_NAME), &ClusterSpec { nodes: Vec::new(), ..spec.clone() })?;
 
-    let describe_admin_node = |(node_id, node): (NodeId, &NodeSpec)| {
-        let [_, _, address] = node.format_addresses();
-        AdminNode { node_id, address }
-    };
     let admin_config = AdminConfig {
         server_name: spec.server_name.clone(),
-        cluster_map: Some(CLUSTER_MAP_NAME.into()),
+        cluster_map: CLUSTER_MAP_NAME.into(),
         ca_private_key: Some(CA_KEY_NAME.into()),
         token_private_key: Some(TOKEN_KEY_NAME.into()),
         tls: write_credential(directory, "admin", &admin_credential)?,
-        nodes: spec.enumerate_nodes().map(describe_admin_node).collect(),
     };
     create_toml_file(&directory.join(ADMIN_CONFIG_NAME), &admin_config)?;
 
-    let addresses = cluster_map.nodes.iter().take(MAX_CLIENT_ADDRESS_COUNT).map(|node| node.device_address.clone());
     let client_config = ClientConfig {
         cluster_id,
-        addresses: addresses.collect(),
+        addresses: list_client_addresses(&cluster_map),
         server_name: spec.server_name.clone(),
         ca_certificate: authority.credential().certificate.clone(),
         sign_up_token: spec.reusable_token_lifetime.map(|lifetime| token_issuer.issue_token(lifetime, true)),
     };
     create_toml_file(&directory.join(CLIENT_CONFIG_NAME), &client_config)?;
     Ok(cluster_map)
+}
+
+/// Stores `cluster_map` at `cluster_map_path`, and its addresses in the `client.toml` beside it unless the operator has
+/// replaced those, for example by a load balancer's.
+pub(crate) fn update_operator_files(cluster_map_path: &Path, cluster_map: &ClusterMap) -> Result<()> {
+    replace_toml_file(cluster_map_path, cluster_map)?;
+    let client_path = cluster_map_path.with_file_name(CLIENT_CONFIG_NAME);
+    if client_path.exists() {
+        let config: ClientConfig = read_toml_file(&client_path)?;
+        if config.addresses.iter().all(|address| cluster_map.nodes.iter().any(|node| node.device_address == *address)) {
+            replace_toml_file(&client_path, &ClientConfig { addresses: list_client_addresses(cluster_map), ..config })?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes the directory of each of `nodes` that has none beside `cluster_map_path`.
+pub(crate) fn provision_added_nodes<'a>(
+    cluster_map_path: &Path,
+    authority: &CertificateAuthority,
+    nodes: impl Iterator<Item = (NodeId, &'a NodeSpec)>,
+) -> Result<()> {
+    let directory = cluster_map_path.with_file_name("");
+    let spec: ClusterSpec = read_toml_file(&directory.join(SETTINGS_NAME))?;
+    let mut new_nodes = nodes.filter(|&(node_id, _)| !directory.join(format_node_directory_name(node_id)).exists());
+    new_nodes.try_for_each(|(node_id, node)| write_node_directory(&directory, &spec, authority, node_id, node))
+}
+
+fn list_client_addresses(cluster_map: &ClusterMap) -> Vec<String> {
+    cluster_map.list_members().take(MAX_CLIENT_ADDRESS_COUNT).map(|node| node.device_address.clone()).collect()
 }
 
 pub(crate) fn format_node_directory_name(node_id: NodeId) -> String {

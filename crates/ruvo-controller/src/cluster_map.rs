@@ -12,6 +12,9 @@ use crate::placement::{plan_controller, plan_shards};
 /// The Raft group of the controller.
 pub const CONTROLLER_SHARD_ID: ShardId = ShardId(u32::MAX);
 
+/// TOML integers are signed.
+pub(crate) const EPOCH_MASK: u64 = u64::MAX >> 1;
+
 /// The nodes, the shards and the settings on which all nodes must agree. Call [`Self::validate`] after deserializing.
 ///
 /// No row is ever deleted, and each has the `version` of the map in which it last changed.
@@ -32,7 +35,7 @@ pub struct ClusterMap {
     pub controller_leader: Option<NodeId>,
     /// The `version` at which that leader took over.
     pub controller_term: u64,
-    /// The epoch of the controller's Raft group, without its highest bit, since TOML integers are signed.
+    /// The epoch of the controller's Raft group, without its highest bit.
     pub controller_epoch: u64,
     /// The operator's settings.
     pub policy: Policy,
@@ -190,6 +193,11 @@ impl ClusterMap {
             }
         }
         Ok(())
+    }
+
+    /// Whether the controller's group had `epoch` when it last changed the map.
+    pub fn has_controller_epoch(&self, epoch: u64) -> bool {
+        self.controller_epoch == epoch & EPOCH_MASK
     }
 
     /// Returns the node with `node_id`, even if it was removed.

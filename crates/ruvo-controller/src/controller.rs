@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::{NodeId, Now, ShardId};
 
+use crate::cluster_map::EPOCH_MASK;
 use crate::liveness::Liveness;
 use crate::report::compute_report_period;
 use crate::{
@@ -41,8 +42,8 @@ impl Controller {
             next_plan_at: now.instant + compute_report_period(&map),
             map,
         };
-        let mut delta = MapDelta { controller_epoch: epoch & (u64::MAX >> 1), ..MapDelta::start(&controller.map) };
-        if delta.controller_epoch != controller.map.controller_epoch {
+        let mut delta = MapDelta { controller_epoch: epoch & EPOCH_MASK, ..MapDelta::start(&controller.map) };
+        if !controller.map.has_controller_epoch(epoch) {
             // The group lost entries, and some nodes may have them. Every row gets a version above those.
             delta.version = delta.version.max(now.wall_time_ms);
             controller.map.nodes.iter().for_each(|node| delta.add_node(node.clone()));
@@ -95,6 +96,11 @@ impl Controller {
                 self.apply_delta(delta);
             }
         }
+    }
+
+    /// Returns the version of the map with all changes so far.
+    pub fn get_version(&self) -> u64 {
+        self.map.version
     }
 
     /// Returns the changes since the last call, as one log entry.

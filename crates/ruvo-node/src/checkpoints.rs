@@ -2,10 +2,12 @@
 
 use std::time::Instant;
 
+use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::ShardId;
 use ruvo_replication::CheckpointPosition;
 
 use crate::node::Node;
+use crate::splits::SplitState;
 
 /// The accounts that one shard examines for eviction in a round.
 const EVICTION_STEP_COUNT: usize = 512;
@@ -21,7 +23,10 @@ pub enum CheckpointState {
 impl Node {
     /// Begins a checkpoint of `shard_id` as soon as none is in progress. Panics if the node has no such replica.
     pub fn request_checkpoint(&mut self, shard_id: ShardId) {
-        self.get_replica(shard_id).is_checkpoint_required = true;
+        match &mut self.control.replica {
+            Some(replica) if shard_id == CONTROLLER_SHARD_ID => replica.is_checkpoint_required = true,
+            _ => self.get_replica(shard_id).is_checkpoint_required = true,
+        }
     }
 
     pub(crate) fn advance_checkpoints(&mut self) {
@@ -37,7 +42,7 @@ impl Node {
         let step_account_count = self.options.account_cache_capacity / step_count + 1;
 
         for (&shard_id, replica) in &mut self.replicas {
-            let shard = &mut replica.shard;
+            let (shard, is_splitting) = (&mut replica.shard, replica.split.is_applying_paused());
             shard.evict_accounts(EVICTION_STEP_COUNT);
             if let CheckpointState::Idle { began_at } = replica.checkpoint
                 && (largest_shard == Some(shard_id)
@@ -46,13 +51,19 @@ impl Node {
                     || (shard.modified_bytes() > 0 && now >= began_at + self.options.max_checkpoint_interval))
             {
                 replica.is_checkpoint_required = false;
-                shard.begin_checkpoint();
                 let position = self.replication.begin_checkpoint(shard_id);
+                if let SplitState::Committed { child_id, child_range } = replica.split {
+                    shard.begin_split_checkpoint(child_range);
+                    replica.split = SplitState::Storing { child_id, index: position.index() };
+                } else {
+                    shard.begin_checkpoint();
+                }
                 replica.checkpoint = CheckpointState::Delayed { began_at: now, position };
             }
             if let CheckpointState::Delayed { began_at, .. } = replica.checkpoint
-                && (is_short_of_memory || now >= began_at + self.options.checkpoint_delay)
-                && let Some(write) = shard.prepare_checkpoint_write(step_account_count)
+                && (is_short_of_memory || is_splitting || now >= began_at + self.options.checkpoint_delay)
+                && let Some(write) =
+                    shard.prepare_checkpoint_write(if is_splitting { usize::MAX } else { step_account_count })
                 && let CheckpointState::Delayed { position, .. } =
                     std::mem::replace(&mut replica.checkpoint, CheckpointState::Writing { began_at })
             {

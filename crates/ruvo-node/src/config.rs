@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct NodeConfig {
     /// This node.
     pub node_id: NodeId,
-    /// The same on every node.
+    /// The map at bootstrap, or any later one. A node that has stored a newer map uses that.
     pub cluster_map: ClusterMap,
     /// May differ between nodes.
     pub options: NodeOptions,

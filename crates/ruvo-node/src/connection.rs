@@ -17,6 +17,7 @@ use crate::delivery::Delivery;
 use crate::effect::{ConnectionId, Effect};
 use crate::login::PendingLogin;
 use crate::node::Node;
+use crate::router::RouteKey;
 use crate::sends::SendTracker;
 use crate::timers::LOGIN_TIMEOUT;
 
@@ -97,6 +98,15 @@ pub fn build_origin(device: DeviceAddress, incarnation: u64) -> Origin {
 }
 
 impl Connection {
+    /// Returns the hash of the account that is logging in or logged in.
+    pub fn get_shard_hash(&self) -> Option<u64> {
+        match &self.state {
+            ConnectionState::Challenged { .. } => None,
+            ConnectionState::LoggingIn(login) => Some(login.device.account_id.shard_hash()),
+            ConnectionState::LoggedIn(session) => Some(session.device.account_id.shard_hash()),
+        }
+    }
+
     pub fn get_shard_id(&self) -> Option<ShardId> {
         match &self.state {
             ConnectionState::Challenged { .. } => None,
@@ -243,17 +253,22 @@ impl Node {
     }
 
     /// Sends the device to the shard's replicas: the leader first, and this node last unless it is the leader.
-    pub(crate) fn redirect_connection(&mut self, connection_id: ConnectionId, shard_id: ShardId, avoids_self: bool) {
-        let mut replicas = self.order_replicas(shard_id);
+    pub(crate) fn redirect_to_route(&mut self, connection_id: ConnectionId, key: RouteKey, avoids_self: bool) {
+        let mut replicas = self.order_replicas(key);
         replicas.sort_by_key(|&node_id| avoids_self && node_id == self.node_id);
         let addresses = self.list_device_addresses(&replicas);
         self.close_connection(connection_id, server_message::Kind::Redirect(Redirect { addresses }));
     }
 
+    /// Like [`Self::redirect_to_route`], for a shard with a replica on this node.
+    pub(crate) fn redirect_connection(&mut self, connection_id: ConnectionId, shard_id: ShardId, avoids_self: bool) {
+        self.redirect_to_route(connection_id, self.replicas[&shard_id].get_route_key(), avoids_self);
+    }
+
     /// Ends every connection that relies on this replica's state.
     pub(crate) fn redirect_shard_connections(&mut self, shard_id: ShardId) {
         let replica = self.get_replica(shard_id);
-        replica.read_checks.clear();
+        replica.read_checks.take_waiters();
         let avoids_self = !replica.is_forwarding();
         for connection_id in self.connections.find_all(|connection| connection.get_shard_id() == Some(shard_id)) {
             self.redirect_connection(connection_id, shard_id, avoids_self);
@@ -262,9 +277,9 @@ impl Node {
 
     /// Returns the shard's replicas in the order for one device to try. The leader is first. The others are shuffled, so
     /// that a failed node's devices spread over all of them.
-    pub(crate) fn order_replicas(&mut self, shard_id: ShardId) -> Vec<NodeId> {
-        let mut replicas = self.router.list_replicas(shard_id);
-        let leader_count = usize::from(self.router.get_leader(shard_id).is_some());
+    pub(crate) fn order_replicas(&mut self, key: RouteKey) -> Vec<NodeId> {
+        let mut replicas = self.router.list_replicas(key);
+        let leader_count = usize::from(self.router.get_leader(key).is_some());
         replicas[leader_count..].shuffle(&mut self.rng);
         replicas
     }

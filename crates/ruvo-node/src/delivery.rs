@@ -242,11 +242,22 @@ impl Node {
         let epoch = self.replicas[&session.shard_id].shard.epoch();
         let trim =
             Trim { origin: Some(session.build_origin()), epoch, sequence: session.delivery.acknowledged_sequence };
-        self.submissions.submit(session.shard_id, command::Kind::Trim(trim), self.now.instant + TRIM_DELAY);
+        self.submissions.submit(
+            self.replicas[&session.shard_id].get_route_key(),
+            command::Kind::Trim(trim),
+            self.now.instant + TRIM_DELAY,
+        );
     }
 }
 
 impl Delivery {
+    /// Lets the subscription continue after its shard was loaded anew.
+    pub fn forget_log_addresses(&mut self) {
+        if let Subscription::Active(reader) = &mut self.subscription {
+            reader.forget_log_addresses();
+        }
+    }
+
     fn request_subscription(&mut self, subscribe: Subscribe) {
         self.credit_bytes = 0_i64.saturating_add_unsigned(subscribe.credit_bytes);
         self.subscription = Subscription::Requested(Box::new(subscribe));

@@ -21,6 +21,8 @@ pub enum Effect {
     CloseDevice { connection_id: ConnectionId },
     /// Send a frame, connecting if necessary. If it is dropped, report the peer as disconnected.
     SendToPeer { node_id: NodeId, frame: Bytes },
+    /// Read [`crate::Node::cluster_map`] for the peers' addresses, and [`crate::Node::list_replication_peers`], again.
+    UpdatePeers,
     /// Run the job on its queue, and pass its result to [`crate::Node::handle_job_result`].
     RunJob(Job<JobResult>),
 }
@@ -31,4 +33,5 @@ pub struct JobResult(pub(crate) JobOutput);
 pub(crate) enum JobOutput {
     Replication(ruvo_replication::JobResult),
     Page { connection_id: ConnectionId, page: Page },
+    MapStored,
 }

@@ -8,6 +8,7 @@ use ruvo_protocol::ShardId;
 use ruvo_shard::format::command;
 
 use crate::node::Node;
+use crate::router::RouteKey;
 use crate::timers::STALL_TIMEOUT;
 
 /// A batch ends with the item that reaches this size.
@@ -20,7 +21,7 @@ const MAX_RETRY_TIMEOUT: Duration = Duration::from_secs(4);
 pub type Streams = BTreeMap<u64, Stream>;
 
 pub struct Stream {
-    destination: ShardId,
+    destination: RouteKey,
     sent_position: u64,
     /// The logged progress at the last tick, and when it last advanced or the stream started again.
     progress: u64,
@@ -51,7 +52,7 @@ impl Node {
     }
 
     /// Starts the streams to `destination` again, from their logged progress.
-    pub(crate) fn rewind_streams(&mut self, destination: ShardId) {
+    pub(crate) fn rewind_streams(&mut self, destination: RouteKey) {
         let mut rewound = Vec::new();
         for (&shard_id, replica) in &mut self.replicas {
             let removed = replica.streams.extract_if(.., |_, stream| stream.destination == destination);
@@ -87,7 +88,7 @@ impl Node {
         let now = self.now.instant;
         let replica = self.replicas.get_mut(&shard_id).expect("the source shard is local");
         let stream = replica.streams.entry(first_hash).or_insert_with(|| Stream {
-            destination: self.cluster_map.find_shard(first_hash).shard_id,
+            destination: RouteKey(self.cluster_map.find_shard(first_hash).first_hash),
             sent_position: 0,
             progress: replica.shard.outbox().get_progress(first_hash).0,
             progressed_at: now,

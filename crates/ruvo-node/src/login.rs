@@ -22,7 +22,7 @@ const LOGINS_PER_ROUND: usize = 32;
 
 pub struct PendingLogin {
     pub shard_id: ShardId,
-    device: DeviceAddress,
+    pub device: DeviceAddress,
     /// What the device had to sign.
     signed_text: Vec<u8>,
     login: Login,
@@ -52,7 +52,7 @@ fn verify_login_signature(public_key: &[u8; 32], text: &[u8], signature: &[u8]) 
 impl Node {
     pub(crate) fn handle_login(&mut self, connection_id: ConnectionId, login: Login) -> Result<(), Error> {
         let connection_count = self.connections.by_id.len();
-        let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        let Some(connection) = self.connections.by_id.get(&connection_id) else { return Ok(()) };
         let ConnectionState::Challenged { nonce } = connection.state else {
             return Err(Error::new(ErrorCode::Malformed, "a connection has only one Login"));
         };
@@ -64,15 +64,17 @@ impl Node {
             return Err(Error::new(ErrorCode::Malformed, "incarnation must not be 0"));
         }
         let account_id = AccountId::try_from(&login.account_id[..])?;
-        let shard_id = self.cluster_map.find_shard(account_id.shard_hash()).shard_id;
-        let replica = self.replicas.get(&shard_id).filter(|replica| replica.unavailable_since.is_none());
-        let can_serve =
-            replica.is_some() && !self.is_shutting_down && connection_count <= self.options.max_connection_count;
-        if !can_serve || (login.redirect_count == 0 && replica.is_some_and(|replica| !replica.is_leader)) {
-            self.redirect_connection(connection_id, shard_id, true);
+        let has_room = !self.is_shutting_down && connection_count <= self.options.max_connection_count;
+        let can_serve = |shard_id: &ShardId| {
+            let replica = &self.replicas[shard_id];
+            has_room && replica.unavailable_since.is_none() && (replica.is_leader || login.redirect_count > 0)
+        };
+        let Some(shard_id) = self.find_local_shard(account_id.shard_hash()).filter(can_serve) else {
+            self.redirect_to_route(connection_id, self.find_route_key(account_id.shard_hash()), true);
             return Ok(());
-        }
+        };
 
+        let connection = self.connections.by_id.get_mut(&connection_id).expect("it was found above");
         connection.state = ConnectionState::LoggingIn(Box::new(PendingLogin {
             shard_id,
             device: DeviceAddress { account_id, device_index: DeviceIndex(login.device_index) },
@@ -173,7 +175,7 @@ impl Node {
             sends: SendTracker::new(welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence)),
             delivery: Delivery::default(),
         });
-        let replicas = self.order_replicas(shard_id);
+        let replicas = self.order_replicas(self.replicas[&shard_id].get_route_key());
         welcome.replica_addresses = self.list_device_addresses(&replicas);
         self.connections.queue_message(connection_id, server_message::Kind::Welcome(welcome));
         self.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
@@ -187,7 +189,7 @@ impl Node {
         Ok(())
     }
 
-    fn register_device(&mut self, shard_id: ShardId, device: DeviceAddress, connection_id: ConnectionId) {
+    pub(crate) fn register_device(&mut self, shard_id: ShardId, device: DeviceAddress, connection_id: ConnectionId) {
         if let Some(previous_id) = self.get_replica(shard_id).find_connection(device) {
             self.close_with_error(
                 previous_id,

@@ -1,26 +1,31 @@
 //! The node's state, and the round that turns its inputs into effects.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Instant;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use ruvo_controller::{ClusterMap, ClusterMapError};
 use ruvo_protocol::{NodeId, Now, ShardId};
-use ruvo_replication::{Configuration, ForceRecoveryError, OpenError, RecoveryPlan, Replication};
+use ruvo_replication::{ForceRecoveryError, OpenError, RecoveryPlan, Replication};
 use ruvo_shard::ShardEvent;
 use ruvo_storage::{Storage, StorageError};
 
 use crate::catch_up::CatchUpQueue;
 use crate::config::{NodeConfig, NodeOptions};
 use crate::connection::Connections;
+use crate::control::Control;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
+use crate::map_store::MapStore;
 use crate::output::Output;
 use crate::peer_wire::DiskLevel;
+use crate::reconciliation::build_configuration;
 use crate::replicas::Replica;
 use crate::requests::Requests;
 use crate::router::Router;
 use crate::shutdown::Drain;
+use crate::splits::Handover;
 use crate::status::Counters;
 use crate::submissions::Submissions;
 use crate::timers::{IDLE_SWEEP_INTERVAL, TICK_INTERVAL};
@@ -43,6 +48,14 @@ pub struct Node {
     pub(crate) is_shutting_down: bool,
     pub(crate) drain: Option<Drain>,
     next_tick_at: Instant,
+
+    pub(crate) control: Control,
+    pub(crate) map_store: MapStore,
+    /// The version of the map on which the node has acted.
+    pub(crate) reconciled_version: Option<u64>,
+    pub(crate) needs_reconciliation: bool,
+    /// Empty outside the handling of a split's events.
+    pub(crate) handovers: Vec<Handover>,
 
     pub(crate) replication: Replication,
     pub(crate) replicas: BTreeMap<ShardId, Replica>,
@@ -73,6 +86,10 @@ pub enum NodeError {
     ClusterMap(#[from] ClusterMapError),
     #[error("node_id {node_id} is not in the cluster map")]
     UnknownNode { node_id: NodeId },
+    #[error("node {node_id} was removed from the cluster; add the machine as a new node")]
+    RemovedNode { node_id: NodeId },
+    #[error("the cluster already exists, since its map has version {version}; start this node without --bootstrap")]
+    ExistingCluster { version: u64 },
     #[error(transparent)]
     Replication(#[from] OpenError),
     #[error(transparent)]
@@ -82,17 +99,26 @@ pub enum NodeError {
 impl Node {
     /// Writes the initial state of a new cluster's node to the empty `storage`.
     pub fn bootstrap(config: &NodeConfig, storage: &Storage) -> Result<(), NodeError> {
-        Ok(Replication::bootstrap(storage, config.cluster_map.cluster_id, config.node_id, list_groups(config)?)?)
+        let &NodeConfig { node_id, ref cluster_map, .. } = config;
+        check_cluster_map(cluster_map, node_id)?;
+        if cluster_map.version != 0 {
+            return Err(NodeError::ExistingCluster { version: cluster_map.version });
+        }
+        let groups = cluster_map.list_node_groups(node_id);
+        let groups = groups.filter_map(|group| Some((group.shard_id, build_configuration(cluster_map, group)?)));
+        Ok(Replication::bootstrap(storage, cluster_map.cluster_id, node_id, groups)?)
     }
 
     /// Opens the node's replicas. `seed` must be secret and differ between starts: login challenges derive from it.
     pub fn open(config: NodeConfig, storage: Storage, now: Now, seed: [u8; 32]) -> Result<Self, NodeError> {
-        let groups = list_groups(&config)?;
-        let NodeConfig { node_id, cluster_map, options } = config;
+        let NodeConfig { node_id, mut cluster_map, options } = config;
+        check_cluster_map(&cluster_map, node_id)?;
+        let store = Arc::clone(&storage.store);
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (cluster_id, replication_options) = (cluster_map.cluster_id, options.replication.clone());
-        let mut replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
-        groups.iter().for_each(|(shard_id, configuration)| replication.create_replica(*shard_id, configuration));
+        let replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
+        let map_store = MapStore::open(store, &mut cluster_map, now.instant)?;
+        check_cluster_map(&cluster_map, node_id)?;
         let mut node = Self {
             node_id,
             now,
@@ -102,12 +128,17 @@ impl Node {
             is_shutting_down: false,
             drain: None,
             next_tick_at: now.instant,
+            control: Control::new(node_id, now.instant),
+            map_store,
+            reconciled_version: None,
+            needs_reconciliation: true,
+            handovers: Vec::new(),
             replication,
             replicas: BTreeMap::new(),
             shard_events: Vec::new(),
             is_apply_paused: false,
             disk_levels: BTreeMap::new(),
-            router: Router::new(node_id, &cluster_map.shards, now.instant),
+            router: Router::new(node_id),
             submissions: Submissions::default(),
             requests: Requests::new(rng.random()),
             connections: Connections::default(),
@@ -120,8 +151,14 @@ impl Node {
             options,
             rng,
         };
+        node.reconcile_with_map();
         node.handle_replication_events()?;
         Ok(node)
+    }
+
+    /// The newest map that the node has.
+    pub fn cluster_map(&self) -> &ClusterMap {
+        &self.cluster_map
     }
 
     /// Returns the nodes that share a shard with this one. The runtime keeps connections to them open.
@@ -145,6 +182,7 @@ impl Node {
         match result {
             Ok(JobResult(JobOutput::Replication(result))) => self.replication.handle_job_result(result, now),
             Ok(JobResult(JobOutput::Page { connection_id, page })) => self.catch_up.add_page(connection_id, page),
+            Ok(JobResult(JobOutput::MapStored)) => {}
             Err(error) => self.failure = self.failure.take().or(Some(error)),
         }
     }
@@ -163,6 +201,8 @@ impl Node {
     pub fn poll_timeout(&self) -> Instant {
         let has_work = self.connections.has_scheduled_writes()
             || !self.checked_logins.is_empty()
+            || self.needs_reconciliation
+            || self.reconciled_version != Some(self.cluster_map.version)
             || self.catch_up.is_stalled()
             || !self.output.local_messages.is_empty()
             || self.replicas.values().any(|replica| replica.read_checks.can_start_check());
@@ -203,6 +243,8 @@ impl Node {
         while let Some(message) = self.output.local_messages.pop_front() {
             self.handle_peer_message(self.node_id, message);
         }
+        self.reconcile_with_map();
+        self.flush_control();
         self.repeat_lost_messages()?;
         self.flush_submissions();
         self.start_read_checks();
@@ -211,10 +253,11 @@ impl Node {
 
     /// Sends again whatever is unanswered by a shard whose leader changed or reconnected.
     fn repeat_lost_messages(&mut self) -> Result<(), StorageError> {
-        while let Some(shard_id) = self.router.pop_changed_shard() {
-            self.rewind_streams(shard_id);
-            self.retransmit_requests(shard_id);
-            for connection_id in self.replicas.get(&shard_id).map(Replica::list_connections).unwrap_or_default() {
+        while let Some(key) = self.router.pop_changed_shard() {
+            self.rewind_streams(key);
+            self.retransmit_requests(key);
+            let replica = self.replicas.values().find(|replica| replica.get_route_key() == key);
+            for connection_id in replica.map(Replica::list_connections).unwrap_or_default() {
                 self.abandon_unaccepted_sends(connection_id, None);
                 self.resubmit_trim(connection_id)?;
             }
@@ -223,14 +266,8 @@ impl Node {
     }
 }
 
-fn list_groups(config: &NodeConfig) -> Result<Vec<(ShardId, Configuration)>, NodeError> {
-    config.cluster_map.validate()?;
-    config.cluster_map.find_node(config.node_id).ok_or(NodeError::UnknownNode { node_id: config.node_id })?;
-    Ok(config
-        .cluster_map
-        .list_node_shards(config.node_id)
-        .map(|shard| {
-            (shard.shard_id, Configuration::new(Some(config.cluster_map.find_range(shard.first_hash)), &shard.replicas))
-        })
-        .collect())
+fn check_cluster_map(cluster_map: &ClusterMap, node_id: NodeId) -> Result<(), NodeError> {
+    cluster_map.validate()?;
+    cluster_map.find_node(node_id).ok_or(NodeError::UnknownNode { node_id })?;
+    if cluster_map.has_member(node_id) { Ok(()) } else { Err(NodeError::RemovedNode { node_id }) }
 }

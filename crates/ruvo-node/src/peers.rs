@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_protocol::{NodeId, Now};
 use ruvo_shard::format::{ForwardAck, command};
 
 use crate::node::Node;
 use crate::peer_wire::peer_message::Kind;
 use crate::peer_wire::{DiskLevel, LeaderHint, PeerFrame, Submit};
 use crate::read_checks::ReadWaiter;
+use crate::router::RouteKey;
 
 /// How long a source's progress waits for other commands to share its entry. It delays `SendAck`, not delivery.
 const PROGRESS_DELAY: Duration = Duration::from_millis(2);
@@ -20,6 +21,9 @@ impl Node {
     pub fn handle_peer_connected(&mut self, node_id: NodeId, now: Now) {
         self.now = now;
         self.replication.handle_peer_connected(node_id, now);
+        if self.replication.list_peers().any(|peer| peer == node_id) {
+            self.announce_map_version(node_id);
+        }
     }
 
     /// Reports that a connection to a peer broke or failed, or that a frame for it was dropped.
@@ -33,7 +37,7 @@ impl Node {
     /// Handles a frame from the authenticated peer `node_id`. A malformed one is logged and ignored.
     pub fn handle_peer_frame(&mut self, node_id: NodeId, frame: Bytes, now: Now) {
         self.now = now;
-        if self.cluster_map.find_node(node_id).is_none() {
+        if !self.cluster_map.has_member(node_id) {
             return tracing::warn!(%node_id, "ignoring a frame from a node that is not in the cluster map");
         }
         match PeerFrame::decode(frame) {
@@ -55,44 +59,45 @@ impl Node {
             }
             Kind::Submit(submit) => self.handle_submit(source, &submit),
             Kind::ForwardAck(ack) => self.handle_forward_ack(ack),
-            Kind::Query(request) => {
-                let shard_id = self.cluster_map.find_shard(request.shard_hash()).shard_id;
-                if !self.replicas.get(&shard_id).is_some_and(|replica| replica.is_leader) {
-                    self.send_leader_hint(source, shard_id);
-                } else if request.is_query() {
+            Kind::Query(request) => match self.find_led_shard(request.shard_hash()) {
+                Some(shard_id) if request.is_query() => {
                     self.request_read_check(shard_id, ReadWaiter::Query(source, Box::new(request)));
                 }
-            }
+                _ => self.send_leader_hint(source, self.find_route_key(request.shard_hash())),
+            },
             Kind::Response(response) => self.handle_shard_response(response),
-            Kind::FindLeader(find) => self.send_leader_hint(source, ShardId(find.shard_id)),
+            Kind::FindLeader(find) => self.send_leader_hint(source, RouteKey(find.first_hash)),
             Kind::LeaderHint(hint) => {
                 let leader = hint.leader_node_id.map(NodeId);
-                self.router.handle_hint(ShardId(hint.shard_id), source, hint.term, leader, self.now.instant);
+                self.router.handle_hint(RouteKey(hint.first_hash), source, hint.term, leader, self.now.instant);
             }
+            Kind::Control(message) => self.handle_control_message(source, &message),
             Kind::DiskLevel(level) => self.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),
         }
     }
 
     fn handle_submit(&mut self, source: NodeId, submit: &Submit) {
-        let shard_id = ShardId(submit.shard_id);
-        if !self.replicas.get(&shard_id).is_some_and(|replica| replica.is_leader) {
-            self.send_leader_hint(source, shard_id);
-        } else if submit.commands.len() <= ruvo_replication::MAX_ENTRY_BYTES {
-            self.submissions.submit_encoded(shard_id, &submit.commands, self.now.instant);
+        match self.find_led_shard(submit.first_hash) {
+            None => self.send_leader_hint(source, RouteKey(submit.first_hash)),
+            Some(shard_id) if submit.commands.len() <= ruvo_replication::MAX_ENTRY_BYTES => {
+                let key = self.replicas[&shard_id].get_route_key();
+                self.submissions.submit_encoded(key, &submit.commands, self.now.instant);
+            }
+            Some(_) => {}
         }
     }
 
     fn handle_forward_ack(&mut self, ack: ForwardAck) {
         if let Some((source_range, _)) = ack.header.and_then(|header| header.parse_ranges()) {
-            let shard_id = self.cluster_map.find_shard(source_range.first).shard_id;
-            self.submissions.submit(shard_id, command::Kind::RecordProgress(ack), self.now.instant + PROGRESS_DELAY);
+            let key = RouteKey(source_range.first);
+            self.submissions.submit(key, command::Kind::RecordProgress(ack), self.now.instant + PROGRESS_DELAY);
         }
     }
 
-    fn send_leader_hint(&mut self, node_id: NodeId, shard_id: ShardId) {
-        if let Some(replica) = self.replicas.get(&shard_id) {
+    fn send_leader_hint(&mut self, node_id: NodeId, key: RouteKey) {
+        if let Some(replica) = self.find_local_shard(key.0).map(|shard_id| &self.replicas[&shard_id]) {
             let leader_node_id = replica.leader.map(|leader| leader.0);
-            let hint = LeaderHint { shard_id: shard_id.0, term: replica.term, leader_node_id };
+            let hint = LeaderHint { first_hash: key.0, term: replica.term, leader_node_id };
             self.output.send_to_peer(node_id, Kind::LeaderHint(hint));
         }
     }

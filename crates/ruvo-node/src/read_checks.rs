@@ -38,10 +38,9 @@ impl ReadChecks {
         !self.new_waiters.is_empty() || self.started.values().any(|waiters| !waiters.is_empty())
     }
 
-    /// Forgets all waiters. Their connections must be closed.
-    pub fn clear(&mut self) {
-        self.new_waiters.clear();
-        self.started.values_mut().for_each(Vec::clear);
+    /// Removes and returns all waiters.
+    pub fn take_waiters(&mut self) -> Vec<ReadWaiter> {
+        self.started.values_mut().chain([&mut self.new_waiters]).flat_map(std::mem::take).collect()
     }
 }
 

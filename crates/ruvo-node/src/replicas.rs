@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use foldhash::HashMap;
-use ruvo_controller::ShardInfo;
+use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::wire::{DeviceListChanged, server_message};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId, ShardId};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange, NodeId, ShardId};
 use ruvo_replication::{Event, StateReader};
 use ruvo_shard::{Shard, ShardEvent, ShardOptions, build_revoked_error, build_superseded_error};
 use ruvo_storage::StorageError;
@@ -13,17 +13,20 @@ use smallvec::SmallVec;
 
 use crate::admission::SendLoad;
 use crate::checkpoints::CheckpointState;
+use crate::control::LoadMeter;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
 use crate::forwarding::Streams;
 use crate::migration::Migration;
 use crate::node::Node;
 use crate::peer_wire::peer_message;
 use crate::read_checks::ReadChecks;
+use crate::router::RouteKey;
+use crate::splits::SplitState;
 
 /// One shard's replica on this node.
 pub struct Replica {
     pub shard: Shard,
-    /// The nodes of all of the shard's replicas.
+    /// The shard's voters, in order of preference for leadership.
     pub nodes: Vec<NodeId>,
     pub term: u64,
     pub leader: Option<NodeId>,
@@ -33,6 +36,8 @@ pub struct Replica {
     /// The logged-in devices, without recovery logins.
     pub devices: HashMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>>,
     pub migration: Option<Migration>,
+    pub split: SplitState,
+    pub load_meter: LoadMeter,
     pub send_load: SendLoad,
     pub streams: Streams,
     pub read_checks: ReadChecks,
@@ -42,6 +47,10 @@ pub struct Replica {
 }
 
 impl Replica {
+    pub fn get_route_key(&self) -> RouteKey {
+        RouteKey(self.shard.range().first)
+    }
+
     pub fn is_forwarding(&self) -> bool {
         self.is_leader && self.unavailable_since.is_none()
     }
@@ -63,9 +72,32 @@ impl Node {
         self.replicas.get_mut(&shard_id).unwrap_or_else(|| panic!("shard {shard_id} has no replica on this node"))
     }
 
+    /// Returns the local replica that owns `hash`. The range of an empty replica is only a guess, so others go first.
+    pub(crate) fn find_local_shard(&self, hash: u64) -> Option<ShardId> {
+        let owners = self.replicas.iter().filter(|(_, replica)| replica.shard.range().contains(hash));
+        let best = owners.max_by_key(|(_, replica)| (replica.unavailable_since.is_none(), replica.get_route_key()));
+        best.map(|(&shard_id, _)| shard_id)
+    }
+
+    /// Returns the local replica that owns `hash`, if it leads.
+    pub(crate) fn find_led_shard(&self, hash: u64) -> Option<ShardId> {
+        self.find_local_shard(hash).filter(|shard_id| self.replicas[shard_id].is_leader)
+    }
+
+    /// Returns the route to the shard that owns `hash`. A local replica may know of a split before the map does.
+    pub(crate) fn find_route_key(&self, hash: u64) -> RouteKey {
+        let local_key = self.find_local_shard(hash).map(|shard_id| self.replicas[&shard_id].get_route_key());
+        RouteKey(self.cluster_map.find_shard(hash).first_hash).max(local_key.unwrap_or(RouteKey(0)))
+    }
+
     pub(crate) fn handle_replication_events(&mut self) -> Result<(), StorageError> {
         while let Some(event) = self.replication.poll_event() {
+            self.needs_reconciliation |= matches!(
+                event,
+                Event::StateLoaded { .. } | Event::ConfigurationChanged { .. } | Event::ReplicaRemoved { .. }
+            );
             match event {
+                _ if event.get_shard() == Some(CONTROLLER_SHARD_ID) => self.handle_controller_event(event)?,
                 Event::SendToPeer { node, message } => {
                     self.output.send_to_peer(node, peer_message::Kind::Replication(message));
                 }
@@ -73,7 +105,9 @@ impl Node {
                     let job = job.map(|result| JobResult(JobOutput::Replication(result)));
                     self.output.effects.push_back(Effect::RunJob(job));
                 }
-                Event::StateLoaded { shard, state, epoch, .. } => self.load_replica(shard, state, epoch)?,
+                Event::StateLoaded { shard, state, epoch, range } => {
+                    self.load_replica(shard, range.expect("a shard has a range"), state, epoch)?;
+                }
                 Event::Committed { shard, data, .. } => {
                     self.get_replica(shard).shard.apply_entry(data)?;
                     self.handle_shard_events(shard)?;
@@ -89,59 +123,93 @@ impl Node {
                 Event::ReadIndexReached { shard, request_id } => self.complete_read_check(shard, request_id)?,
                 Event::CheckpointRequired { shard } => self.get_replica(shard).is_checkpoint_required = true,
                 Event::CheckpointCompleted { shard } => self.complete_checkpoint(shard),
-                // The node proposes no move and no split.
-                Event::ConfigurationChanged { .. }
-                | Event::SplitCommitted { .. }
-                | Event::ReplicaRemoved { .. }
-                | Event::PeersChanged => {}
+                Event::ConfigurationChanged { shard } => self.update_replica_nodes(shard),
+                Event::SplitCommitted { shard, child, child_range } => {
+                    self.handle_split_committed(shard, child, child_range)
+                }
+                Event::ReplicaRemoved { shard } => self.remove_replica(shard),
+                Event::PeersChanged => self.output.effects.push_back(Effect::UpdatePeers),
             }
         }
+        self.abandon_handovers();
         Ok(())
     }
 
-    fn load_replica(&mut self, shard_id: ShardId, state: StateReader, epoch: u64) -> Result<(), StorageError> {
+    fn load_replica(
+        &mut self,
+        shard_id: ShardId,
+        range: HashRange,
+        state: StateReader,
+        epoch: u64,
+    ) -> Result<(), StorageError> {
         let now = self.now.instant;
-        let local_shards: Vec<&ShardInfo> = self.cluster_map.list_node_shards(self.node_id).collect();
-        let info =
-            local_shards.iter().find(|info| info.shard_id == shard_id).expect("replication has only local shards");
-        let options = ShardOptions { account_cache_capacity: self.options.account_cache_capacity / local_shards.len() };
-        let mut shard = Shard::load(self.cluster_map.find_range(info.first_hash), state, options)?;
+        let mut shard = Shard::load(range, state, ShardOptions { account_cache_capacity: 0 })?;
         if shard.epoch() != epoch {
             shard.apply_epoch(epoch);
         }
-        for destination in &self.cluster_map.shards {
-            shard.outbox_mut().align_queues(self.cluster_map.find_range(destination.first_hash));
-        }
-        let nodes = info.replicas.clone();
-
-        let mut read_checks = ReadChecks::default();
-        if self.replicas.contains_key(&shard_id) {
+        let continues_split = self.is_split_complete(shard_id);
+        if self.replicas.contains_key(&shard_id) && !continues_split {
             self.redirect_shard_connections(shard_id);
-            read_checks = std::mem::take(&mut self.get_replica(shard_id).read_checks);
         }
+        let read_checks = self.replicas.get_mut(&shard_id).map(|replica| std::mem::take(&mut replica.read_checks));
         let replica = Replica {
             shard,
-            nodes,
+            nodes: Vec::new(),
             term: 0,
             leader: None,
             is_leader: false,
             unavailable_since: Some(now),
             devices: HashMap::default(),
             migration: None,
+            split: SplitState::None,
+            load_meter: LoadMeter::new(now),
             send_load: SendLoad::new(self.options.send_burst_count, now),
             streams: Streams::new(),
-            read_checks,
+            read_checks: read_checks.unwrap_or_default(),
             checkpoint: CheckpointState::Idle { began_at: now },
             is_checkpoint_required: false,
             next_time_entry_at: now,
         };
-        self.replicas.insert(shard_id, replica);
+        let previous = self.replicas.insert(shard_id, replica);
         self.replication.set_apply_paused(shard_id, self.is_apply_paused);
+        self.divide_account_cache();
+        self.align_outbox(shard_id);
+        self.update_replica_nodes(shard_id);
+        match previous.filter(|_| continues_split) {
+            Some(previous) => self.divide_connections(shard_id, previous.split),
+            None => self.complete_handover(shard_id),
+        }
         self.update_replica_status(shard_id);
         Ok(())
     }
 
-    fn update_replica_status(&mut self, shard_id: ShardId) {
+    fn remove_replica(&mut self, shard_id: ShardId) {
+        tracing::info!(%shard_id, "the shard no longer has a replica on this node");
+        self.redirect_shard_connections(shard_id);
+        self.replicas.remove(&shard_id);
+        self.divide_account_cache();
+    }
+
+    fn divide_account_cache(&mut self) {
+        let capacity = self.options.account_cache_capacity / self.replicas.len().max(1);
+        self.replicas.values_mut().for_each(|replica| replica.shard.set_account_cache_capacity(capacity));
+    }
+
+    /// Gives the shard's outbox one queue for each row of the map.
+    pub(crate) fn align_outbox(&mut self, shard_id: ShardId) {
+        let outbox = self.replicas.get_mut(&shard_id).expect("the shard is local").shard.outbox_mut();
+        for destination in &self.cluster_map.shards {
+            outbox.align_queues(self.cluster_map.find_range(destination.first_hash));
+        }
+    }
+
+    fn update_replica_nodes(&mut self, shard_id: ShardId) {
+        let replica = self.replicas.get_mut(&shard_id).expect("the shard is local");
+        replica.nodes = self.replication.configuration(shard_id).list_voters().collect();
+        self.router.add_route(replica.get_route_key(), replica.nodes.clone(), self.now.instant);
+    }
+
+    pub(crate) fn update_replica_status(&mut self, shard_id: ShardId) {
         let now = self.now.instant;
         let status = self.replication.replica_status(shard_id);
         let replica = self.get_replica(shard_id);
@@ -153,7 +221,12 @@ impl Node {
         replica.schedule_migration(now);
         let is_available = status.is_current && status.leader.is_some();
         replica.unavailable_since = (!is_available).then(|| replica.unavailable_since.unwrap_or(now));
-        self.router.handle_hint(shard_id, self.node_id, status.term, status.leader, now);
+        // Until it splits, the replica also serves the later rows in its range.
+        let (range, map) = (replica.shard.range(), &self.cluster_map);
+        let later_rows = &map.shards[map.find_shard_index(range.first) + 1..map.find_shard_index(range.last) + 1];
+        for first_hash in later_rows.iter().map(|row| row.first_hash).chain([range.first]) {
+            self.router.handle_hint(RouteKey(first_hash), self.node_id, status.term, status.leader, now);
+        }
         self.reset_streams(shard_id);
     }
 
@@ -161,6 +234,7 @@ impl Node {
         let mut events = std::mem::take(&mut self.shard_events);
         let replica = self.get_replica(shard_id);
         replica.shard.take_events(&mut events);
+        replica.load_meter.event_count += events.len() as u64;
         // Most followers have no connections, and only the leader answers other nodes.
         let is_leader = replica.is_leader;
         if !is_leader && replica.devices.is_empty() {

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use prost::Message;
+use ruvo_protocol::AccountId;
 use ruvo_protocol::limits::{
     MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES, MAX_LINK_RECORD_BYTES, MAX_ONE_TIME_KEY_COUNT,
     MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_RECOVERY_RECORD_BYTES,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
-use ruvo_protocol::{AccountId, ShardId};
 use ruvo_shard::check_limit;
 use ruvo_shard::format::shard_request::Kind;
 use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
@@ -17,6 +17,7 @@ use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
 use crate::effect::ConnectionId;
 use crate::node::Node;
 use crate::peer_wire::peer_message;
+use crate::router::RouteKey;
 use crate::timers::STALL_TIMEOUT;
 
 /// A request without a response fails with `UNAVAILABLE` after this long.
@@ -38,7 +39,6 @@ pub struct Requests {
 struct PendingRequest {
     connection_id: ConnectionId,
     requester: Requester,
-    shard_id: ShardId,
     request: ShardRequest,
     started_at: Instant,
 }
@@ -89,10 +89,9 @@ impl Node {
         self.requests.last_request_id += 1;
         let request_id = self.requests.last_request_id;
         let request = ShardRequest { reply_node_id: self.node_id.0, request_id, origin, kind: Some(kind) };
-        let shard_id = self.cluster_map.find_shard(request.shard_hash()).shard_id;
-        self.transmit_request(shard_id, request.clone());
+        self.transmit_request(request.clone());
         self.requests.pending_bytes += request.encoded_len() + REQUEST_OVERHEAD_BYTES;
-        let pending = PendingRequest { connection_id, requester, shard_id, request, started_at: self.now.instant };
+        let pending = PendingRequest { connection_id, requester, request, started_at: self.now.instant };
         self.requests.pending.insert(request_id, pending);
     }
 
@@ -103,10 +102,11 @@ impl Node {
         }
     }
 
-    pub(crate) fn retransmit_requests(&mut self, shard_id: ShardId) {
-        let pending = self.requests.pending.values().filter(|pending| pending.shard_id == shard_id);
+    pub(crate) fn retransmit_requests(&mut self, key: RouteKey) {
+        let pending =
+            self.requests.pending.values().filter(|pending| self.find_route_key(pending.request.shard_hash()) == key);
         for request in pending.map(|pending| pending.request.clone()).collect::<Vec<_>>() {
-            self.transmit_request(shard_id, request);
+            self.transmit_request(request);
         }
     }
 
@@ -118,25 +118,25 @@ impl Node {
             if now < pending.started_at + STALL_TIMEOUT {
                 break;
             }
-            self.router.search_leader(pending.shard_id, now, &mut self.output);
+            let hash = pending.request.shard_hash();
+            self.router.search_leader(self.find_route_key(hash), now, &mut self.output);
             if now >= pending.started_at + REQUEST_TIMEOUT {
-                let error = Error::new(ErrorCode::Unavailable, format!("shard {} did not answer", pending.shard_id));
+                let error = Error::new(
+                    ErrorCode::Unavailable,
+                    format!("shard {} did not answer", self.cluster_map.find_shard(hash).shard_id),
+                );
                 timed_out.push(Response { request_id, kind: Some(response::Kind::Error(error)) });
             }
         }
         timed_out.into_iter().for_each(|response| self.handle_shard_response(response));
     }
 
-    fn transmit_request(&mut self, shard_id: ShardId, request: ShardRequest) {
+    fn transmit_request(&mut self, request: ShardRequest) {
+        let key = self.find_route_key(request.shard_hash());
         if request.is_query() {
-            self.router.send_to_leader(
-                shard_id,
-                peer_message::Kind::Query(request),
-                self.now.instant,
-                &mut self.output,
-            );
+            self.router.send_to_leader(key, peer_message::Kind::Query(request), self.now.instant, &mut self.output);
         } else {
-            self.submissions.submit(shard_id, command::Kind::Request(request), self.now.instant);
+            self.submissions.submit(key, command::Kind::Request(request), self.now.instant);
         }
     }
 

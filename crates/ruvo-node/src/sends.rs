@@ -52,6 +52,12 @@ impl SendTracker {
         }
     }
 
+    /// Counts the submitted sends in the load of a replica that takes over the connection.
+    pub fn add_to_load(&self, load: &mut SendLoad) {
+        load.unaccepted_bytes += self.unaccepted_sizes.iter().map(|&size| size as usize).sum::<usize>();
+        load.unaccepted_count += self.unaccepted_sizes.len();
+    }
+
     /// Stops waiting for the submitted sends through `sequence`.
     pub fn release_through(&mut self, sequence: u64, load: &mut SendLoad) {
         let count = sequence.saturating_sub(self.accepted_sequence).min(self.unaccepted_sizes.len() as u64) as usize;
@@ -110,7 +116,11 @@ impl Node {
         if unaccepted_count == 0 && tracker.progressed_at.replace(self.now.instant).is_none() {
             self.sending_connections.push(connection_id);
         }
-        self.submissions.submit(shard_id, command::Kind::AcceptSend(command), self.now.instant);
+        self.submissions.submit(
+            self.replicas[&shard_id].get_route_key(),
+            command::Kind::AcceptSend(command),
+            self.now.instant,
+        );
         Ok(())
     }
 
@@ -188,7 +198,7 @@ impl Node {
             } else if stall >= RETRANSMIT_TIMEOUT {
                 self.abandon_unaccepted_sends(connection_id, None);
             } else if stall >= STALL_TIMEOUT {
-                self.router.search_leader(shard_id, now, &mut self.output);
+                self.router.search_leader(self.replicas[&shard_id].get_route_key(), now, &mut self.output);
             }
             true
         });

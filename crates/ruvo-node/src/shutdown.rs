@@ -32,8 +32,13 @@ impl Node {
         self.drain.as_ref().is_some_and(|drain| drain.connection_ids.is_empty())
     }
 
+    fn leads_any_group(&self) -> bool {
+        self.replicas.values().any(|replica| replica.is_leader)
+            || self.control.replica.as_ref().is_some_and(|replica| replica.is_leader())
+    }
+
     pub(crate) fn advance_shutdown(&mut self) {
-        if !self.is_shutting_down || (self.drain.is_none() && self.replicas.values().any(|replica| replica.is_leader)) {
+        if !self.is_shutting_down || (self.drain.is_none() && self.leads_any_group()) {
             return;
         }
         let mut drain = self.drain.take().unwrap_or_else(|| {

@@ -1,5 +1,6 @@
 //! What an operator can inspect.
 
+use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId, ShardId};
 use ruvo_replication::ReplicaStatus;
 use serde::{Deserialize, Serialize};
@@ -12,9 +13,11 @@ use crate::peer_wire::DiskLevel;
 pub struct NodeStatus {
     /// This node.
     pub node_id: NodeId,
-    /// Whether every replica is a current voter with a leader.
+    /// Whether the node has every replica that its map gives it, and each is a current voter with a leader.
     pub ready: bool,
-    /// The shards that the node leads.
+    /// The version of its cluster map.
+    pub map_version: u64,
+    /// The shards that the node leads, without the controller.
     pub leader_count: usize,
     /// Device connections, logged in or not.
     pub connection_count: usize,
@@ -25,7 +28,7 @@ pub struct NodeStatus {
     pub counters: Counters,
     /// Raft's and the WAL's totals since the process started.
     pub replication: ruvo_replication::Counters,
-    /// In order of `shard_id`.
+    /// In order of `shard_id`, so any replica of the controller is last.
     pub shards: Vec<ShardStatus>,
 }
 
@@ -53,6 +56,8 @@ pub struct ShardStatus {
     pub shard_id: ShardId,
     /// Its Raft state.
     pub replica: ReplicaStatus,
+    /// The voters that it knows, in order of preference for leadership.
+    pub voters: Vec<NodeId>,
     /// 0 until the shard first loses data.
     pub epoch: u64,
     /// The operations that wait for other shards.
@@ -105,31 +110,51 @@ pub struct MailboxStatus {
 impl Node {
     /// Returns the node's status.
     pub fn status(&self) -> NodeStatus {
-        let shards = self.replicas.iter().map(|(&shard_id, replica)| ShardStatus {
+        let describe_group = |shard_id, epoch| ShardStatus {
             shard_id,
             replica: self.replication.replica_status(shard_id),
-            epoch: replica.shard.epoch(),
+            voters: self.replication.configuration(shard_id).list_voters().collect(),
+            epoch,
+            outbox_operation_count: 0,
+            oldest_outbox_position: None,
+            connected_account_count: 0,
+            unstored_bytes: 0,
+        };
+        let shards = self.replicas.iter().map(|(&shard_id, replica)| ShardStatus {
             outbox_operation_count: replica.shard.outbox().operation_count(),
             oldest_outbox_position: replica.shard.outbox().oldest_position(),
             connected_account_count: replica.devices.len(),
             unstored_bytes: replica.shard.modified_bytes() + replica.shard.checkpoint_bytes(),
+            ..describe_group(shard_id, replica.shard.epoch())
         });
+        let controller =
+            self.control.replica.as_ref().map(|replica| describe_group(CONTROLLER_SHARD_ID, replica.epoch));
+        let shards: Vec<ShardStatus> = shards.chain(controller).collect();
+        let is_ready = |shard: &ShardStatus| {
+            shard.replica.is_current && shard.replica.leader.is_some() && shard.voters.contains(&self.node_id)
+        };
+        let mut expected_groups = self
+            .cluster_map
+            .list_groups()
+            .filter(|group| group.get_desired_replicas().contains(&self.node_id) && group.parent_version.is_none());
+        let is_complete = expected_groups.all(|group| shards.iter().any(|shard| shard.shard_id == group.shard_id));
         NodeStatus {
             node_id: self.node_id,
-            ready: self.replicas.values().all(|replica| replica.unavailable_since.is_none()),
+            ready: is_complete && shards.iter().all(is_ready),
+            map_version: self.cluster_map.version,
             leader_count: self.replicas.values().filter(|replica| replica.is_leader).count(),
             connection_count: self.connections.by_id.len(),
             is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,
             counters: self.counters,
             replication: self.replication.counters(),
-            shards: shards.collect(),
+            shards,
         }
     }
 
     /// Returns the account, unless it does not exist or its home shard has no replica on this node.
     pub fn inspect_account(&mut self, account_id: AccountId) -> Result<Option<AccountStatus>, NodeError> {
-        let shard_id = self.cluster_map.find_shard(account_id.shard_hash()).shard_id;
-        let Some(replica) = self.replicas.get_mut(&shard_id) else { return Ok(None) };
+        let Some(shard_id) = self.find_local_shard(account_id.shard_hash()) else { return Ok(None) };
+        let replica = self.get_replica(shard_id);
         let Some(account) = replica.shard.load_account(account_id)? else { return Ok(None) };
         let mailboxes = account.devices().iter().map(|device| MailboxStatus {
             device_index: device.index,

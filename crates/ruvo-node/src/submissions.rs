@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::ShardId;
 use ruvo_replication::ProposeError;
 use ruvo_shard::format::{Command, command};
 
 use crate::node::Node;
 use crate::peer_wire::{Submit, peer_message};
+use crate::router::RouteKey;
 
 /// The tag of `LogEntry.commands`.
 const COMMANDS_TAG: u32 = 1;
@@ -24,7 +24,7 @@ const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// The commands that have not yet been proposed or sent to a leader.
 #[derive(Default)]
 pub struct Submissions {
-    queues: BTreeMap<ShardId, Queue>,
+    queues: BTreeMap<RouteKey, Queue>,
 }
 
 struct Queue {
@@ -38,19 +38,19 @@ struct Queue {
 
 impl Submissions {
     /// Queues a command that may wait until `deadline` for others to share its entry.
-    pub fn submit(&mut self, shard_id: ShardId, kind: command::Kind, deadline: Instant) {
+    pub fn submit(&mut self, key: RouteKey, kind: command::Kind, deadline: Instant) {
         assert!(!matches!(kind, command::Kind::AdvanceTime(_)), "a time entry must not wait for a later leader");
         let command = Command { kind: Some(kind) };
         let command_size = command.encoded_len();
         let size = prost::encoding::key_len(COMMANDS_TAG) + prost::length_delimiter_len(command_size) + command_size;
-        if let Some(batch) = self.reserve(shard_id, size, deadline) {
+        if let Some(batch) = self.reserve(key, size, deadline) {
             prost::encoding::message::encode(COMMANDS_TAG, &command, batch);
         }
     }
 
     /// Queues the encoded commands of another node.
-    pub fn submit_encoded(&mut self, shard_id: ShardId, commands: &[u8], now: Instant) {
-        if let Some(batch) = self.reserve(shard_id, commands.len(), now) {
+    pub fn submit_encoded(&mut self, key: RouteKey, commands: &[u8], now: Instant) {
+        if let Some(batch) = self.reserve(key, commands.len(), now) {
             batch.extend_from_slice(commands);
         }
     }
@@ -60,8 +60,8 @@ impl Submissions {
         self.queues.values().map(|queue| queue.deadline).min()
     }
 
-    fn reserve(&mut self, shard_id: ShardId, size: usize, deadline: Instant) -> Option<&mut Vec<u8>> {
-        let queue = self.queues.entry(shard_id).or_insert_with(|| Queue {
+    fn reserve(&mut self, key: RouteKey, size: usize, deadline: Instant) -> Option<&mut Vec<u8>> {
+        let queue = self.queues.entry(key).or_insert_with(|| Queue {
             refused_batches: VecDeque::new(),
             batches: VecDeque::new(),
             total_bytes: 0,
@@ -98,19 +98,19 @@ impl Node {
     /// Proposes or sends each queue that is due.
     pub(crate) fn flush_submissions(&mut self) {
         let mut queues = std::mem::take(&mut self.submissions.queues);
-        queues.retain(|&shard_id, queue| queue.deadline > self.now.instant || !self.flush_queue(shard_id, queue));
+        queues.retain(|&key, queue| queue.deadline > self.now.instant || !self.flush_queue(key, queue));
         self.submissions.queues = queues;
     }
 
     /// Returns whether the queue is now empty.
-    fn flush_queue(&mut self, shard_id: ShardId, queue: &mut Queue) -> bool {
-        let is_leader = self.replicas.get(&shard_id).is_some_and(|replica| replica.is_leader);
+    fn flush_queue(&mut self, key: RouteKey, queue: &mut Queue) -> bool {
+        let led_shard = self.find_led_shard(key.0);
         while let Some(commands) = queue.pop_batch() {
-            if !is_leader {
-                let submit = peer_message::Kind::Submit(Submit { shard_id: shard_id.0, commands });
-                self.router.send_to_leader(shard_id, submit, self.now.instant, &mut self.output);
+            let Some(shard_id) = led_shard else {
+                let submit = peer_message::Kind::Submit(Submit { first_hash: key.0, commands });
+                self.router.send_to_leader(key, submit, self.now.instant, &mut self.output);
                 continue;
-            }
+            };
             let Some(commands) = self.remove_unstorable_commands(shard_id, commands) else { continue };
             if let Err(ProposeError::Overloaded) = self.replication.propose(shard_id, commands.clone()) {
                 queue.total_bytes += commands.len();

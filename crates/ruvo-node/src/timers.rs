@@ -36,6 +36,7 @@ impl Node {
         self.submit_time_entries();
         self.close_expired_connections();
         self.advance_shutdown();
+        self.run_control_timers();
     }
 
     fn redirect_from_unavailable_replicas(&mut self) {

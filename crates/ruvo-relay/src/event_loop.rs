@@ -1,5 +1,6 @@
 //! The node's thread: it feeds each round of input to the [`Node`] and executes the effects.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use serde_json::Value;
 use crate::RelayError;
 use crate::admin::{AdminRequest, AdminResponse, RelayStatus};
 use crate::jobs::JobRunner;
-use crate::transport::{DeviceCommand, DeviceEvent, PeerEvent, Transport, TransportEvents};
+use crate::transport::{DeviceCommand, DeviceEvent, PeerEvent, Transport, TransportEvents, list_peer_addresses};
 
 /// The time that a node has to hand over its leaderships after SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -20,6 +21,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) enum ControlMessage {
     Admin(AdminRequest, mpsc::Sender<AdminResponse>),
     DiskSpace(DiskSpace),
+    StoreSize(u64),
     Shutdown,
 }
 
@@ -27,6 +29,7 @@ pub(crate) struct EventLoop {
     pub node_id: NodeId,
     pub node: Node,
     pub transport: Transport,
+    pub peer_address_overrides: BTreeMap<NodeId, String>,
     pub jobs: JobRunner<JobResult>,
     pub control_receiver: mpsc::Receiver<ControlMessage>,
     pub shutdown_deadline: Option<Instant>,
@@ -40,6 +43,9 @@ impl EventLoop {
         loop {
             self.node.flush(now)?;
             self.execute_effects();
+            if !self.node.cluster_map().has_member(self.node_id) {
+                self.begin_shutdown("the node was removed from the cluster", now);
+            }
             self.node.record_round_time(now.instant.elapsed());
             let handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
             if self.node.is_drained() || handover_deadline.is_some_and(|deadline| deadline <= now.instant) {
@@ -85,12 +91,17 @@ impl EventLoop {
                 ControlMessage::DiskSpace(space) => {
                     self.node.handle_disk_space(space.available_bytes, space.total_bytes)
                 }
-                ControlMessage::Shutdown => {
-                    tracing::info!("shutting down");
-                    self.shutdown_deadline.get_or_insert(now.instant + SHUTDOWN_TIMEOUT);
-                    self.node.begin_shutdown();
-                }
+                ControlMessage::StoreSize(stored_bytes) => self.node.handle_store_size(stored_bytes),
+                ControlMessage::Shutdown => self.begin_shutdown("a signal", now),
             }
+        }
+    }
+
+    fn begin_shutdown(&mut self, cause: &str, now: Now) {
+        if self.shutdown_deadline.is_none() {
+            tracing::info!(cause, "shutting down");
+            self.shutdown_deadline = Some(now.instant + SHUTDOWN_TIMEOUT);
+            self.node.begin_shutdown();
         }
     }
 
@@ -102,6 +113,12 @@ impl EventLoop {
                 node: self.node.status(),
                 transport: self.transport.load_counters(),
             }),
+            AdminRequest::GetMapDelta { base_version } => {
+                serde_json::to_value(self.node.cluster_map().build_delta(base_version))
+            }
+            AdminRequest::ChangeCluster { ref command } => {
+                Ok(self.node.change_cluster(command, now).map_err(|error| error.to_string())?.into())
+            }
             AdminRequest::InspectShard { shard_id } => serde_json::to_value(self.find_shard_status(shard_id)?),
             AdminRequest::InspectAccount { account_id } => {
                 serde_json::to_value(self.node.inspect_account(account_id).map_err(|error| error.to_string())?)
@@ -137,6 +154,10 @@ impl EventLoop {
                 }
                 Effect::CloseDevice { connection_id } => devices.apply_command(connection_id, DeviceCommand::Close),
                 Effect::SendToPeer { node_id, frame } => peers.send(node_id, frame),
+                Effect::UpdatePeers => peers.update_peers(
+                    list_peer_addresses(self.node_id, self.node.cluster_map(), &self.peer_address_overrides),
+                    &self.node.list_replication_peers(),
+                ),
                 Effect::RunJob(job) => self.jobs.submit(job),
             }
         }

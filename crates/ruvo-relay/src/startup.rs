@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ruvo_node::{Node, NodeConfig, NodeError};
 use ruvo_protocol::Now;
-use ruvo_storage::{Storage, StorageError, read_disk_space};
+use ruvo_storage::{Storage, StorageError, read_disk_space, read_store_size};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::admin::{AdminRequest, AdminResponse, AdminServer};
@@ -20,6 +20,8 @@ use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener
 use crate::{ConfigError, RelayConfig, TlsConfigError};
 
 const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(500);
+/// The size of the store is read at one in this many of those intervals.
+const ROUNDS_PER_STORE_SIZE: u64 = 20;
 
 /// Why a node did not start or stopped.
 #[derive(Debug, thiserror::Error)]
@@ -89,8 +91,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     let device_listener = bind_address("device", config.listen.device)?;
     let peer_listener = bind_address("peer", config.listen.peer)?;
     let admin_listener = bind_address("admin", config.listen.admin)?;
-    let mut transport = Transport::new(settings, device_listener, peer_listener).map_err(RelayError::Runtime)?;
-    node.list_replication_peers().into_iter().for_each(|node_id| transport.peers.add_persistent_peer(node_id));
+    let transport = Transport::new(settings, device_listener, peer_listener).map_err(RelayError::Runtime)?;
 
     let (control_sender, control_receiver) = transport.poller.create_channel();
     let admin_sender = control_sender.clone();
@@ -104,8 +105,15 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         .map_err(RelayError::Runtime)?;
     tracing::info!(device_address = %config.listen.device, "listening");
 
-    let mut event_loop =
-        EventLoop { node_id: config.node_id, node, transport, jobs, control_receiver, shutdown_deadline: None };
+    let mut event_loop = EventLoop {
+        node_id: config.node_id,
+        node,
+        transport,
+        peer_address_overrides: config.peer_address_overrides.clone(),
+        jobs,
+        control_receiver,
+        shutdown_deadline: None,
+    };
     let result = event_loop.run();
     // Dropping the last handle of the store would wait for its threads.
     std::mem::forget((event_loop, storage));
@@ -148,7 +156,10 @@ fn forward_admin_request(request: AdminRequest, control_sender: &WakingSender<Co
 
 fn spawn_disk_monitor(data_directory: PathBuf, control_sender: WakingSender<ControlMessage>) -> io::Result<()> {
     spawn_thread("disk-monitor", move || {
-        loop {
+        for round in 0_u64.. {
+            if round % ROUNDS_PER_STORE_SIZE == 0 {
+                control_sender.send(ControlMessage::StoreSize(read_store_size(&data_directory)));
+            }
             match read_disk_space(&data_directory) {
                 Ok(space) => drop(control_sender.send(ControlMessage::DiskSpace(space))),
                 Err(error) => tracing::warn!(%error, "cannot read the free disk space"),

@@ -47,6 +47,25 @@ pub enum Event {
     CheckpointCompleted { shard: ShardId },
 }
 
+impl Event {
+    /// Returns the shard that the event is about, if it is about one.
+    pub fn get_shard(&self) -> Option<ShardId> {
+        match *self {
+            Self::SendToPeer { .. } | Self::RunJob(_) | Self::PeersChanged => None,
+            Self::StateLoaded { shard, .. }
+            | Self::Committed { shard, .. }
+            | Self::EpochChanged { shard, .. }
+            | Self::StatusChanged { shard }
+            | Self::ConfigurationChanged { shard }
+            | Self::SplitCommitted { shard, .. }
+            | Self::ReplicaRemoved { shard }
+            | Self::ReadIndexReached { shard, .. }
+            | Self::CheckpointRequired { shard }
+            | Self::CheckpointCompleted { shard } => Some(shard),
+        }
+    }
+}
+
 /// The result of an [`Event::RunJob`].
 #[derive(Debug)]
 pub struct JobResult(pub(crate) Completion);

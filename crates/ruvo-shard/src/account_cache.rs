@@ -19,7 +19,7 @@ const ACCOUNT_BYTES: usize = 1_024;
 
 pub struct AccountCache {
     state: StateReader,
-    capacity: usize,
+    pub capacity: usize,
     /// With the slots in the map itself, its empty buckets would take up to three times their memory.
     slot_indexes: HashMap<AccountId, u32>,
     slots: Slab<Slot>,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use prost::Message;
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
@@ -24,7 +24,7 @@ use crate::shard::Shard;
 /// The state of a shard's checkpoint.
 #[derive(Default)]
 pub struct CheckpointProgress {
-    captured: Option<CheckpointWrite>,
+    pub captured: Option<CheckpointWrite>,
     /// The modified accounts that the write does not have yet.
     account_ids: Vec<AccountId>,
     /// The blocks of the envelope log that the checkpoint covers.
@@ -37,13 +37,15 @@ pub struct CheckpointProgress {
 
 /// The blocking part of a checkpoint, which runs outside the event loop.
 pub struct CheckpointWrite {
-    shard: ShardRecord,
+    range: HashRange,
+    pub(crate) shard: ShardRecord,
     accounts: Vec<(AccountId, AccountRecord)>,
     chunks: Vec<(DeviceAddress, ChunkChanges)>,
     envelope_log: EnvelopeLog,
     revoked_devices: Vec<DeviceAddress>,
     records: Arc<RecordChanges>,
-    outbox: RecordChanges,
+    /// The changes of the outbox and, in a split, the child's shard-wide records.
+    pub(crate) shard_keys: RecordChanges,
     has_reclamation_backlog: Arc<AtomicBool>,
 }
 
@@ -73,23 +75,24 @@ impl Shard {
         let envelope_log;
         (envelope_log, self.checkpoint.block_count) = self.envelope_log.seal();
         self.checkpoint.account_ids = self.accounts.begin_checkpoint();
-        let (progress, outbox) = self.outbox.begin_checkpoint();
+        let (progress, shard_keys) = self.outbox.begin_checkpoint(self.range);
         let shard = ShardRecord {
             format_version: FORMAT_VERSION,
             epoch: self.epoch,
             last_position: self.outbox.last_position(),
             progress,
-            watermarks: self.watermarks.to_records(),
+            destination_parts: self.destination_parts.to_records(),
             retention: Some(self.retention.clone()),
         };
         self.checkpoint.captured = Some(CheckpointWrite {
+            range: self.range,
             shard,
             accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
             chunks: Vec::new(),
             envelope_log,
             revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
             records: self.records.begin_checkpoint(),
-            outbox,
+            shard_keys,
             has_reclamation_backlog: Arc::clone(&self.checkpoint.has_reclamation_backlog),
         });
     }
@@ -136,17 +139,18 @@ impl CheckpointWrite {
     pub fn write(self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
         // Reclamation sees only the previous checkpoint, so it comes first and the changes below override it.
         if let Some(retention) = &self.shard.retention {
-            self.has_reclamation_backlog.store(reclaim_expired(state, writer, retention)?, Ordering::Relaxed);
+            self.has_reclamation_backlog
+                .store(reclaim_expired(state, writer, self.range, retention)?, Ordering::Relaxed);
         }
-        writer.put(&Table::Shard.build_key(&[]), self.shard.encode_to_vec());
+        writer.put(&Table::Shard.build_shard_key(self.range, &[]), self.shard.encode_to_vec());
         for (account_id, record) in self.accounts {
             writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
         }
-        write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks)?;
+        write_chunk_changes(state, writer, self.range, &Arc::new(self.envelope_log), self.chunks)?;
         for device in self.revoked_devices {
             delete_chunks(state, writer, device, 0..=u64::MAX)?;
         }
-        for (key, value) in self.records.iter().chain(&self.outbox) {
+        for (key, value) in self.records.iter().chain(&self.shard_keys) {
             match value {
                 Some(value) => writer.put(key, value.clone()),
                 None => writer.delete(key),

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ruvo_protocol::DeviceAddress;
+use ruvo_protocol::{DeviceAddress, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
@@ -108,6 +108,7 @@ pub fn delete_chunks(
 pub fn write_chunk_changes(
     state: &StateReader,
     writer: &mut StateWriter,
+    range: HashRange,
     log: &Arc<EnvelopeLog>,
     changes: Vec<(DeviceAddress, ChunkChanges)>,
 ) -> Result<(), StorageError> {
@@ -136,7 +137,7 @@ pub fn write_chunk_changes(
                 encode_chunk(&log, &chunk_addresses, chunk)
             });
             if std::mem::take(&mut needs_expiry_entry) {
-                writer.put(&build_mailbox_expiry_key(period, device), Bytes::new());
+                writer.put(&build_mailbox_expiry_key(range, period, device), Bytes::new());
             }
             chunk_credit_bytes = 0;
         }

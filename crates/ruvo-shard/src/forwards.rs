@@ -51,30 +51,24 @@ impl Shard {
     pub(crate) fn apply_forward(&mut self, batch: &ForwardBatch) -> Result<(), StorageError> {
         let Some(header) = batch.header else { return Ok(()) };
         let Some((source_range, destination_range)) = header.parse_ranges() else { return Ok(()) };
-        if !self.range.contains_range(destination_range)
-            || !self.watermarks.admit_batch(source_range, &header, batch.progress)
-        {
+        if !self.range.contains_range(destination_range) {
+            return Ok(());
+        }
+        let part_indexes = self.destination_parts.align(destination_range);
+        let mut parts = self.destination_parts.0[part_indexes.clone()].iter_mut();
+        if !parts.all(|(_, watermarks)| watermarks.admit_batch(source_range, &header, batch.progress)) {
             return Ok(());
         }
         let mut results = Vec::new();
-        for item in &batch.items {
-            let sender_hash = parse_shard_hash(&item.sender_account_id);
-            let recipients = if self.watermarks.is_applied(sender_hash, header.source_epoch, item.position) {
-                self.recompute_results(item)?
-            } else {
-                let operation = EnvelopeView {
-                    sender_account_id: &item.sender_account_id,
-                    sender_device_index: item.sender_device_index,
-                    body: &item.body,
-                    header: &[],
-                };
-                self.append_operation(operation, Recipients::new(&item.recipients))?
-            };
-            if !recipients.is_empty() {
-                results.push(ItemResult { position: item.position, recipients });
+        for part_index in part_indexes {
+            for item in &batch.items {
+                let recipients = self.apply_item(item, header.source_epoch, part_index)?;
+                if !recipients.is_empty() {
+                    results.push(ItemResult { position: item.position, recipients });
+                }
             }
+            self.destination_parts.0[part_index].1.raise(source_range, &header);
         }
-        self.watermarks.raise(source_range, &header);
         self.events.push(ShardEvent::ForwardApplied(ForwardAck { header: Some(header), results }));
         Ok(())
     }
@@ -96,9 +90,26 @@ impl Shard {
         completed.iter().try_for_each(|operation| self.complete_send(operation))
     }
 
-    fn recompute_results(&mut self, item: &ForwardItem) -> Result<Vec<RecipientResult>, StorageError> {
+    /// Appends `item` for its recipients in one part, unless it is a duplicate, and returns their results either way.
+    fn apply_item(
+        &mut self,
+        item: &ForwardItem,
+        source_epoch: u64,
+        part_index: usize,
+    ) -> Result<Vec<RecipientResult>, StorageError> {
+        let (range, watermarks) = &self.destination_parts.0[part_index];
+        let recipients = Recipients::new(&item.recipients[Recipients::new(&item.recipients).find_span(*range)]);
+        if !watermarks.is_applied(parse_shard_hash(&item.sender_account_id), source_epoch, item.position) {
+            let operation = EnvelopeView {
+                sender_account_id: &item.sender_account_id,
+                sender_device_index: item.sender_device_index,
+                body: &item.body,
+                header: &[],
+            };
+            return self.append_operation(operation, recipients);
+        }
         let mut results = Vec::new();
-        for recipient in Recipients::new(&item.recipients) {
+        for recipient in recipients {
             results.extend(check_recipient(&recipient, self.accounts.get(recipient.account_id)?));
         }
         Ok(results)

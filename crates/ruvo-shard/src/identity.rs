@@ -331,7 +331,7 @@ impl Shard {
         if self.read_expiring_record(&key)?.is_some_and(|stored| stored.account_id != record.account_id) {
             return Ok(false);
         }
-        self.records.put_bytes(build_record_expiry_key(record.expires_at_ms, &key), Bytes::new());
+        self.records.put_bytes(build_record_expiry_key(self.range, record.expires_at_ms, &key), Bytes::new());
         self.records.put(key, record);
         Ok(true)
     }

@@ -1,19 +1,22 @@
 //! The keys of a shard's state. A key is a table byte followed by big-endian fields, so keys sort by their fields.
+//!
+//! The first field starts with a hash in the shard's range, so a split divides the keys without moving them. A
+//! shard-wide key has the shard's first hash.
 
 use prost::Message;
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_storage::StorageError;
 
 /// The first byte of a key. The comments give the other fields and the value.
 #[derive(Clone, Copy)]
 pub enum Table {
-    /// No fields: `ShardRecord`.
+    /// Shard: `ShardRecord`.
     Shard = 1,
     /// Account: `AccountRecord`.
     Account = 2,
     /// Account, device index, last sequence: `Chunk`.
     Chunk = 3,
-    /// Position: `OutboxRecord`.
+    /// Shard, position: `OutboxRecord`.
     Outbox = 4,
     /// Account: `DeviceListRecord`.
     DeviceList = 5,
@@ -25,12 +28,14 @@ pub enum Table {
     Link = 8,
     /// Token ID: `ExpiringRecord`.
     Token = 9,
-    /// Period, account, device index: empty. The mailbox may have a chunk that expires with the period.
+    /// Shard, period, account, device index: empty. The mailbox may have a chunk that expires with the period.
     MailboxExpiry = 10,
-    /// Unix milliseconds, the key of an `ExpiringRecord`: empty.
+    /// Shard, Unix milliseconds, the key of an `ExpiringRecord`: empty.
     RecordExpiry = 11,
     /// Account, device index: `OneTimeKeyRecord`.
     OneTimeKeys = 12,
+    /// Shard: the next key that a split's child has to add to its expiry indexes.
+    Reindex = 13,
 }
 
 impl Table {
@@ -49,8 +54,14 @@ impl Table {
         self.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes()])
     }
 
-    pub fn build_number_key(self, number: u64) -> Vec<u8> {
-        self.build_key(&[&number.to_be_bytes()])
+    pub fn build_shard_key(self, shard: HashRange, fields: &[&[u8]]) -> Vec<u8> {
+        let mut key = self.build_key(&[&shard.first.to_be_bytes()]);
+        fields.iter().for_each(|field| key.extend_from_slice(field));
+        key
+    }
+
+    pub fn build_number_key(self, shard: HashRange, number: u64) -> Vec<u8> {
+        self.build_shard_key(shard, &[&number.to_be_bytes()])
     }
 }
 
@@ -62,23 +73,30 @@ pub fn parse_chunk_sequence(key: &[u8]) -> u64 {
     u64::from_be_bytes(*key.last_chunk().expect("a chunk key ends with a sequence"))
 }
 
-pub fn build_mailbox_expiry_key(period: u64, device: DeviceAddress) -> Vec<u8> {
-    Table::MailboxExpiry.build_key(&[&period.to_be_bytes(), &device.account_id.0, &device.device_index.0.to_be_bytes()])
+/// Returns the mailbox of a chunk key.
+pub fn parse_chunk_device(key: &[u8]) -> DeviceAddress {
+    parse_trailing_device(&key[..key.len() - size_of::<u64>()])
 }
 
-pub fn parse_mailbox_expiry_key(key: &[u8]) -> DeviceAddress {
-    let (rest, device_index) = key.split_last_chunk().expect("an expiry key ends with a device index");
-    let account_id = AccountId(*rest.last_chunk().expect("an expiry key has an account ID"));
+pub fn build_mailbox_expiry_key(shard: HashRange, period: u64, device: DeviceAddress) -> Vec<u8> {
+    let fields: [&[u8]; 3] = [&period.to_be_bytes(), &device.account_id.0, &device.device_index.0.to_be_bytes()];
+    Table::MailboxExpiry.build_shard_key(shard, &fields)
+}
+
+/// Returns the mailbox of an expiry key.
+pub fn parse_trailing_device(key: &[u8]) -> DeviceAddress {
+    let (rest, device_index) = key.split_last_chunk().expect("the key ends with a device index");
+    let account_id = AccountId(*rest.last_chunk().expect("the key has an account ID"));
     DeviceAddress { account_id, device_index: DeviceIndex(u32::from_be_bytes(*device_index)) }
 }
 
-pub fn build_record_expiry_key(expires_at_ms: u64, record_key: &[u8]) -> Vec<u8> {
-    Table::RecordExpiry.build_key(&[&expires_at_ms.to_be_bytes(), record_key])
+pub fn build_record_expiry_key(shard: HashRange, expires_at_ms: u64, record_key: &[u8]) -> Vec<u8> {
+    Table::RecordExpiry.build_shard_key(shard, &[&expires_at_ms.to_be_bytes(), record_key])
 }
 
 /// Returns the key of the record that `key` expires.
 pub fn parse_record_expiry_key(key: &[u8]) -> &[u8] {
-    &key[1 + size_of::<u64>()..]
+    &key[1 + 2 * size_of::<u64>()..]
 }
 
 /// Decodes a stored value.

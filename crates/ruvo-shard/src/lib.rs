@@ -9,6 +9,7 @@ mod account_cache;
 mod checkpoint;
 mod chunk;
 mod chunk_view;
+mod destination_parts;
 mod envelope_log;
 mod forwards;
 mod identity;
@@ -23,6 +24,7 @@ mod record_overlay;
 mod retention;
 mod sends;
 mod shard;
+mod split;
 mod watermarks;
 
 pub use account::{Account, Device};
@@ -43,7 +45,7 @@ pub mod format {
 }
 
 /// The version of the keys and values in the store.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 #[cfg(test)]
 mod tests;

@@ -162,6 +162,11 @@ fn load_mailbox(accounts: &mut AccountCache, address: DeviceAddress) -> Result<&
 }
 
 impl MailboxReader {
+    /// Lets the reader continue on a shard that was loaded anew with the same mailbox.
+    pub fn forget_log_addresses(&mut self) {
+        (self.listed_addresses, self.newest_listed_sequence) = Default::default();
+    }
+
     fn new(device: DeviceAddress, cluster_id: ClusterId, delivered_sequence: u64) -> Self {
         let listed_addresses = SmallVec::new();
         Self { device, cluster_id, delivered_sequence, gap: None, listed_addresses, newest_listed_sequence: 0 }

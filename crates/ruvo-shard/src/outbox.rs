@@ -10,7 +10,7 @@ use ruvo_storage::StorageError;
 
 use crate::format::{ForwardItem, OutboxRecord, ProgressRecord};
 use crate::keys::Table;
-use crate::partition::Partition;
+use crate::partition::{Partition, parse_shard_hash};
 use crate::recipients::{RecipientView, Recipients};
 use crate::record_overlay::RecordChanges;
 
@@ -52,6 +52,13 @@ struct QueueItem {
     position: u64,
     /// The part of the operation's recipients that is in the queue's range.
     span: Range<usize>,
+}
+
+impl PendingOperation {
+    fn encode_record(&self) -> Bytes {
+        let Self { incarnation, send_sequence, .. } = *self;
+        OutboxRecord { item: Some(self.item.clone()), incarnation, send_sequence }.encode_to_vec().into()
+    }
 }
 
 impl Outbox {
@@ -218,18 +225,16 @@ impl Outbox {
     }
 
     /// Returns the progress and the changed keys since the last checkpoint.
-    pub(crate) fn begin_checkpoint(&mut self) -> (Vec<ProgressRecord>, RecordChanges) {
+    pub(crate) fn begin_checkpoint(&mut self, shard: HashRange) -> (Vec<ProgressRecord>, RecordChanges) {
         let deletions = self.completed_stored_positions.drain(..);
         let mut changes: RecordChanges =
-            deletions.map(|position| (Table::Outbox.build_number_key(position), None)).collect();
+            deletions.map(|position| (Table::Outbox.build_number_key(shard, position), None)).collect();
         for (&position, operation) in self.operations.range_mut(self.stored_position + 1..) {
-            let PendingOperation { incarnation, send_sequence, .. } = *operation;
-            let record = OutboxRecord { item: Some(std::mem::take(&mut operation.item)), incarnation, send_sequence };
-            let value = Bytes::from(record.encode_to_vec());
+            let value = operation.encode_record();
             // The item now refers to its own buffer, so a long wait does not keep a whole log entry in memory.
             operation.item =
                 OutboxRecord::decode(value.clone()).ok().and_then(|record| record.item).expect("just encoded");
-            changes.insert(Table::Outbox.build_number_key(position), Some(value));
+            changes.insert(Table::Outbox.build_number_key(shard, position), Some(value));
         }
         self.stored_position = self.last_position;
         let progress = self
@@ -237,6 +242,13 @@ impl Outbox {
             .iter()
             .map(|(range, queue)| ProgressRecord { first_hash: range.first, position: queue.progress });
         (progress.collect(), changes)
+    }
+
+    /// Returns the position and the stored form of each operation from a sender in `range`.
+    pub(crate) fn encode_operations_of_senders(&self, range: HashRange) -> impl Iterator<Item = (u64, Bytes)> {
+        let operations = self.operations.iter();
+        let selected = operations.filter(move |(_, it)| range.contains(parse_shard_hash(&it.item.sender_account_id)));
+        selected.map(|(&position, operation)| (position, operation.encode_record()))
     }
 
     fn insert(&mut self, item: ForwardItem, incarnation: u64, send_sequence: u64) -> u64 {

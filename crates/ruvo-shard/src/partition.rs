@@ -5,6 +5,7 @@ use ruvo_protocol::HashRange;
 use crate::format::Range;
 
 /// Adjacent ranges that cover the hash space, each with a value.
+#[derive(Clone)]
 pub struct Partition<T> {
     /// The first hash of each range, ascending from 0. Separate from the values, so that a search touches little memory.
     first_hashes: Vec<u64>,

@@ -14,6 +14,7 @@ use crate::FORMAT_VERSION;
 use crate::account::Account;
 use crate::account_cache::AccountCache;
 use crate::checkpoint::CheckpointProgress;
+use crate::destination_parts::DestinationParts;
 use crate::envelope_log::EnvelopeLog;
 use crate::format::command::Kind;
 use crate::format::{ForwardAck, LogEntry, Origin, RetentionRecord, ShardRecord};
@@ -22,7 +23,6 @@ use crate::mailbox::Mailbox;
 use crate::outbox::Outbox;
 use crate::recipients::Recipients;
 use crate::record_overlay::RecordOverlay;
-use crate::watermarks::Watermarks;
 
 /// Larger entries consist mostly of bodies, which are copied sequentially.
 const MAX_PREFETCHED_ENTRY_BYTES: usize = 64 << 10;
@@ -40,7 +40,7 @@ pub struct Shard {
     pub(crate) envelope_log: EnvelopeLog,
     pub(crate) records: RecordOverlay,
     pub(crate) outbox: Outbox,
-    pub(crate) watermarks: Watermarks,
+    pub(crate) destination_parts: DestinationParts,
     pub(crate) retention: RetentionRecord,
     pub(crate) events: Vec<ShardEvent>,
     /// The mailboxes of the devices that were revoked since the last checkpoint began.
@@ -82,7 +82,7 @@ pub enum ShardEvent {
 impl Shard {
     /// Loads the shard that owns `range` from its last checkpoint, or creates it if `state` is empty.
     pub fn load(range: HashRange, state: StateReader, options: ShardOptions) -> Result<Self, StorageError> {
-        let record = state.get(&Table::Shard.build_key(&[]))?.map(decode_value).transpose()?;
+        let record = state.get(&Table::Shard.build_shard_key(range, &[]))?.map(decode_value).transpose()?;
         let record = record.unwrap_or(ShardRecord { format_version: FORMAT_VERSION, ..ShardRecord::default() });
         if record.format_version != FORMAT_VERSION {
             return Err(StorageError::UnsupportedVersion {
@@ -90,15 +90,13 @@ impl Shard {
                 supported_version: FORMAT_VERSION,
             });
         }
-        if !record.progress.is_sorted_by(|left, right| left.first_hash < right.first_hash)
-            || !record.watermarks.is_sorted_by(|left, right| left.first_hash < right.first_hash)
-        {
+        if !record.progress.is_sorted_by(|left, right| left.first_hash < right.first_hash) {
             return Err(StorageError::corrupt("the shard's ranges are not in ascending order of first_hash"));
         }
         let mut outbox_values = Vec::new();
         state.scan(
-            &Table::Outbox.build_number_key(0),
-            &Table::Outbox.build_number_key(u64::MAX),
+            &Table::Outbox.build_number_key(range, 0),
+            &Table::Outbox.build_number_key(range, u64::MAX),
             &mut |_, value| {
                 outbox_values.push(Bytes::copy_from_slice(&value));
                 ControlFlow::Continue(())
@@ -112,7 +110,7 @@ impl Shard {
             envelope_log: EnvelopeLog::default(),
             records: RecordOverlay::new(state.clone()),
             outbox: Outbox::load(record.last_position, &record.progress, outbox_records)?,
-            watermarks: Watermarks::from_records(record.watermarks),
+            destination_parts: DestinationParts::load(range, record.destination_parts)?,
             retention: record.retention.unwrap_or(RetentionRecord { period: 1, ..RetentionRecord::default() }),
             events: Vec::new(),
             revoked_mailboxes: Vec::new(),
@@ -184,6 +182,16 @@ impl Shard {
     pub fn take_events(&mut self, events: &mut Vec<ShardEvent>) {
         assert!(events.is_empty(), "events must be empty");
         std::mem::swap(&mut self.events, events);
+    }
+
+    /// The hashes that the shard owns.
+    pub fn range(&self) -> HashRange {
+        self.range
+    }
+
+    /// Changes [`ShardOptions::account_cache_capacity`].
+    pub fn set_account_cache_capacity(&mut self, capacity: usize) {
+        self.accounts.capacity = capacity;
     }
 
     /// The current epoch; 0 until the shard first loses data.

@@ -6,6 +6,7 @@ use crate::format::{BatchHeader, EpochWatermark, WatermarkRecord};
 use crate::partition::Partition;
 
 /// The highest position applied, by source hash and source epoch.
+#[derive(Clone)]
 pub struct Watermarks(Partition<Vec<EpochWatermark>>);
 
 impl Watermarks {

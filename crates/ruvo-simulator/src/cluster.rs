@@ -242,6 +242,7 @@ impl Cluster {
                     ensure!(to != node_id, "node {node_id} sent a frame to itself");
                     self.send_to_peer(node_id, to, frame, scheduler);
                 }
+                Effect::UpdatePeers => {}
                 Effect::RunJob(job) => self.get_host(node_id).submit_job(job, scheduler),
             }
             if ends_process {

@@ -15,6 +15,16 @@ use crate::store::{FjallStore, Store};
 const LOCK_NAME: &str = "lock";
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
+/// Returns the size of the store's files in `data_directory`. A file that vanishes meanwhile does not count.
+pub fn read_store_size(data_directory: &Path) -> u64 {
+    let is_store_entry = |entry: &walkdir::DirEntry| {
+        let name = entry.file_name().to_string_lossy();
+        entry.depth() != 1 || name == STORE_NAME || crate::store::parse_value_file_name(&name).is_some()
+    };
+    let entries = walkdir::WalkDir::new(data_directory).into_iter().filter_entry(is_store_entry);
+    entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|metadata| metadata.len()).sum()
+}
+
 struct LocalDisk<'a> {
     data_directory: Arc<OsDirectory>,
     runtime_directory: Arc<OsDirectory>,

@@ -1,5 +1,7 @@
 //! `ruvo admin`: the operator's commands, for a cluster on any machines.
 
+mod membership;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use anyhow::anyhow;
 use clap::{Args, Subcommand, value_parser};
 use humantime::parse_duration;
 use ruvo_cluster::{Administrator, NodeResults, provision_cluster, restore_node};
+use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_relay::RelayConfig;
 use serde::Serialize;
@@ -40,12 +43,15 @@ enum AdminCommand {
         #[arg(long)]
         dir: PathBuf,
     },
+    #[command(flatten)]
+    Membership(membership::MembershipCommand),
     /// Show the state of every node.
     Status,
     /// Show the state of each replica of a shard.
     InspectShard {
-        /// The shard's ID.
-        shard: u32,
+        /// The shard's ID, or `controller`.
+        #[arg(value_parser = parse_shard_id)]
+        shard: ShardId,
     },
     /// Show the mailbox of each device of an account.
     InspectMailbox {
@@ -69,8 +75,9 @@ enum AdminCommand {
     },
     /// Resume a shard that waits for a dead node. Acknowledged operations may be lost, and its devices resync.
     RecoverShard {
-        /// The shard's ID.
-        shard: u32,
+        /// The shard's ID, or `controller`.
+        #[arg(value_parser = parse_shard_id)]
+        shard: ShardId,
         /// Only show what would happen.
         #[arg(long)]
         dry_run: bool,
@@ -105,8 +112,9 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
     let open_administrator = || Administrator::open(&arguments.config, arguments.timeout);
     match arguments.command {
         AdminCommand::Init { spec, dir } => initialize_cluster(&spec, &dir, output),
+        AdminCommand::Membership(command) => membership::run_command(command, &open_administrator()?, output),
         AdminCommand::Status => print_status(&open_administrator()?, output),
-        AdminCommand::InspectShard { shard } => print_shard(&open_administrator()?, ShardId(shard), output),
+        AdminCommand::InspectShard { shard } => print_shard(&open_administrator()?, shard, output),
         AdminCommand::InspectMailbox { account } => print_mailboxes(&open_administrator()?, account, output),
         AdminCommand::Backup { output: directory } => {
             let manifest = open_administrator()?.create_backup(&directory).map_err(convert_error)?;
@@ -120,9 +128,7 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
                 format!("Restored {} shards; start the node", shards.len())
             })
         }
-        AdminCommand::RecoverShard { shard, dry_run } => {
-            recover_shard(&open_administrator()?, ShardId(shard), dry_run, output)
-        }
+        AdminCommand::RecoverShard { shard, dry_run } => recover_shard(&open_administrator()?, shard, dry_run, output),
         AdminCommand::IssueToken { count, lifetime, reusable } => {
             let tokens = open_administrator()?.issue_tokens(count as usize, lifetime, reusable)?;
             output.print_result(&json!({ "tokens": tokens }), || tokens.join("\n"))
@@ -134,6 +140,10 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
             output.print_result(&result, || format!("Wrote {certificate} and {private_key}"))
         }
     }
+}
+
+fn parse_shard_id(text: &str) -> Result<ShardId, std::num::ParseIntError> {
+    if text == "controller" { Ok(CONTROLLER_SHARD_ID) } else { text.parse().map(ShardId) }
 }
 
 fn initialize_cluster(spec_path: &Path, directory: &Path, output: Output) -> Result<(), Failure> {

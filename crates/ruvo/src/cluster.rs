@@ -25,6 +25,15 @@ pub enum ClusterCommand {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Add nodes to the running cluster, and start them.
+    AddNode {
+        /// The cluster's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// The number of nodes.
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
+        count: u16,
+    },
     /// Stop the processes and keep the data.
     Stop {
         /// The cluster's directory.
@@ -63,6 +72,9 @@ pub fn run_command(command: ClusterCommand, output: Output) -> Result<(), Failur
     let cluster = match command {
         ClusterCommand::Start(arguments) => start_cluster(&arguments, options),
         ClusterCommand::Status { dir } => LocalCluster::open(&dir, options),
+        ClusterCommand::AddNode { dir, count } => {
+            LocalCluster::open(&dir, options).and_then(|mut cluster| cluster.add_nodes(count.into()).map(|()| cluster))
+        }
         ClusterCommand::Stop { dir, node, simulate_reboot } => LocalCluster::open(&dir, options).and_then(|cluster| {
             let stop_node = if simulate_reboot { LocalNode::simulate_reboot } else { LocalNode::stop };
             node.map_or_else(|| cluster.apply_to_nodes(stop_node), |index| stop_node(cluster.find_node(index)?))?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::ServerName;
+use ruvo_controller::{Command, MapDelta, NodeInfo};
 use ruvo_node::{AccountStatus, ShardStatus};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_replication::RecoveryPlan;
@@ -29,9 +30,8 @@ type AdminStream = BufReader<rustls::StreamOwned<rustls::ClientConnection, TcpSt
 pub struct AdminConfig {
     /// The `server_name` of the nodes.
     pub server_name: String,
-    /// The TOML file with the cluster map, for the commands that need the cluster ID or the shards.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cluster_map: Option<PathBuf>,
+    /// The TOML file with a cluster map, however old. Its nodes are asked for the current one.
+    pub cluster_map: PathBuf,
     /// The private key of `tls.ca_certificate`, for issuing certificates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_private_key: Option<PathBuf>,
@@ -40,13 +40,10 @@ pub struct AdminConfig {
     pub token_private_key: Option<PathBuf>,
     /// The admin certificate.
     pub tls: TlsFiles,
-    /// The nodes' admin listeners.
-    pub nodes: Vec<AdminNode>,
 }
 
 /// The admin listener of one node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AdminNode {
     /// The node whose certificate the client expects.
     pub node_id: NodeId,
@@ -54,12 +51,18 @@ pub struct AdminNode {
     pub address: String,
 }
 
+impl From<&NodeInfo> for AdminNode {
+    fn from(node: &NodeInfo) -> Self {
+        Self { node_id: node.node_id, address: node.admin_address.clone() }
+    }
+}
+
 impl AdminConfig {
     /// Reads the file at `path` and resolves its relative paths.
     pub fn read(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = read_toml_file(path)?;
-        let named_paths = [&mut config.cluster_map, &mut config.ca_private_key, &mut config.token_private_key];
-        for named_path in named_paths.into_iter().flatten() {
+        let named_paths = [&mut config.ca_private_key, &mut config.token_private_key];
+        for named_path in named_paths.into_iter().flatten().chain([&mut config.cluster_map]) {
             resolve_path(named_path, path);
         }
         config.tls.resolve_paths(path);
@@ -97,6 +100,16 @@ impl AdminClient {
     /// Returns the status of `node`.
     pub fn get_status(&self, node: &AdminNode) -> Result<RelayStatus, AdminError> {
         self.send_request(node, &AdminRequest::GetStatus)
+    }
+
+    /// Returns the changes after `base_version` that the map of `node` has.
+    pub fn get_map_delta(&self, node: &AdminNode, base_version: u64) -> Result<MapDelta, AdminError> {
+        self.send_request(node, &AdminRequest::GetMapDelta { base_version })
+    }
+
+    /// Asks `node` to propose `command`, and returns false if it does not lead the controller.
+    pub fn change_cluster(&self, node: &AdminNode, command: &Command) -> Result<bool, AdminError> {
+        self.send_request(node, &AdminRequest::ChangeCluster { command: command.clone() })
     }
 
     /// Returns the status of the replica of `shard_id` on `node`.

@@ -8,6 +8,7 @@ mod tests;
 
 use std::io::{self, BufRead, Read, Write};
 
+use ruvo_controller::Command;
 pub use ruvo_node::NodeStatus;
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use serde::de::DeserializeOwned;
@@ -24,6 +25,10 @@ pub use crate::transport::TransportCounters;
 pub enum AdminRequest {
     /// Answered with a [`RelayStatus`].
     GetStatus,
+    /// Answered with the [`ruvo_controller::MapDelta`] after `base_version`.
+    GetMapDelta { base_version: u64 },
+    /// Answered with whether the node leads the controller, and so has proposed the change.
+    ChangeCluster { command: Command },
     /// Answered with a [`ruvo_node::ShardStatus`].
     InspectShard { shard_id: ShardId },
     /// Answered with an optional [`ruvo_node::AccountStatus`].

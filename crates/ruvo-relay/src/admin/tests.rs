@@ -28,9 +28,8 @@ fn request_status(address: SocketAddr, node_id: NodeId, tls: TlsFiles) -> AdminE
         server_name: SERVER_NAME.to_owned(),
         ca_private_key: None,
         token_private_key: None,
-        cluster_map: None,
+        cluster_map: Default::default(),
         tls,
-        nodes: Vec::new(),
     };
     AdminClient::new(&config, TEST_TIMEOUT).unwrap().get_status(&node).unwrap_err()
 }

@@ -25,7 +25,7 @@ use self::peer::Peers;
 pub use self::peer::{PeerEvent, PeerEvents};
 use self::poller::find_earliest;
 pub use self::poller::{Poller, WakingSender};
-pub use self::settings::TransportSettings;
+pub use self::settings::{TransportSettings, list_peer_addresses};
 
 /// Device sockets have the tokens below these.
 const DEVICE_LISTENER_TOKEN: Token = Token(MAX_SOCKET_COUNT);

@@ -1,5 +1,6 @@
 //! The transport's settings, derived from the configuration, the cluster map and the machine's resources.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -49,14 +50,11 @@ impl TransportSettings {
                 .unwrap_or_else(|| choose_io_thread_count(config.node_id, cluster_map, core_count)),
             max_socket_count: compute_max_socket_count(raise_file_limit(), cluster_map.nodes.len()),
         };
-        let other_nodes = cluster_map.nodes.iter().filter(|node| node.node_id != config.node_id);
-        let get_address =
-            |node: &NodeInfo| config.peer_address_overrides.get(&node.node_id).unwrap_or(&node.peer_address).clone();
         let peers = PeerSettings {
             cluster_id: cluster_map.cluster_id,
             node_id: config.node_id,
             server_name: config.server_name.clone(),
-            addresses: other_nodes.map(|node| (node.node_id, get_address(node))).collect(),
+            addresses: list_peer_addresses(config.node_id, cluster_map, &config.peer_address_overrides),
             server_config: identity.build_mutual_server_config()?,
             client_config: identity.build_client_config()?,
             handshake_timeout: options.handshake_timeout,
@@ -72,14 +70,21 @@ impl TransportSettings {
     }
 }
 
+/// Returns the address at which `node_id` reaches each other member of the cluster.
+pub fn list_peer_addresses(
+    node_id: NodeId,
+    cluster_map: &ClusterMap,
+    overrides: &BTreeMap<NodeId, String>,
+) -> BTreeMap<NodeId, String> {
+    let peers = cluster_map.list_members().filter(|node| node.node_id != node_id);
+    peers.map(|node| (node.node_id, overrides.get(&node.node_id).unwrap_or(&node.peer_address).clone())).collect()
+}
+
 /// Returns one I/O thread for every two cores of the node's share of the machine. Threads add capacity only if they
 /// have cores of their own, and they cost a fifth more CPU per operation.
 fn choose_io_thread_count(node_id: NodeId, cluster_map: &ClusterMap, core_count: usize) -> usize {
-    fn get_host(node: &NodeInfo) -> Option<&str> {
-        node.peer_address.rsplit_once(':').map(|(host, _)| host)
-    }
-    let own_host = cluster_map.find_node(node_id).and_then(get_host);
-    let local_node_count = cluster_map.nodes.iter().filter(|node| get_host(node) == own_host).count();
+    let machine = cluster_map.find_node(node_id).map(NodeInfo::get_machine);
+    let local_node_count = cluster_map.list_members().filter(|node| Some(node.get_machine()) == machine).count();
     (core_count / local_node_count.max(1) / 2).min(MAX_DEFAULT_IO_THREAD_COUNT)
 }
 

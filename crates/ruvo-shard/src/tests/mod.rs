@@ -3,6 +3,7 @@
 mod forwarding;
 mod mailboxes;
 mod requests;
+mod splits;
 mod stored_values;
 
 use std::sync::Arc;

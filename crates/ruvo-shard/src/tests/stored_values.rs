@@ -36,8 +36,8 @@ fn inconsistent_values_are_errors() {
     let account_key = Table::Account.build_account_key(device.account_id);
     assert!(read_with_edited_value(account_key.clone(), |_: &mut AccountRecord| {}).is_ok());
     let results = [
-        read_with_edited_value(Table::Outbox.build_number_key(1), |_: &mut OutboxRecord| {}),
-        read_with_edited_value(Table::Shard.build_key(&[]), |record: &mut ShardRecord| {
+        read_with_edited_value(Table::Outbox.build_number_key(HashRange::FULL, 1), |_: &mut OutboxRecord| {}),
+        read_with_edited_value(Table::Shard.build_shard_key(HashRange::FULL, &[]), |record: &mut ShardRecord| {
             record.progress = vec![ProgressRecord::default(); 2];
         }),
         read_with_edited_value(account_key, |record: &mut AccountRecord| {

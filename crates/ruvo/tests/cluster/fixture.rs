@@ -1,6 +1,6 @@
 //! A temporary cluster, and accounts on chosen shards.
 
-use std::ops::Deref;
+use std::ops::{Deref, DerefMut};
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -93,6 +93,12 @@ impl Deref for TestCluster {
 
     fn deref(&self) -> &LocalCluster {
         &self.cluster
+    }
+}
+
+impl DerefMut for TestCluster {
+    fn deref_mut(&mut self) -> &mut LocalCluster {
+        &mut self.cluster
     }
 }
 

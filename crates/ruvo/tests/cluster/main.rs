@@ -5,6 +5,7 @@ mod commands;
 mod device;
 mod fixture;
 mod full_disk;
+mod membership;
 mod recovery;
 mod restarts;
 mod scenarios;

@@ -26,8 +26,11 @@ fn connection_without_a_certificate_gets_an_alert() {
 fn admin_api_refuses_node_certificates_and_other_authorities() {
     let cluster = start_cluster(build_cluster_options());
     let config = AdminConfig::read(&cluster.admin_config_path()).unwrap();
-    let request_status =
-        |tls| AdminClient::new(&AdminConfig { tls, ..config.clone() }, TIMEOUT).unwrap().get_status(&config.nodes[0]);
+    let request_status = |tls| {
+        AdminClient::new(&AdminConfig { tls, ..config.clone() }, TIMEOUT)
+            .unwrap()
+            .get_status(&(&cluster.cluster_map().nodes[0]).into())
+    };
     assert_eq!(request_status(config.tls.clone()).unwrap().node_id, NodeId(0));
 
     let error = request_status(RelayConfig::read(&cluster.nodes()[1].config_path()).unwrap().tls).unwrap_err();

@@ -127,6 +127,14 @@ impl Peers {
         self.dial_if_due(node_id);
     }
 
+    /// Replaces the known nodes and the persistent ones among them. A removed node keeps any link that it has, over
+    /// which it learns of its removal.
+    pub fn update_peers(&mut self, addresses: BTreeMap<NodeId, String>, persistent_peers: &[NodeId]) {
+        self.settings.addresses = addresses;
+        self.peers.values_mut().for_each(|peer| peer.is_persistent = false);
+        persistent_peers.iter().for_each(|&node_id| self.add_persistent_peer(node_id));
+    }
+
     /// When the next round must start, without a further event.
     pub fn deadline(&self) -> Option<Instant> {
         if !self.active_links.is_empty() || !self.events.is_empty() {

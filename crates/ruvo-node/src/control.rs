@@ -1,0 +1,301 @@
+//! The node's part in the control plane: the controller's Raft group, reports to its leader, and gossip of the map.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message as _;
+use ruvo_controller::{
+    CONTROLLER_SHARD_ID, Command, CommandError, ConfigurationReport, Controller, MapGossip, Message, NodeReport,
+    Outbox, Reporter, ShardReport, decode_json, encode_json,
+};
+use ruvo_protocol::{HashRange, NodeId, Now, ShardId};
+use ruvo_replication::{Configuration, Event};
+use ruvo_storage::StorageError;
+
+use crate::map_store::decode_stored_delta;
+use crate::node::Node;
+use crate::peer_wire::{DiskLevel, peer_message};
+
+const CONTROL_INTERVAL: Duration = Duration::from_millis(200);
+/// A follower that has been silent for this long is reported, and the controller probes it.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After the controller's group has lost data, its leader waits this long for a newer map from other nodes.
+const MAP_RECOVERY_DELAY: Duration = Duration::from_secs(5);
+/// The key of the map in the state of the controller's group.
+const CHECKPOINT_KEY: &[u8] = b"map";
+
+/// The state of the control plane on one node.
+pub struct Control {
+    gossip: MapGossip,
+    pub reporter: Reporter,
+    outbox: Outbox,
+    /// `None` unless the node has a replica of the controller's group.
+    pub replica: Option<ControllerReplica>,
+    next_run_at: Instant,
+    /// The size of the node's store.
+    stored_bytes: u64,
+}
+
+/// A replica of the controller's group. Its state is the node's own map: applying a delta twice changes nothing.
+pub struct ControllerReplica {
+    pub epoch: u64,
+    role: Role,
+    pub is_checkpoint_required: bool,
+    is_writing_checkpoint: bool,
+}
+
+enum Role {
+    Follower,
+    /// It has yet to apply the entries of earlier terms.
+    Elected {
+        term: u64,
+    },
+    Starting {
+        term: u64,
+        start_at: Instant,
+    },
+    Leader {
+        term: u64,
+        controller: Box<Controller>,
+    },
+}
+
+impl Control {
+    pub fn new(node_id: NodeId, now: Instant) -> Self {
+        Self {
+            gossip: MapGossip::new(node_id, now),
+            reporter: Reporter::new(node_id),
+            outbox: Outbox::new(),
+            replica: None,
+            next_run_at: now,
+            stored_bytes: 0,
+        }
+    }
+
+    fn get_controller(&mut self) -> Option<&mut Controller> {
+        self.replica.as_mut()?.get_controller()
+    }
+}
+
+impl ControllerReplica {
+    fn get_controller(&mut self) -> Option<&mut Controller> {
+        match &mut self.role {
+            Role::Leader { controller, .. } => Some(controller),
+            _ => None,
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.get_term().is_some()
+    }
+
+    fn get_term(&self) -> Option<u64> {
+        match self.role {
+            Role::Follower => None,
+            Role::Elected { term } | Role::Starting { term, .. } | Role::Leader { term, .. } => Some(term),
+        }
+    }
+}
+
+impl Node {
+    /// Proposes an operator's `command`, and returns false if this node is not the controller's leader.
+    ///
+    /// The proposal can be lost, so repeat the command until a map shows its result.
+    pub fn change_cluster(&mut self, command: &Command, now: Now) -> Result<bool, CommandError> {
+        self.now = now;
+        self.control.get_controller().map_or(Ok(false), |controller| controller.handle_command(command).map(|()| true))
+    }
+
+    /// Reports the size of the node's store, from which the size of each shard is estimated.
+    pub fn handle_store_size(&mut self, stored_bytes: u64) {
+        self.control.stored_bytes = stored_bytes;
+    }
+
+    pub(crate) fn handle_control_message(&mut self, source: NodeId, message: &[u8]) {
+        let (control, now) = (&mut self.control, self.now.instant);
+        match decode_json(message) {
+            Ok(Message::Report { sequence, report }) => {
+                if let Some(controller) = control.replica.as_mut().and_then(ControllerReplica::get_controller) {
+                    controller.handle_report(source, sequence, report, &mut control.outbox);
+                }
+            }
+            Ok(Message::ReportReceived { sequence, map_version }) => {
+                let was_confirmed = control.reporter.is_map_confirmed(&self.cluster_map);
+                control.reporter.handle_receipt(sequence, map_version);
+                self.needs_reconciliation |= !was_confirmed;
+            }
+            Ok(Message::Probe) => control.reporter.handle_probe(now),
+            Ok(message) => {
+                control.gossip.handle_message(source, message, &mut self.cluster_map, now, &mut control.outbox);
+            }
+            Err(error) => tracing::warn!(%source, %error, "ignoring a malformed message about the cluster map"),
+        }
+    }
+
+    /// A node whose map is very old may know no living ancestor, and learns the map from whoever connects to it.
+    pub(crate) fn announce_map_version(&mut self, node_id: NodeId) {
+        self.control.outbox.push((node_id, Message::Version { version: self.cluster_map.version }));
+    }
+
+    pub(crate) fn publish_map(&mut self) {
+        self.control.gossip.publish(&self.cluster_map, &mut self.control.outbox);
+    }
+
+    pub(crate) fn handle_controller_event(&mut self, event: Event) -> Result<(), StorageError> {
+        if let Event::StateLoaded { state, epoch, .. } = &event {
+            if let Some(value) = state.get(CHECKPOINT_KEY)? {
+                self.cluster_map.apply_delta(decode_stored_delta(&value)?);
+            }
+            let (epoch, role) = (*epoch, Role::Follower);
+            self.control.replica =
+                Some(ControllerReplica { epoch, role, is_checkpoint_required: false, is_writing_checkpoint: false });
+            self.replication.set_commit_notification(CONTROLLER_SHARD_ID, true);
+        }
+        let replica = self.control.replica.as_mut().expect("StateLoaded is the first event of a replica");
+        match event {
+            Event::Committed { data, .. } => _ = self.cluster_map.apply_delta(decode_stored_delta(&data)?),
+            Event::EpochChanged { epoch, .. } => replica.epoch = epoch,
+            Event::StatusChanged { .. } | Event::StateLoaded { .. } => {
+                let status = self.replication.replica_status(CONTROLLER_SHARD_ID);
+                if !status.is_leader {
+                    replica.role = Role::Follower;
+                } else if replica.get_term() != Some(status.term) {
+                    replica.role = Role::Elected { term: status.term };
+                    self.replication.request_read_index(CONTROLLER_SHARD_ID, status.term);
+                }
+            }
+            Event::ReadIndexReached { request_id: term, .. } if replica.get_term() == Some(term) => {
+                let is_same_epoch = self.cluster_map.has_controller_epoch(replica.epoch);
+                let start_at = self.now.instant + if is_same_epoch { Duration::ZERO } else { MAP_RECOVERY_DELAY };
+                replica.role = Role::Starting { term, start_at };
+            }
+            Event::CheckpointRequired { .. } => replica.is_checkpoint_required = true,
+            Event::CheckpointCompleted { .. } => replica.is_writing_checkpoint = false,
+            Event::ReplicaRemoved { .. } => self.control.replica = None,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(crate) fn run_control_timers(&mut self) {
+        let now = self.now.instant;
+        if now < self.control.next_run_at {
+            return;
+        }
+        self.control.next_run_at = now + CONTROL_INTERVAL;
+        let report = self.build_report();
+        let Control { gossip, reporter, outbox, replica, .. } = &mut self.control;
+        gossip.handle_timeout(&self.cluster_map, now, outbox);
+        reporter.update(report, &self.cluster_map, now, outbox);
+        if let Some(controller) = replica.as_mut().and_then(ControllerReplica::get_controller) {
+            controller.handle_timeout(now, outbox);
+        }
+        self.propose_splits();
+        self.store_map();
+    }
+
+    /// Starts the controller if this node leads it, proposes its changes, and sends the round's messages.
+    pub(crate) fn flush_control(&mut self) {
+        for (node_id, message) in self.control.outbox.drain(..) {
+            self.output.send_to_peer(node_id, peer_message::Kind::Control(encode_json(&message).into()));
+        }
+        let Some(replica) = &mut self.control.replica else { return };
+        if let Role::Starting { term, start_at } = replica.role
+            && start_at <= self.now.instant
+        {
+            tracing::info!(term, "this node leads the controller");
+            let controller = Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, self.now);
+            replica.role = Role::Leader { term, controller: Box::new(controller) };
+        }
+        if let Role::Leader { term, ref mut controller } = replica.role {
+            let delta = controller.poll_delta();
+            let is_proposed = delta
+                .is_none_or(|delta| self.replication.propose(CONTROLLER_SHARD_ID, encode_json(&delta).into()).is_ok());
+            if !is_proposed || controller.get_version() < self.cluster_map.version {
+                // Earlier proposals may still commit, so the next controller starts after them.
+                replica.role = Role::Elected { term };
+                self.replication.request_read_index(CONTROLLER_SHARD_ID, term);
+            }
+        }
+        if replica.is_checkpoint_required && !replica.is_writing_checkpoint {
+            (replica.is_checkpoint_required, replica.is_writing_checkpoint) = (false, true);
+            let (position, delta) =
+                (self.replication.begin_checkpoint(CONTROLLER_SHARD_ID), self.cluster_map.build_delta(0));
+            let write = Box::new(move |_: &_, writer: &mut ruvo_replication::StateWriter| {
+                writer.put(CHECKPOINT_KEY, Bytes::from(encode_json(&delta)));
+                Ok(())
+            });
+            self.replication.write_checkpoint(CONTROLLER_SHARD_ID, position, write);
+        }
+    }
+
+    fn build_report(&mut self) -> NodeReport {
+        let count_hashes = |range: HashRange| (range.last - range.first) as f64 + 1.0;
+        let local_hash_count: f64 = self.replicas.values().map(|replica| count_hashes(replica.shard.range())).sum();
+        let bytes_per_hash = self.control.stored_bytes as f64 / local_hash_count;
+        let mut shards = Vec::new();
+        for (&shard_id, replica) in &mut self.replicas {
+            let load = replica.load_meter.update(self.cluster_map.policy.load_interval, self.now.instant);
+            if replica.is_leader {
+                let stored_bytes = (bytes_per_hash * count_hashes(replica.shard.range())) as u64;
+                shards.push(build_shard_report(shard_id, self.replication.configuration(shard_id), load, stored_bytes));
+            }
+        }
+        if self.control.replica.as_ref().is_some_and(ControllerReplica::is_leader) {
+            shards.push(build_shard_report(
+                CONTROLLER_SHARD_ID,
+                self.replication.configuration(CONTROLLER_SHARD_ID),
+                None,
+                0,
+            ));
+        }
+        let silences = self.replication.list_follower_silences();
+        NodeReport {
+            shards,
+            silent_peers: silences.filter(|&(_, silence)| silence >= SILENCE_TIMEOUT).map(|(id, _)| id).collect(),
+            is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,
+        }
+    }
+}
+
+/// Averages a replica's events over consecutive intervals.
+pub struct LoadMeter {
+    pub event_count: u64,
+    started_at: Instant,
+    /// The events per second of the last complete interval.
+    load: Option<u64>,
+}
+
+impl LoadMeter {
+    pub fn new(now: Instant) -> Self {
+        Self { event_count: 0, started_at: now, load: None }
+    }
+
+    fn update(&mut self, interval: Duration, now: Instant) -> Option<u64> {
+        let elapsed = now.duration_since(self.started_at);
+        if elapsed >= interval {
+            *self = Self { load: Some((self.event_count as f64 / elapsed.as_secs_f64()) as u64), ..Self::new(now) };
+        }
+        self.load
+    }
+}
+
+fn build_shard_report(
+    shard_id: ShardId,
+    configuration: &Configuration,
+    load: Option<u64>,
+    stored_bytes: u64,
+) -> ShardReport {
+    let describe = |configuration: &Configuration| {
+        let range = configuration.range().unwrap_or(HashRange::FULL);
+        ConfigurationReport {
+            version: configuration.version(),
+            first_hash: range.first,
+            last_hash: range.last,
+            voters: configuration.list_voters().collect(),
+            encoded: configuration.encode_to_vec(),
+        }
+    };
+    let children = configuration.list_children().map(|(child_id, child)| (child_id, describe(&child))).collect();
+    ShardReport { shard_id, configuration: describe(configuration), children, load, stored_bytes }
+}

@@ -1,0 +1,56 @@
+//! Keeps the node's map in its store, so that it finds its peers after a restart without the controller.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ruvo_controller::{ClusterMap, MapDelta, decode_json, encode_json};
+use ruvo_storage::{Job, JobQueue, StorageError, Store, WriteBatch};
+
+use crate::effect::{Effect, JobOutput, JobResult};
+use crate::node::Node;
+
+/// The key of the changes since bootstrap. The keys of replication start with other bytes.
+const MAP_KEY: &[u8] = b"map";
+/// Each write has the whole map, so a large map is written less often.
+const WRITE_INTERVAL_PER_SHARD: Duration = Duration::from_millis(2);
+
+pub struct MapStore {
+    store: Arc<dyn Store>,
+    stored_version: u64,
+    next_write_at: Instant,
+}
+
+impl MapStore {
+    /// Applies the stored changes to `cluster_map`, unless it is newer.
+    pub fn open(store: Arc<dyn Store>, cluster_map: &mut ClusterMap, now: Instant) -> Result<Self, StorageError> {
+        let delta = store.get(MAP_KEY)?.map(|value| decode_stored_delta(&value)).transpose()?;
+        let stored_version = delta.as_ref().map_or(0, |delta| delta.version);
+        delta.map(|delta| cluster_map.apply_delta(delta));
+        Ok(Self { store, stored_version, next_write_at: now })
+    }
+}
+
+impl Node {
+    pub(crate) fn store_map(&mut self) {
+        let MapStore { store, stored_version, next_write_at } = &mut self.map_store;
+        if *stored_version < self.cluster_map.version && *next_write_at <= self.now.instant {
+            *stored_version = self.cluster_map.version;
+            *next_write_at = self.now.instant + WRITE_INTERVAL_PER_SHARD * self.cluster_map.shards.len() as u32;
+            let (store, delta) = (Arc::clone(store), self.cluster_map.build_delta(0));
+            let job = Job::new(JobQueue::StoreWrite, move || write_map(&*store, &delta));
+            self.output.effects.push_back(Effect::RunJob(job.map(|()| JobResult(JobOutput::MapStored))));
+        }
+    }
+}
+
+/// Stores `delta`, which has all changes since bootstrap, as the map of the node that owns `store`.
+pub fn write_map(store: &dyn Store, delta: &MapDelta) -> Result<(), StorageError> {
+    let mut batch = WriteBatch::new();
+    batch.put(MAP_KEY, encode_json(delta));
+    store.commit(batch)
+}
+
+pub fn decode_stored_delta(value: &[u8]) -> Result<MapDelta, StorageError> {
+    decode_json(value)
+        .map_err(|error| StorageError::corrupt(format!("the stored cluster map cannot be decoded: {error}")))
+}

@@ -1,0 +1,76 @@
+//! Brings the node's routes and replicas in line with the map.
+
+use prost::Message;
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
+use ruvo_protocol::{HashRange, ShardId};
+use ruvo_replication::Configuration;
+
+use crate::effect::Effect;
+use crate::node::Node;
+
+impl Node {
+    /// Acts on a new version of the map, and on replicas that appeared or changed. It takes time linear in the map.
+    pub(crate) fn reconcile_with_map(&mut self) {
+        if self.reconciled_version != Some(self.cluster_map.version) {
+            self.reconciled_version = Some(self.cluster_map.version);
+            self.needs_reconciliation = true;
+            self.publish_map();
+            self.update_routes();
+            self.output.effects.push_back(Effect::UpdatePeers);
+        }
+        if std::mem::take(&mut self.needs_reconciliation) {
+            self.reconcile_replicas();
+        }
+    }
+
+    fn update_routes(&mut self) {
+        if self.router.update_routes(&self.cluster_map.shards, self.now.instant) {
+            for shard_id in self.replicas.keys().copied().collect::<Vec<_>>() {
+                self.align_outbox(shard_id);
+                self.update_replica_status(shard_id);
+            }
+        }
+    }
+
+    fn reconcile_replicas(&mut self) {
+        let local_ids: Vec<ShardId> = self.replication.list_shards().collect();
+        // With an old map, wiped nodes could revive a shard that has moved away from them. The controller's group cannot
+        // wait for itself, but its leader waits for a newer map.
+        let is_map_confirmed = self.control.reporter.is_map_confirmed(&self.cluster_map);
+        for group in self.cluster_map.list_groups() {
+            for retired_id in group.retired_ids.iter().filter(|id| local_ids.contains(id)) {
+                self.replication.observe_configuration(*retired_id, &Configuration::new_retired());
+            }
+            let is_local = local_ids.contains(&group.shard_id);
+            if (is_local || group.has_node(self.node_id))
+                && let Some(configuration) = build_configuration(&self.cluster_map, group)
+            {
+                if is_map_confirmed || group.shard_id == CONTROLLER_SHARD_ID {
+                    self.replication.create_replica(group.shard_id, &configuration);
+                } else {
+                    self.replication.observe_configuration(group.shard_id, &configuration);
+                }
+            }
+            if is_local && group.target_version > 0 {
+                let voters = group.get_desired_replicas().clone();
+                self.replication.set_target_members(group.shard_id, group.target_version, voters);
+            }
+        }
+    }
+}
+
+/// Returns the configuration that `group` last reported, or `None` if a split has yet to create it.
+pub fn build_configuration(cluster_map: &ClusterMap, group: &ShardInfo) -> Option<Configuration> {
+    if group.parent_version.is_some() {
+        return None;
+    } else if !group.configuration.is_empty() {
+        return Configuration::decode(&group.configuration[..]).ok().filter(Configuration::is_valid);
+    }
+    // The group is as it was bootstrapped, so it still has the range of the child that it is about to create.
+    let range = (group.shard_id != CONTROLLER_SHARD_ID).then(|| {
+        let range = cluster_map.find_range(group.first_hash);
+        let child_hash = range.last.checked_add(1).filter(|_| group.is_splitting);
+        HashRange { last: child_hash.map_or(range.last, |hash| cluster_map.find_range(hash).last), ..range }
+    });
+    Some(Configuration::new(range, &group.replicas))
+}

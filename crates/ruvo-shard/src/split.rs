@@ -1,0 +1,27 @@
+//! Divides a shard's state between itself and a child.
+//!
+//! Most keys start with an account's hash, so they belong to the right half without being touched. Only the shard-wide
+//! records are copied: the child continues the positions and inherits the watermarks, the epoch and the time.
+
+use prost::Message;
+use ruvo_protocol::HashRange;
+
+use crate::keys::Table;
+use crate::reclamation::build_reindex_record;
+use crate::shard::Shard;
+
+impl Shard {
+    /// Like [`Self::begin_checkpoint`], for a checkpoint that also gives `child_range`, the upper part of the shard's
+    /// range, to a child. Apply nothing more, and load both shards once it is written.
+    pub fn begin_split_checkpoint(&mut self, child_range: HashRange) {
+        self.begin_checkpoint();
+        let write = self.checkpoint.captured.as_mut().expect("the checkpoint has begun");
+        let child_record = (Table::Shard.build_shard_key(child_range, &[]), write.shard.encode_to_vec().into());
+        let records = [child_record, build_reindex_record(child_range)];
+        write.shard_keys.extend(records.map(|(key, value)| (key, Some(value))));
+        for (position, record) in self.outbox.encode_operations_of_senders(child_range) {
+            write.shard_keys.insert(Table::Outbox.build_number_key(self.range, position), None);
+            write.shard_keys.insert(Table::Outbox.build_number_key(child_range, position), Some(record));
+        }
+    }
+}
