@@ -11,6 +11,6 @@ for library in kotlin-stdlib kotlin-test kotlinx-coroutines-core-jvm; do
 done
 
 ktlint
-kotlinc -Werror -classpath "$classpath" -d "$generated_directory/ruvo.jar" "$generated_directory/ruvo" src test
+kotlinc -Werror -classpath "$classpath" -d "$generated_directory/ruvo.jar" "$generated_directory/ruvo" benchmark src test
 ../with-cluster java -classpath "$classpath:$generated_directory/ruvo.jar" -Djna.library.path="$generated_directory" \
     org.junit.runner.JUnitCore ruvo.ClientTest

@@ -1,14 +1,16 @@
 """Rewrites the module that uniffi generates, and derives its type stub. It knows uniffi's patterns, not Ruvo's calls.
 
 As generated, a record has an empty `repr` and raises when it is compared with `None`, an optional parameter accepts any
-type, and a type checker sees neither the error classes nor the variants of an enumeration.
+type, and a type checker sees neither the error classes nor the variants of an enumeration. Decoding is also slow.
 """
 
 import ast
 import copy
 import re
 from collections.abc import Iterator
+from pathlib import Path
 
+READER_PATH = Path(__file__).parent / "src/ruvo/_reader.py"
 VARIANT_PREFIX = "UniffiEnumVariant"
 # The classes of `_extensions.py`, by the generated class that inherits from each.
 EXTENSIONS = {"Client": "ClientExtensions", "Subscription": "SubscriptionExtensions"}
@@ -27,7 +29,7 @@ def adapt_module(source: str) -> tuple[str, str]:
         source = re.sub(rf"\b{enum}\.{name}\b", f"{enum}.{variant}", source)
         source += f"\n{enum}.{variant}.__qualname__ = '{enum}.{variant}'\n"
 
-    module = ast.parse(source)
+    module = ast.parse(replace_reader(source))
     module.body = [node for node in module.body if not (isinstance(node, ast.ClassDef) and is_protocol(node))]
     for node in module.body:
         if isinstance(node, ast.ClassDef) and node.decorator_list:
@@ -35,6 +37,23 @@ def adapt_module(source: str) -> tuple[str, str]:
         elif isinstance(node, ast.ClassDef) and list_base_names(node) == [f"{node.name}Protocol"]:
             node.bases = [ast.Name(EXTENSIONS[node.name])] if node.name in EXTENSIONS else []
     return ast.unparse(module), ast.unparse(ast.Module(list(build_stub(copy.deepcopy(module))), []))
+
+
+def replace_reader(source: str) -> str:
+    """Uses `_reader.py`, and inlines the converters of fields."""
+    converter = "_UniffiFfiConverter"
+    source = re.sub(
+        rf"{converter}Optional(\w+)\.read\(buf\)", rf"({converter}\1.read(buf) if buf.read_u8() else None)", source
+    )
+    expressions = {f"Type{name}": "buf.read_string()" for name in re.findall(r"^(\w+) = str$", source, re.MULTILINE)}
+    expressions |= {"String": "buf.read_string()", "Boolean": "buf.read_u8() != 0", "Timestamp": "buf.read_timestamp()"}
+    source = re.sub(rf"{converter}(\w+)\.read\(buf\)", lambda match: expressions.get(match[1], match[0]), source)
+    source = re.sub(r"(def read\(buf\):\s+return )(\w+)\(\n", r"\1_reader.build_record(\2,\n", source)
+    source = source.replace("_UniffiRustBufferStream.from_rust_buffer", "_reader.Reader.from_rust_buffer")
+    for method in re.findall(r"\bbuf\.(read_\w+)\(", source):
+        if f"def {method}(" not in READER_PATH.read_text(encoding="utf-8"):
+            raise NotImplementedError(f"{READER_PATH} lacks the method {method}")
+    return source.replace("\nimport platform\n", "\nimport platform\nfrom . import _reader\n", 1)
 
 
 def convert_to_dataclass(node: ast.ClassDef) -> None:

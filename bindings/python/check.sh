@@ -14,7 +14,7 @@ pip install --quiet --disable-pip-version-check -r "$source_directory/requiremen
 cd "$source_directory"
 ruff format --no-cache --check .
 ruff check --no-cache .
-mypy --cache-dir "$work_directory/mypy" ./*.py examples tests
+mypy --cache-dir "$work_directory/mypy" ./*.py benchmark examples tests
 cd "$work_directory"
 # Checks the package as it is installed, with its generated stub.
 cp -r python/lib/python*/site-packages/ruvo .

@@ -1,5 +1,6 @@
 """Messages, groups and devices, between real devices."""
 
+import asyncio
 import contextlib
 import datetime
 from pathlib import Path
@@ -24,7 +25,6 @@ async def test_message_is_sent_edited_read_and_deleted(laptop: Client, friend: C
     receipt = laptop.send_text(conversation_id, text)
     (message,) = laptop.read_messages(conversation_id, Direction.BACKWARD)
     assert (message.id, message.state, message.time) == (receipt.message_id, ruvo.MessageState.PENDING, None)
-    assert laptop.get_sync_progress().pending_count > 0
 
     await laptop.wait_for_acknowledgement(receipt, timeout=60)
     assert (await friend.sync()).applied_count > 0
@@ -33,6 +33,8 @@ async def test_message_is_sent_edited_read_and_deleted(laptop: Client, friend: C
     assert message.time and abs(datetime.datetime.now(datetime.UTC) - message.time) < datetime.timedelta(hours=1)
     (conversation,) = friend.list_conversations()
     assert (conversation.direct_peer, conversation.unread_count, message.is_unread) == (laptop.account_id(), 1, True)
+    assert conversation.last_message == message
+    assert friend.get_sync_progress().downloaded_count == friend.get_sync_progress().backlog_count > 0
     friend.mark_read(conversation_id)
     assert friend.get_conversation(conversation_id).unread_count == 0
     with pytest.raises(RuvoError.NotAuthor, match=laptop.account_id()):
@@ -94,9 +96,9 @@ async def test_linked_device_gets_the_history_until_it_is_revoked(
     await laptop.wait_for_acknowledgement(laptop.send_text(conversation_id, "Before the link"))
     link_code = await ruvo.request_link(tmp_path / "phone", config)
     with pytest.raises(RuvoError.LinkPending):
-        await ruvo.complete_link(tmp_path / "phone")
-    await laptop.approve_link(link_code)
-    with await ruvo.complete_link(tmp_path / "phone") as phone:
+        await ruvo.complete_link(tmp_path / "phone", timeout=3)
+    linked_phone, _ = await asyncio.gather(ruvo.complete_link(tmp_path / "phone"), laptop.approve_link(link_code))
+    with linked_phone as phone:
         phone.schedule_history_audit()
         await sync_clients(*[phone, laptop] * 5)
         assert read_texts(phone, conversation_id) == ["Before the link"]
@@ -114,3 +116,24 @@ async def test_recovery_key_adds_a_device(config: str, tmp_path: Path, cleanup: 
     client = cleanup.enter_context(await ruvo.recover_account(tmp_path / "new", config, account.recovery_key))
     assert client.account_id() == account.client.account_id()
     assert client.device_id() != account.client.device_id()
+
+
+async def test_delivery_receipt_changes_the_state(laptop: Client, friend: Client, conversation_id: str) -> None:
+    friend.set_delivery_receipts(True)
+    reference = ruvo.MessageReference(laptop.account_id(), laptop.send_text(conversation_id, "Hello").message_id)
+    assert laptop.get_delivery(conversation_id, reference.id) == ruvo.Delivery([], [friend.account_id()])
+    assert friend.get_message(conversation_id, reference) is None
+    events = laptop.subscribe()
+    laptop.connect()
+    friend.connect()
+    async with asyncio.timeout(120):
+        while await anext(events) != ruvo.Event.DeliveryReceipt(conversation_id, friend.account_id()):
+            pass
+    message = laptop.get_message(conversation_id, reference)
+    assert message and message.state == ruvo.MessageState.DELIVERED
+
+
+async def test_both_users_see_one_safety_number(laptop: Client, friend: Client) -> None:
+    number = await laptop.compute_safety_number(friend.account_id())
+    assert number == await friend.compute_safety_number(laptop.account_id())
+    assert number != await laptop.compute_safety_number(laptop.account_id())

@@ -46,6 +46,8 @@ async def test_bad_input_raises_the_class_of_its_cause(
         await ruvo.create_account(tmp_path / "new", "relay/client.toml")
     with pytest.raises(RuvoError.InvalidToken):
         await ruvo.create_account(tmp_path / "new", config, token="river")
+    with pytest.raises(RuvoError.InvalidToken):
+        await laptop.register_again("river")
     with pytest.raises(RuvoError.NoDevice):
         await ruvo.open_device(str(tmp_path / "missing"))
     assert laptop.read_messages(conversation_id, Direction.FORWARD) == []
@@ -102,11 +104,12 @@ async def test_close_releases_the_directory_and_ends_subscriptions(
 async def test_every_subscription_sees_a_live_message(laptop: Client, friend: Client, conversation_id: str) -> None:
     subscriptions = [friend.subscribe(), friend.subscribe()]
     friend.connect()
-    await laptop.wait_for_acknowledgement(laptop.send_text(conversation_id, "Live"))
+    await laptop.wait_for_acknowledgement(receipt := laptop.send_text(conversation_id, "Live"))
+    reference = ruvo.MessageReference(laptop.account_id(), receipt.message_id)
     async with asyncio.timeout(TIMEOUT):
         for events in subscriptions:
             assert await anext(events) == Event.Connected()
-            while await anext(events) != Event.ConversationChanged(conversation_id):
+            while await anext(events) != Event.MessagesChanged(conversation_id, [reference]):
                 pass
     assert friend.read_messages(conversation_id, Direction.FORWARD)[0].text == "Live"
 

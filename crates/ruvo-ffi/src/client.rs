@@ -9,7 +9,7 @@ use tokio::sync::broadcast;
 
 use crate::error::{Result, RuvoError};
 use crate::events::{EVENT_CAPACITY, Event, Subscription, publish_event};
-use crate::records::{DeviceInfo, Receipt, SyncReport};
+use crate::records::{DeviceInfo, Receipt, SyncProgress, SyncReport};
 use crate::scalars::{Timeout, resolve_timeout};
 
 /// One device of an account. Any number of threads may share it.
@@ -69,15 +69,20 @@ impl Client {
         self.call_on_thread(timeout, sdk::Client::sync).await.map(Into::into)
     }
 
-    /// Returns what the client has done since it was opened, and what remains.
-    pub fn get_sync_progress(&self) -> Result<SyncReport> {
-        self.call(sdk::Client::get_sync_report).map(Into::into)
+    /// Returns how far the connection has come, without waiting for the store. Poll it for a progress bar.
+    pub fn get_sync_progress(&self) -> Result<SyncProgress> {
+        Ok(self.get_sdk_client()?.get_sync_progress().into())
+    }
+
+    /// Sets whether this device tells authors that their messages have reached it. It is stored, and is off at first.
+    pub fn set_delivery_receipts(&self, is_enabled: bool) -> Result<()> {
+        self.call(|client| client.set_delivery_receipts(is_enabled))
     }
 
     /// Waits until the change is durable in every recipient's mailbox. After a timeout it stays in the outbox.
     #[uniffi::method(default(timeout = None))]
     pub async fn wait_for_acknowledgement(&self, receipt: Receipt, timeout: Option<Timeout>) -> Result<()> {
-        self.call_on_thread(timeout, move |client, timeout| client.wait_for_acknowledgement(&receipt.handle.0, timeout))
+        self.call_on_thread(timeout, move |client, timeout| client.wait_for_acknowledgement(&receipt.handle, timeout))
             .await
     }
 
@@ -112,6 +117,20 @@ impl Client {
     #[uniffi::method(default(timeout = None))]
     pub async fn revoke_device(&self, device_id: DeviceId, timeout: Option<Timeout>) -> Result<()> {
         self.call_on_thread(timeout, move |client, timeout| client.revoke_device(device_id, timeout)).await
+    }
+
+    /// Returns the digits that both users see if their account IDs are genuine and the relay hides no device.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn compute_safety_number(&self, account_id: AccountId, timeout: Option<Timeout>) -> Result<String> {
+        let number =
+            self.call_on_thread(timeout, move |client, timeout| client.compute_safety_number(account_id, timeout));
+        Ok(number.await?.to_string())
+    }
+
+    /// After `AccountLost`, creates the account again with all of its devices, using the sign-up `token`.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn register_again(&self, token: String, timeout: Option<Timeout>) -> Result<()> {
+        self.call_on_thread(timeout, move |client, timeout| client.register_again(&token, timeout)).await
     }
 
     /// Fails with `UnknownAccount` unless all of the accounts exist. Call it for IDs that a user typed.

@@ -4,7 +4,7 @@ use ruvo_client::{self as sdk, AccountId, Change, ConversationId, Direction, Mem
 
 use crate::client::{Client, convert_items};
 use crate::error::Result;
-use crate::records::{Content, Conversation, Message, MessageReference, Receipt};
+use crate::records::{Content, Conversation, Delivery, Message, MessageReference, Receipt};
 use crate::scalars::MessageId;
 
 #[uniffi::export]
@@ -131,6 +131,16 @@ impl Client {
     /// Returns the current members, by ascending account ID.
     pub fn list_members(&self, conversation_id: ConversationId) -> Result<Vec<Member>> {
         self.call(|client| client.list_members(conversation_id))
+    }
+
+    /// Returns the message that an event or a `relates_to` names, if this device shows it.
+    pub fn get_message(&self, conversation_id: ConversationId, reference: MessageReference) -> Result<Option<Message>> {
+        Ok(self.call(|client| client.get_message(conversation_id, reference))?.map(Into::into))
+    }
+
+    /// Returns which recipients have sent a delivery receipt for one of the account's messages.
+    pub fn get_delivery(&self, conversation_id: ConversationId, message_id: MessageId) -> Result<Delivery> {
+        self.call(|client| client.get_delivery(conversation_id, message_id)).map(Into::into)
     }
 
     /// Returns a page of at most `limit` messages. It starts beyond `after`, which is usually the position of the

@@ -34,18 +34,18 @@ pub async fn create_account(
     Ok(NewAccount { client: Arc::new(Client::new(client)), recovery_key })
 }
 
-/// Creates a device, and returns the code that an existing device passes to `approve_link`. It needs no connection.
+/// Creates a device, and returns the code that an existing device passes to `approve_link` within 15 minutes.
 #[uniffi::export(default(timeout = None))]
 pub async fn request_link(directory: Directory, config: String, timeout: Option<Timeout>) -> Result<LinkCode> {
     let config = parse_config(&config)?;
     Ok(unblock(move || sdk::Client::request_link(directory.0, &config, resolve_timeout(timeout))).await?)
 }
 
-/// Opens a device after `request_link`. It fails with `LinkPending` until the link is approved. The device's next sync
-/// requests the account's history.
+/// Opens a device after `request_link`. It waits for the approval, and fails with `LinkPending` after `timeout`. The
+/// device's next sync requests the account's history.
 #[uniffi::export(default(timeout = None))]
 pub async fn complete_link(directory: Directory, timeout: Option<Timeout>) -> Result<Client> {
-    open_on_thread(move || sdk::Client::complete_link(directory.0, resolve_timeout(timeout))).await
+    open_on_thread(move || sdk::Client::wait_for_link(directory.0, resolve_timeout(timeout))).await
 }
 
 /// Creates a device and adds it to the account of `recovery_key`. Revoke the lost devices afterwards.

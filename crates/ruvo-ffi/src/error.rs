@@ -10,7 +10,7 @@ macro_rules! define_errors {
         #[uniffi(flat_error)]
         pub enum RuvoError {
             $($(#[$attribute])* #[error("{0}")] $variant(String),)*
-            /// An identifier or a position is malformed.
+            /// An identifier, a position or a receipt is malformed.
             #[error("{0}")]
             InvalidArgument(String),
             /// The client was closed.
@@ -49,7 +49,9 @@ define_errors! {
     DeviceExists = "device_exists",
     /// No existing device has approved the link code yet.
     LinkPending = "link_pending",
-    /// The link code is incomplete or altered.
+    /// The link code has expired. Request a new one.
+    LinkExpired = "link_expired",
+    /// The link code is incomplete or mistyped.
     InvalidLinkCode = "invalid_link_code",
     /// The recovery key is incomplete or mistyped.
     InvalidRecoveryKey = "invalid_recovery_key",
@@ -69,6 +71,10 @@ define_errors! {
     DeviceRevoked = "device_revoked",
     /// Another copy of this device has replaced it. `resume` reverses that.
     DeviceSuperseded = "device_superseded",
+    /// The relay no longer has the account. `register_again` repairs that.
+    AccountLost = "account_lost",
+    /// The relay's device list lacks this device. Sync on the device that approved it.
+    DeviceUnlisted = "device_unlisted",
     /// The relay refused the request.
     Refused = "refused",
     /// The relay belongs to another cluster, or speaks another protocol.
@@ -85,6 +91,8 @@ define_errors! {
     NotMember = "not_member",
     /// The account is not an admin of the group.
     NotAdmin = "not_admin",
+    /// An admin cannot remove or demote one that outranks it.
+    SeniorAdmin = "senior_admin",
     /// The members of a direct conversation cannot change.
     NotGroup = "not_group",
     /// This device lacks membership operations of the group. Sync first.

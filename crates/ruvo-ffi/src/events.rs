@@ -6,6 +6,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::broadcast::{Receiver, Sender};
 
 use crate::error::format_error_chain;
+use crate::records::MessageReference;
 
 /// The events that the slowest subscription may be behind.
 pub const EVENT_CAPACITY: usize = 1_024;
@@ -21,6 +22,14 @@ pub enum Event {
     Stopped { code: String, reason: String },
     /// The messages, members or state of a conversation changed, or one of its own operations was acknowledged.
     ConversationChanged { conversation_id: ConversationId },
+    /// Messages appeared, changed or disappeared. `get_message` returns each.
+    MessagesChanged { conversation_id: ConversationId, messages: Vec<MessageReference> },
+    /// A member reported which of the account's messages it has received.
+    DeliveryReceipt { conversation_id: ConversationId, account_id: AccountId },
+    /// `has_gap` may have changed for any conversation.
+    GapsChanged,
+    /// This account or a correspondent added or revoked a device, which changes its safety numbers.
+    DevicesChanged { account_id: AccountId },
     /// Envelopes expired or were lost before this device received them. It recovers them from other devices.
     ResyncRequired,
     /// The store turned out to be a restored backup or a clone. It recovers what the other copy sent and received.
@@ -46,6 +55,14 @@ pub fn publish_event(sender: &Sender<Event>, event: sdk::Event) {
             Event::Stopped { code: error.code().to_owned(), reason: format_error_chain(error) }
         }
         sdk::Event::ConversationChanged(conversation_id) => Event::ConversationChanged { conversation_id },
+        sdk::Event::MessagesChanged { conversation_id, messages } => {
+            Event::MessagesChanged { conversation_id, messages }
+        }
+        sdk::Event::DeliveryReceipt { conversation_id, account_id } => {
+            Event::DeliveryReceipt { conversation_id, account_id }
+        }
+        sdk::Event::GapsChanged => Event::GapsChanged,
+        sdk::Event::DevicesChanged(account_id) => Event::DevicesChanged { account_id },
         sdk::Event::ResyncRequired => Event::ResyncRequired,
         sdk::Event::RestoreDetected => Event::RestoreDetected,
         sdk::Event::OperationRefused { conversation_id, error } => {

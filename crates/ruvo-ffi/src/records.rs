@@ -1,13 +1,12 @@
 //! The values that calls take and return.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use ruvo_client::{
     self as sdk, AccountId, ConversationId, DeviceId, Direction, Member, MessageState, Position, StateScope,
 };
 
-use crate::scalars::MessageId;
+use crate::scalars::{MessageId, OutboxHandle};
 
 /// A conversation as this device knows it.
 #[derive(uniffi::Record)]
@@ -18,6 +17,8 @@ pub struct Conversation {
     pub direct_peer: Option<AccountId>,
     /// The undeleted messages of other accounts that no read marker covers.
     pub unread_count: u64,
+    /// The last message in display order.
+    pub last_message: Option<Message>,
     /// Whether operations may be missing. The device keeps asking other devices for them.
     pub has_gap: bool,
     /// Equal on all devices of the account that show the same history and read state.
@@ -25,8 +26,16 @@ pub struct Conversation {
 }
 
 impl From<sdk::Conversation> for Conversation {
-    fn from(sdk::Conversation { id, direct_peer, unread_count, has_gap, digest, .. }: sdk::Conversation) -> Self {
-        Self { id, direct_peer, unread_count, has_gap, digest: digest.to_string() }
+    fn from(conversation: sdk::Conversation) -> Self {
+        let sdk::Conversation { id, direct_peer, unread_count, last_message, has_gap, digest, .. } = conversation;
+        Self {
+            id,
+            direct_peer,
+            unread_count,
+            last_message: last_message.map(Into::into),
+            has_gap,
+            digest: digest.to_string(),
+        }
     }
 }
 
@@ -53,7 +62,7 @@ pub struct Message {
     pub is_edited: bool,
     /// Whether the message counts as unread.
     pub is_unread: bool,
-    /// Whether the message is saved in its recipients' mailboxes.
+    /// How far the message has come.
     pub state: MessageState,
 }
 
@@ -150,17 +159,12 @@ pub struct Receipt {
     /// For a new message, its ID.
     pub message_id: MessageId,
     /// Identifies the change in the outbox.
-    pub handle: Arc<OutboxHandle>,
+    pub handle: OutboxHandle,
 }
-
-/// An opaque part of a receipt.
-#[derive(uniffi::Object)]
-pub struct OutboxHandle(pub sdk::Receipt);
 
 impl From<sdk::Receipt> for Receipt {
     fn from(receipt: sdk::Receipt) -> Self {
-        let (conversation_id, message_id) = (receipt.conversation_id, receipt.operation_id);
-        Self { conversation_id, message_id, handle: Arc::new(OutboxHandle(receipt)) }
+        Self { conversation_id: receipt.conversation_id, message_id: receipt.operation_id, handle: receipt }
     }
 }
 
@@ -198,5 +202,40 @@ impl From<sdk::SyncReport> for SyncReport {
     fn from(report: sdk::SyncReport) -> Self {
         let sdk::SyncReport { applied_count, pending_count, buffered_count, resync_required, .. } = report;
         Self { applied_count, pending_count, buffered_count, resync_required }
+    }
+}
+
+/// How far the connection's work has come.
+#[derive(uniffi::Record)]
+pub struct SyncProgress {
+    /// The envelopes that the mailbox held for the device at its last login.
+    pub backlog_count: u64,
+    /// How many of them are stored, or have expired.
+    pub downloaded_count: u64,
+    /// The operations that were applied since the client was opened.
+    pub applied_count: u64,
+    /// The own operations from the first that is not acknowledged on.
+    pub pending_count: u64,
+}
+
+impl From<sdk::SyncProgress> for SyncProgress {
+    fn from(progress: sdk::SyncProgress) -> Self {
+        let sdk::SyncProgress { backlog_count, downloaded_count, applied_count, pending_count, .. } = progress;
+        Self { backlog_count, downloaded_count, applied_count, pending_count }
+    }
+}
+
+/// Which of the other accounts that an own message was sent to have received it.
+#[derive(uniffi::Record)]
+pub struct Delivery {
+    /// The accounts of which a device has sent a receipt.
+    pub delivered_accounts: Vec<AccountId>,
+    /// The others. They may have the message and send no receipts.
+    pub unconfirmed_accounts: Vec<AccountId>,
+}
+
+impl From<sdk::Delivery> for Delivery {
+    fn from(sdk::Delivery { delivered_accounts, unconfirmed_accounts, .. }: sdk::Delivery) -> Self {
+        Self { delivered_accounts, unconfirmed_accounts }
     }
 }

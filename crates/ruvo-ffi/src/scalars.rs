@@ -69,6 +69,19 @@ fn decode_position(text: &str) -> Option<Position> {
     Some(Position { timestamp: u64::from_be_bytes(*timestamp), dot })
 }
 
+pub type OutboxHandle = ruvo_client::Receipt;
+
+uniffi::custom_type!(
+    /// An opaque part of a receipt.
+    OutboxHandle, String, {
+    remote,
+    try_lift: |text| {
+        let build_error = |error| RuvoError::InvalidArgument(format!("the receipt's handle is invalid: {error}"));
+        Ok(serde_json::from_str::<OutboxHandle>(&text).map_err(build_error)?)
+    },
+    lower: |receipt| serde_json::to_string(&receipt).expect("a receipt has only identifiers and integers"),
+});
+
 pub struct Directory(pub PathBuf);
 
 uniffi::custom_type!(
