@@ -17,6 +17,8 @@ pub const UNSIZED_CLASS: u8 = 0;
 pub const HOT_ACCOUNT_CLASS: u8 = 1;
 /// The latency class of the first entry of `conversations.member_count`. The other entries follow.
 pub const FIRST_SIZE_CLASS: u8 = 2;
+/// Added to the latency class of an operation whose sender is not logged in when it is due.
+pub const DISCONNECTED_SENDER_FLAG: u8 = 0x80;
 
 /// Returns the index into [`Measurements::delivery_by_class`] of an operation.
 pub fn find_latency_class(audience: Audience) -> u8 {
@@ -64,6 +66,8 @@ pub struct Measurements {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StepMeasurements {
     pub start_us: u64,
+    /// The envelopes for which neither the sender nor the recipient had to log in first.
+    pub connected_delivery: LatencyHistogram,
     pub ack: LatencyHistogram,
     pub login: LatencyHistogram,
     pub generator_lag: LatencyHistogram,
@@ -78,6 +82,7 @@ pub struct StepMeasurements {
 impl StepMeasurements {
     fn merge(&mut self, other: &Self) {
         self.start_us = other.start_us;
+        self.connected_delivery.merge(&other.connected_delivery);
         self.ack.merge(&other.ack);
         self.login.merge(&other.login);
         self.generator_lag.merge(&other.generator_lag);

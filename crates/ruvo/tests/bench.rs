@@ -294,6 +294,7 @@ fn remote_generators_resume_after_a_kill_in_each_phase() {
             "/backlogs/0/max_drain_s",
             "/max_clock_error_ms",
             "/steps/1/delivery_ms/p50",
+            "/steps/1/connected_delivery_ms/p50",
             "/steps/1/relay_cpu_us_per_operation",
             "/steps/1/machines/packets_per_operation",
             "/ramp/steps/1/operations_per_s",

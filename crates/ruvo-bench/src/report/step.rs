@@ -18,6 +18,7 @@ pub(crate) struct StepReport {
     operations_per_s: f64,
     refused_count: u64,
     pub delivery_ms: Percentiles,
+    connected_delivery_ms: Percentiles,
     ack_ms: Percentiles,
     login_ms: Percentiles,
     generator_lag_p99_ms: f64,
@@ -105,6 +106,7 @@ pub(crate) fn build_step_reports(outcome: &TrafficOutcome) -> Vec<StepReport> {
             operations_per_s: operation_count as f64 / (to_s - from_s),
             refused_count: step.refused_count,
             delivery_ms: delivery.compute_percentiles(),
+            connected_delivery_ms: step.connected_delivery.compute_percentiles(),
             ack_ms: step.ack.compute_percentiles(),
             login_ms: step.login.compute_percentiles(),
             generator_lag_p99_ms: step.generator_lag.compute_percentiles().p99,
@@ -118,11 +120,11 @@ pub(crate) fn build_step_reports(outcome: &TrafficOutcome) -> Vec<StepReport> {
 impl fmt::Display for StepReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { from_s, to_s, rate, operations_per_s, refused_count, max_stall_ms, generator_lag_p99_ms, .. } = self;
-        let Percentiles { p50, p99, .. } = self.delivery_ms;
+        let (Percentiles { p50, p99, .. }, connected_p99) = (self.delivery_ms, self.connected_delivery_ms.p99);
         write!(
             formatter,
-            "{from_s} to {to_s} s: {operations_per_s:.0} of {rate} operations/s, p50 {p50:.1} ms, p99 {p99:.1} ms, \
-             {refused_count} refusals, stall {max_stall_ms} ms, lag {generator_lag_p99_ms:.1} ms"
+            "{from_s} to {to_s} s: {operations_per_s:.0} of {rate} operations/s, p50 {p50:.1} ms, p99 {p99:.1} ms \
+             ({connected_p99:.1} ms if connected), {refused_count} refusals, stall {max_stall_ms} ms, lag {generator_lag_p99_ms:.1} ms"
         )?;
         if let Some(cpu_us) = self.cost.relay_cpu_us_per_operation {
             write!(formatter, ", relay CPU {cpu_us:.0} µs per operation")?;

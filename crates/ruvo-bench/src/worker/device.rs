@@ -26,6 +26,8 @@ pub struct Device {
     pub online_from_us: Option<u64>,
     /// The start of the last online period of the phase, whose envelopes the phase waits for.
     pub awaited_from_us: Option<u64>,
+    /// The time of the last login.
+    pub logged_in_us: u64,
     /// The start of a login that has not reached `CaughtUp`.
     pub login_started_us: Option<u64>,
     /// Whether the device has returned to a backlog and has not caught up.
@@ -82,6 +84,7 @@ impl Device {
             timer_deadline: None,
             online_from_us: None,
             awaited_from_us: None,
+            logged_in_us: 0,
             login_started_us: None,
             is_draining_backlog: false,
             slow_reader: None,

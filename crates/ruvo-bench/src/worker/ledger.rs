@@ -9,7 +9,7 @@ use ruvo_protocol::wire::ResyncRequired;
 use serde::{Deserialize, Serialize};
 
 use super::device::PendingSend;
-use crate::measurements::Measurements;
+use crate::measurements::{DISCONNECTED_SENDER_FLAG, Measurements};
 use crate::schedule::Phase;
 use crate::usage::Usage;
 
@@ -29,6 +29,8 @@ pub enum Record {
         stamp: Option<Stamp>,
         now_us: u64,
         is_timed: bool,
+        /// Whether the recipient has been logged in since the scheduled time.
+        was_connected: bool,
         is_awaited: bool,
     },
     Cursor {
@@ -149,14 +151,21 @@ impl Ledger {
                 };
                 (self.received_awaited_count, self.drained_indexes) = Default::default();
             }
-            Record::Envelope { index, sequence, stamp, now_us, is_timed, is_awaited } => {
+            Record::Envelope { index, sequence, stamp, now_us, is_timed, was_connected, is_awaited } => {
                 let mailbox = &mut self.mailboxes[index];
                 mailbox.record.record_envelope(sequence, stamp.map(|stamp| stamp.operation_id));
                 mailbox.senders.push(stamp.map_or(NO_SENDER, |stamp| stamp.sender));
                 measurements.received_envelope_count += 1;
                 self.received_awaited_count += u64::from(is_awaited);
                 if let Some(stamp) = stamp.filter(|_| is_timed) {
-                    measurements.record_delivery(stamp.latency_class, stamp.scheduled_us, now_us, 1);
+                    let latency_class = stamp.latency_class & !DISCONNECTED_SENDER_FLAG;
+                    measurements.record_delivery(latency_class, stamp.scheduled_us, now_us, 1);
+                    if was_connected
+                        && latency_class == stamp.latency_class
+                        && let Some(step) = measurements.find_step(stamp.scheduled_us)
+                    {
+                        step.connected_delivery.record_latency(now_us.saturating_sub(stamp.scheduled_us), 1);
+                    }
                 }
             }
             Record::Cursor { index, epoch, sequence } => self.mailboxes[index].cursor = Some((epoch, sequence)),

@@ -13,7 +13,7 @@ use ruvo_session::test_identity::TestAccount;
 use super::device::PendingSend;
 use super::event_loop::{Worker, compute_account_seed};
 use super::ledger::Record;
-use crate::measurements::{Measurements, UNSIZED_CLASS, find_latency_class};
+use crate::measurements::{DISCONNECTED_SENDER_FLAG, Measurements, UNSIZED_CLASS, find_latency_class};
 use crate::permutation::hash_value;
 use crate::population::AccountNumber;
 use crate::schedule::{Action, Event, Operation, Phase, list_sends};
@@ -255,7 +255,8 @@ impl Worker<'_> {
                 ..Recipient::default()
             });
         }
-        let latency_class = find_latency_class(operation.audience);
+        let flag = if device.session.is_established() { 0 } else { DISCONNECTED_SENDER_FLAG };
+        let latency_class = find_latency_class(operation.audience) | flag;
         let stamp = Stamp { operation_id: operation.id, sender, scheduled_us, latency_class };
         let mut body = stamp.build_body(operation.body_bytes as usize);
         mask_body(

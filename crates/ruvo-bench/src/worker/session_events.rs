@@ -42,7 +42,10 @@ impl Worker<'_> {
                 self.add_record(Record::Resync { index, encoded_message: resync.encode_to_vec(), now_us });
                 self.confirm_when_durable(index, Confirmation::Resync);
             }
-            Event::LoggedIn(welcome) => self.continue_sign_up(index, welcome.device_list_version),
+            Event::LoggedIn(welcome) => {
+                device.logged_in_us = now_us;
+                self.continue_sign_up(index, welcome.device_list_version);
+            }
             Event::Response { result: Ok(_), .. } => self.continue_sign_up(index, 0),
             Event::Response { result: Err(error), .. } => {
                 anyhow::bail!("the relay refused to link a device to the account of device {}: {error}", device.number)
@@ -67,7 +70,8 @@ impl Worker<'_> {
             |from_us: Option<u64>| from_us.zip(stamp).is_some_and(|(from_us, stamp)| from_us <= stamp.scheduled_us);
         let is_timed = is_from(device.online_from_us) && device.slow_reader.is_none();
         let is_awaited = is_from(device.awaited_from_us);
-        self.add_record(Record::Envelope { index, sequence, stamp, now_us, is_timed, is_awaited });
+        let was_connected = is_from(Some(device.logged_in_us));
+        self.add_record(Record::Envelope { index, sequence, stamp, now_us, is_timed, was_connected, is_awaited });
     }
 
     /// Returns the envelope's stamp if its body, its header and its sender are all as they were sent.

@@ -55,6 +55,7 @@ fn check_run(alter: impl FnOnce(&mut Vec<Delivery>) -> Option<OperationId>) -> (
                 stamp,
                 now_us: 0,
                 is_timed: false,
+                was_connected: false,
                 is_awaited: false,
             });
         }
