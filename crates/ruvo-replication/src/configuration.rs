@@ -175,6 +175,13 @@ impl Configuration {
             && (!self.is_joint || count_spare_nodes(&self.next_voters, &is_included) >= 0)
     }
 
+    /// Whether the nodes that satisfy `is_included` could have committed entries without any other, in this
+    /// configuration or in one that ends it.
+    pub(crate) fn could_commit_alone(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
+        count_spare_nodes(&self.voters, &is_included) >= 0
+            || (self.is_joint && count_spare_nodes(&self.next_voters, &is_included) >= 0)
+    }
+
     /// Returns the configuration after this one, to be modified.
     fn build_successor(&self) -> Self {
         Self { version: self.version + 1, ..self.clone() }

@@ -102,11 +102,16 @@ impl SurveyResult {
         self.voters.iter().copied().filter(|node| !self.reports.contains_key(node))
     }
 
-    /// Whether the nodes whose reports satisfy `is_included` are a quorum in each configuration.
-    fn list_quorums(&self, is_included: impl Fn(&Report) -> bool) -> impl Iterator<Item = bool> {
-        let configurations = self.configurations.iter();
-        configurations
-            .map(move |configuration| configuration.is_quorum(|node| self.reports.get(&node).is_some_and(&is_included)))
+    /// Whether the nodes whose reports satisfy `is_included` are a quorum in every configuration.
+    fn has_quorums(&self, is_included: impl Fn(&Report) -> bool) -> bool {
+        let is_included = |node| self.reports.get(&node).is_some_and(&is_included);
+        self.configurations.iter().all(|configuration| configuration.is_quorum(is_included))
+    }
+
+    /// Whether the nodes whose reports satisfy `is_included` could have committed entries without any other.
+    fn could_commit_alone(&self, is_included: impl Fn(&Report) -> bool) -> bool {
+        let is_included = |node| self.reports.get(&node).is_some_and(&is_included);
+        self.configurations.iter().any(|configuration| configuration.could_commit_alone(is_included))
     }
 
     /// Returns the most up-to-date log of a replica that can campaign. No commit has counted any other.
@@ -124,7 +129,7 @@ impl Replica {
         let shard = self.shard;
         let result = self.collect_reports().filter(|result| result.voters.contains(&self.node_id()));
         let result = result.ok_or(ForceRecoveryError::NotWaiting { shard })?;
-        let has_quorums = result.list_quorums(|_| true).all(|is_quorum| is_quorum);
+        let has_quorums = result.has_quorums(|_| true);
         let (source, last_position) = result.find_best_log().filter(|_| has_quorums).ok_or({
             let (running_count, quorum) = (result.reports.len(), raft::majority(result.voters.len()));
             ForceRecoveryError::NoQuorum { shard, running_count, quorum: quorum.max(running_count + 1) }
@@ -247,8 +252,7 @@ impl Replica {
             result.list_missing_nodes().next().is_none()
         } else {
             // No candidate can count a learner's promises, so it need not wait for the dead voter that it replaces.
-            result.configurations[0].has_member(self.node_id())
-                && result.list_quorums(is_covered).all(|is_quorum| is_quorum)
+            result.configurations[0].has_member(self.node_id()) && result.has_quorums(is_covered)
         };
         if !is_complete {
             return;
@@ -265,7 +269,7 @@ impl Replica {
             return;
         }
         let may_have_lost_entries = is_voter
-            && result.list_quorums(|report| !is_covered(report)).any(|is_quorum| is_quorum)
+            && result.could_commit_alone(|report| !is_covered(report))
             && result.reports.values().any(|report| !is_covered(report) && report.condition == ReplicaCondition::Lost);
         self.adopt_fence(&result, best_position, may_have_lost_entries, context);
     }

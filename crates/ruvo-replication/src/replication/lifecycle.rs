@@ -63,10 +63,11 @@ impl Replication {
         if !is_vacant {
             return self.observe_configuration(shard, configuration);
         }
-        if !configuration.is_valid()
-            || !configuration.has_member(self.context.node_id)
-            || self.replicas.values().any(|replica| is_unsplit_ancestor(replica, configuration))
-        {
+        let node_id = self.context.node_id;
+        // A learner joined after the split, so no ancestor owes it a state.
+        let awaits_split = configuration.has_voter(node_id)
+            && self.replicas.values().any(|replica| is_unsplit_ancestor(replica, configuration));
+        if !configuration.is_valid() || !configuration.has_member(node_id) || awaits_split {
             return;
         }
         tracing::info!(%shard, ?configuration, "creating an empty replica");

@@ -182,6 +182,47 @@ fn restarted_former_members_with_an_old_map_do_not_revive_a_stale_replica() {
 }
 
 #[test]
+fn a_learner_does_not_lead_the_old_group_that_its_snapshot_names() {
+    let mut cluster = Cluster::new(1, 2, 1, 1, Options::default());
+    set_target(&mut cluster, SHARD, &[1]);
+    cluster.run_until(5000, |cluster| cluster.is_converged() && list_replica_nodes(cluster) == [1]);
+    set_target(&mut cluster, SHARD, &[0]);
+    // The checkpoint is still the first one, in which node 0 is the only voter.
+    while cluster.get_status(0, SHARD).is_none_or(|status| status.checkpoint_index == 0) {
+        cluster.run_for(1);
+        assert!(cluster.time_ms < 5000, "node 0 never installed a snapshot");
+    }
+    cluster.isolate_node(0);
+    cut_power(&mut cluster, &[0]);
+    cluster.run_for(3000);
+    assert_eq!(cluster.list_leaders(SHARD), [1]);
+}
+
+#[test]
+fn losing_a_majority_of_the_next_voters_starts_a_new_epoch() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    set_target(&mut cluster, SHARD, &[0, 1, 3]);
+    // Nodes 1 and 2 stay in the joint configuration, while nodes 0 and 3 leave it and commit without them.
+    while !list_voters(&cluster, 0).contains(&3) {
+        cluster.run_for(1);
+        assert!(cluster.time_ms < 5000, "node 3 never became a voter");
+    }
+    [1, 2].into_iter().for_each(|node| cluster.stop_node(node, false));
+    let stale_map = cluster.map.clone();
+    run_load(&mut cluster, 5);
+    assert_eq!(count_committed(&cluster), 25);
+    [0, 3].into_iter().for_each(|node| wipe_node(&mut cluster, node));
+    cluster.map = stale_map;
+    (0..4).for_each(|node| cluster.start_node(node));
+    cluster.run_until(10_000, |cluster| {
+        synchronize_maps(cluster);
+        cluster.is_converged()
+    });
+    assert_ne!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
+}
+
+#[test]
 fn the_leader_rebuilds_a_wiped_voter_without_a_map() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     wipe_node(&mut cluster, 2);

@@ -90,7 +90,7 @@ fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
     let fault_probability = *[0.005, 0.02, 0.08].choose(&mut random).unwrap();
     let change_probability = if changes_shards { *[0.003, 0.01, 0.05].choose(&mut random).unwrap() } else { 0.0 };
     let (maps, images) = (vec![cluster.map.clone()], vec![Vec::new(); node_count]);
-    let mut run = Run { cluster, random, replica_count, maps, images, damages: BTreeMap::new() };
+    let mut run = Run { cluster, random, replica_count, changes_shards, maps, images, damages: BTreeMap::new() };
     while run.cluster.time_ms < FAULT_PHASE_MS {
         run.generate_load();
         run.update_damages();
@@ -114,6 +114,7 @@ struct Run {
     cluster: Cluster,
     random: ChaCha8Rng,
     replica_count: usize,
+    changes_shards: bool,
     /// Earlier maps, any of which a node may get.
     maps: Vec<ShardMap>,
     images: Vec<Vec<DiskImage>>,
@@ -285,9 +286,13 @@ impl Run {
 
     fn update_damages(&mut self) {
         let cluster = &self.cluster;
+        // The child of a split that is applied late inherits the recovery, and only a current replica has none left.
+        let must_be_current = self.changes_shards;
         self.damages.retain(|&node, (_, last_seen_ms)| {
             let is_intact = |shard| {
-                cluster.get_status(node, shard).is_some_and(|status| status.condition == ReplicaCondition::Intact)
+                cluster.get_status(node, shard).is_some_and(|status| {
+                    status.condition == ReplicaCondition::Intact && (status.is_current || !must_be_current)
+                })
             };
             let configurations = cluster.checker.configurations.iter();
             let mut shards = configurations.filter(|(_, configuration)| configuration.has_member(NodeId(node as u32)));
@@ -321,6 +326,9 @@ impl Run {
         cluster.run_until(60_000, |cluster| {
             (0..cluster.machines.len()).for_each(|node| cluster.start_node(node));
             (0..cluster.machines.len()).for_each(|node| cluster.synchronize_map(node));
+            if cluster.checker.permits_epoch_change && cluster.time_ms > FAULT_PHASE_MS + 25_000 {
+                retire_orphans(cluster);
+            }
             cluster.list_shards().for_each(|shard| restart_if_empty(cluster, shard));
             let has_preferred_leader = |shard| cluster.list_leaders(shard) == cluster.list_members(shard)[..1];
             cluster.is_converged()
@@ -329,10 +337,7 @@ impl Run {
                 && cluster.machines.iter().all(|machine| machine.process.is_some())
         });
         if cluster.checker.permits_epoch_change {
-            let map = cluster.map.clone();
-            for node in 0..cluster.machines.len() {
-                cluster.update_node(node, |process, _| map.retire_orphans(&mut process.replication));
-            }
+            retire_orphans(cluster);
         }
         cluster.run_until(5000, |cluster| {
             (0..cluster.machines.len()).all(|node| {
@@ -361,6 +366,18 @@ impl Run {
         cluster.run_until(10_000, |cluster| (0..cluster.machines.len()).all(|node| !has_garbage(cluster, node)));
         histories
     }
+}
+
+/// Removes the children of splits that a recovery has lost. Every node must have reported to the controller.
+fn retire_orphans(cluster: &mut Cluster) {
+    let mut map = cluster.map.clone();
+    for node in 0..cluster.machines.len() {
+        cluster.update_node(node, |process, _| map.record_reports(&process.replication));
+    }
+    for node in 0..cluster.machines.len() {
+        cluster.update_node(node, |process, _| map.retire_orphans(&mut process.replication));
+    }
+    cluster.map = map;
 }
 
 /// Acts as the operator of a shard whose voters are all empty.

@@ -117,6 +117,7 @@ fn a_follower_that_acknowledged_the_split_applies_it_before_a_snapshot() {
     write_checkpoints(&mut cluster);
     cluster.network.cut_links.clear();
     cluster.run_for(2000);
+    assert_eq!(cluster.get_process(2).replication.counters().installed_snapshot_count, 0);
     cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, false));
     cluster.run_until(5000, |cluster| cluster.get_status(2, child).is_some());
     assert!(!cluster.get_process(2).shards[&child].history.values.is_empty());
