@@ -42,8 +42,7 @@ We chose the fence. The election is requested by the fence itself, so no timeout
 reboot of a zone, a wiped, an old and a corrupt disk was 536, 363, 413 and 438 ms, including the kill. The nodes were
 ready after 1.6 to 4.8 s, with no violations in 4,958,900 envelopes.
 
-Replica moves will need configuration changes after all. The survey must then cover the members of every configuration
-that a report names. Raft IDs are node IDs, so a node that rejoins a shard that it once left needs this recovery too.
+[moves-and-splits.md](moves-and-splits.md) extends the survey to changing members.
 
 ## The epoch is part of the term
 

@@ -64,9 +64,9 @@ impl Replication {
             return self.observe_configuration(shard, configuration);
         }
         let node_id = self.context.node_id;
-        // A learner joined after the split, so no ancestor owes it a state.
-        let awaits_split = configuration.has_voter(node_id)
-            && self.replicas.values().any(|replica| is_unsplit_ancestor(replica, configuration));
+        // A learner waits too. This node may have been a voter at the split, and in the splits of that child, which only
+        // the replica that the ancestor creates can pass on.
+        let awaits_split = self.replicas.values().any(|replica| is_unsplit_ancestor(replica, configuration));
         if !configuration.is_valid() || !configuration.has_member(node_id) || awaits_split {
             return;
         }
