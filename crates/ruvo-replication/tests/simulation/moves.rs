@@ -138,12 +138,14 @@ fn a_leader_with_a_stale_target_undoes_nothing() {
     let stale_map = cluster.map.clone();
     set_target(&mut cluster, SHARD, &[4, 1, 2]);
     cluster.run_until(5000, |cluster| cluster.is_converged());
+    let configuration = cluster.get_process(4).replication.configuration(SHARD).clone();
     cluster.stop_node(4, true);
     cluster.start_node_without_map(4);
     cluster.update_node(4, |process, _| stale_map.apply(&mut process.replication, true));
     cluster.update_node(0, |process, _| stale_map.apply(&mut process.replication, true));
     cluster.run_for(8000);
     assert_eq!((cluster.list_leaders(SHARD), list_replica_nodes(&cluster)), (vec![4], vec![1, 2, 4]));
+    assert_eq!(cluster.get_process(4).replication.configuration(SHARD), &configuration);
 }
 
 #[test]
