@@ -29,6 +29,12 @@ struct Arguments {
     /// The runs of the catch-up and of the link, each with a device of its own.
     #[arg(long, default_value_t = 3)]
     repeat: usize,
+    /// The percentage of the operations that are messages. Of the others, three quarters are edits and the rest deletes.
+    #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u32).range(1..=100))]
+    message_percent: u32,
+    /// The measurements to make. All by default.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Scenario>,
     /// Another build of this benchmark, whose runs alternate with this one's.
     #[arg(long)]
     compare: Option<PathBuf>,
@@ -40,6 +46,15 @@ struct Arguments {
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Scenario {
+    CatchUp,
+    Resume,
+    Link,
+    Sending,
+    LocalCalls,
 }
 
 /// A build of this benchmark. Each task runs in a new process, so that its peak memory is its own.
@@ -79,8 +94,14 @@ fn main() -> Result<()> {
     cluster.wait_until_ready(TIMEOUT)?;
     let reader_directory = cluster.directory().join("reader");
     let reader = Client::create_account(&reader_directory, cluster.client_config(), None, TIMEOUT)?.0;
+    let select_runs = |scenario, runs: &[_]| -> Vec<&Program> {
+        if arguments.only.is_empty() || arguments.only.contains(&scenario) { runs.to_vec() } else { Vec::new() }
+    };
+    let catch_up_runs = select_runs(Scenario::CatchUp, &runs);
+    let resume_runs = select_runs(Scenario::Resume, &programs[..1]);
+    let sending_runs = select_runs(Scenario::Sending, &programs);
     let mut directories = Vec::new();
-    for index in 0..runs.len() + programs.len() + 1 {
+    for index in 0..catch_up_runs.len() + resume_runs.len() + sending_runs.len() {
         let directory = link_device(&cluster, &reader, &format!("offline-{index}"))?;
         Client::open(&directory, TIMEOUT)?.sync(TIMEOUT)?;
         directories.push(directory);
@@ -92,25 +113,25 @@ fn main() -> Result<()> {
             Client::open(directory, TIMEOUT)?.sync(TIMEOUT)?;
         }
     }
-    traffic::generate_backlog(&cluster, &reader, arguments.operations)?;
+    traffic::generate_backlog(&cluster, &reader, arguments.operations, arguments.message_percent)?;
     let expected = reader.list_conversations()?;
     drop(reader);
 
     let mut directories = directories.iter();
-    let mut catch_up_time = Duration::ZERO;
-    for (program, directory) in runs.iter().zip(&mut directories) {
+    let mut catch_up_time = Duration::from_secs(2);
+    for (program, directory) in catch_up_runs.iter().zip(&mut directories) {
         catch_up_time = program.run_task("catch up", Task::Sync, directory)?.duration;
         check_and_delete(directory, &expected)?;
     }
-    if let Some(directory) = directories.next() {
-        let mut process = own_program.spawn_task(Task::Sync, directory)?;
+    for (program, directory) in resume_runs.iter().zip(&mut directories) {
+        let mut process = program.spawn_task(Task::Sync, directory)?;
         std::thread::sleep(catch_up_time / 2);
         process.kill()?;
         process.wait()?;
-        own_program.run_task("resume after kill -9", Task::Sync, directory)?;
+        program.run_task("resume after kill -9", Task::Sync, directory)?;
         check_and_delete(directory, &expected)?;
     }
-    for (index, program) in runs.iter().enumerate() {
+    for (index, program) in select_runs(Scenario::Link, &runs).iter().enumerate() {
         let directory = link_device(&cluster, &Client::open(&reader_directory, TIMEOUT)?, &format!("linked-{index}"))?;
         Client::open(&directory, TIMEOUT)?.sync(TIMEOUT)?;
         program.run_task("link: upload history", Task::Sync, &reader_directory)?;
@@ -119,9 +140,12 @@ fn main() -> Result<()> {
         check_and_delete(&directory, &expected)?;
         Client::open(&reader_directory, TIMEOUT)?.revoke_device(device_id, TIMEOUT)?;
     }
-    for (program, directory) in programs.iter().zip(directories) {
+    for (program, directory) in sending_runs.iter().zip(directories) {
         program.run_task("catch up while sending", Task::SyncWhileSending, directory)?;
-        program.run_task("local calls", Task::LocalCalls, directory)?;
+        std::fs::remove_dir_all(directory)?;
+    }
+    for program in select_runs(Scenario::LocalCalls, &programs) {
+        program.run_task("local calls", Task::LocalCalls, &reader_directory)?;
     }
     Ok(())
 }

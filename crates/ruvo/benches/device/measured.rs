@@ -39,6 +39,7 @@ pub struct Measurement {
     pub duration: Duration,
     cpu_time: Duration,
     peak_rss_bytes: u64,
+    written_bytes: u64,
     applied_count: u64,
     /// The durations of each kind of call.
     latencies: BTreeMap<String, Vec<Duration>>,
@@ -64,8 +65,9 @@ impl Measurement {
 
 impl fmt::Display for Measurement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { duration, cpu_time, peak_rss_bytes, applied_count, .. } = self;
-        write!(formatter, "{duration:.2?}, CPU {cpu_time:.2?}, {} MiB, {applied_count} applied", peak_rss_bytes >> 20)?;
+        let Self { duration, cpu_time, peak_rss_bytes, written_bytes, applied_count, .. } = self;
+        write!(formatter, "{duration:.2?}, CPU {cpu_time:.2?}, RSS {} MiB, ", peak_rss_bytes >> 20)?;
+        write!(formatter, "{} MiB written, {applied_count} applied", written_bytes >> 20)?;
         for (name, mut durations) in self.latencies.clone() {
             durations.sort();
             let (median, max) = (durations[durations.len() / 2], durations[durations.len() - 1]);
@@ -85,7 +87,8 @@ pub fn run_task(task: Task, directory: &Path) -> Result<Measurement> {
     }
     measurement.duration = start.elapsed();
     measurement.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
-    measurement.peak_rss_bytes = read_peak_rss_bytes()?;
+    measurement.peak_rss_bytes = read_process_counter("status", "VmHWM:")? << 10;
+    measurement.written_bytes = read_process_counter("io", "write_bytes:")?;
     Ok(measurement)
 }
 
@@ -113,8 +116,9 @@ fn make_local_calls(directory: &Path, measurement: &mut Measurement) -> Result<(
     measurement.use_conversation(&client, conversation.id).map(drop)
 }
 
-fn read_peak_rss_bytes() -> Result<u64> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    Ok(value.context("/proc/self/status has no VmHWM")?.parse::<u64>()? << 10)
+/// Returns the number that follows `label` in a file of `/proc/self`.
+fn read_process_counter(file_name: &str, label: &str) -> Result<u64> {
+    let text = std::fs::read_to_string(Path::new("/proc/self").join(file_name))?;
+    let value = text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next());
+    Ok(value.with_context(|| format!("/proc/self/{file_name} has no {label}"))?.parse()?)
 }

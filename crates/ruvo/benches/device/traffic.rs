@@ -25,9 +25,14 @@ const READ_MARKER_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Sends about `operation_count` operations to the account of `reader`, which receives them and marks them as read.
 ///
-/// A third are from one sender in a direct conversation, and the rest from the members of groups. 80% are messages of
-/// 20 to 380 bytes, 15% are edits and 5% are deletes.
-pub fn generate_backlog(cluster: &LocalCluster, reader: &Client, operation_count: usize) -> Result<()> {
+/// A third are from one sender in a direct conversation, and the rest from the members of groups.
+/// `message_percent` are messages of 20 to 380 bytes. Of the others, three quarters are edits and the rest deletes.
+pub fn generate_backlog(
+    cluster: &LocalCluster,
+    reader: &Client,
+    operation_count: usize,
+    message_percent: u32,
+) -> Result<()> {
     let create_sender = |index| {
         let directory = cluster.directory().join(format!("sender-{index}"));
         Ok(Client::create_account(directory, cluster.client_config(), None, TIMEOUT)?.0)
@@ -53,7 +58,14 @@ pub fn generate_backlog(cluster: &LocalCluster, reader: &Client, operation_count
             let batch_count = operation_count.div_ceil(BATCH_LENGTH * GROUP_SENDER_COUNT * 3 / 2);
             let conversation_ids = conversation_ids.clone();
             scope.spawn(move || {
-                send_batches(sender, &conversation_ids, batch_count, BATCH_LENGTH * weight, index as u64)
+                send_batches(
+                    sender,
+                    &conversation_ids,
+                    batch_count,
+                    BATCH_LENGTH * weight,
+                    message_percent,
+                    index as u64,
+                )
             })
         };
         let threads: Vec<_> = senders.iter().zip(&conversations).enumerate().map(start_sender).collect();
@@ -75,6 +87,7 @@ fn send_batches(
     conversation_ids: &[ConversationId],
     batch_count: usize,
     batch_length: usize,
+    message_percent: u32,
     seed: u64,
 ) -> Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -82,7 +95,7 @@ fn send_batches(
     for _ in 0..batch_count {
         let index = rng.random_range(0..conversation_ids.len());
         let targets = &mut targets[index];
-        let changes: Vec<_> = (0..batch_length).map(|_| draw_change(targets, &mut rng)).collect();
+        let changes: Vec<_> = (0..batch_length).map(|_| draw_change(targets, message_percent, &mut rng)).collect();
         let receipts = sender.submit_batch(conversation_ids[index], changes.clone())?;
         for (_, receipt) in changes.iter().zip(&receipts).filter(|(change, _)| matches!(change, Change::Send(_))) {
             targets.truncate(TARGET_COUNT - 1);
@@ -93,16 +106,16 @@ fn send_batches(
     Ok(())
 }
 
-fn draw_change(targets: &mut VecDeque<OperationId>, rng: &mut ChaCha8Rng) -> Change {
+fn draw_change(targets: &mut VecDeque<OperationId>, message_percent: u32, rng: &mut ChaCha8Rng) -> Change {
     let length = rng.random_range(20..=380);
     let content = Content::from_text(Alphanumeric.sample_string(rng, length));
     let index = rng.random_range(0..targets.len().max(1));
-    match (rng.random_range(0..100), targets.get(index).copied()) {
-        (0..15, Some(message_id)) => Change::Edit { message_id, content },
-        (15..20, Some(message_id)) => {
+    match targets.get(index).copied().filter(|_| !rng.random_ratio(message_percent, 100)) {
+        Some(message_id) if rng.random_ratio(3, 4) => Change::Edit { message_id, content },
+        Some(message_id) => {
             targets.remove(index);
             Change::Delete { message_id }
         }
-        _ => Change::Send(content),
+        None => Change::Send(content),
     }
 }
