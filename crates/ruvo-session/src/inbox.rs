@@ -15,8 +15,8 @@ pub(crate) struct Inbox {
     pub is_enabled: bool,
     /// The last envelope that was reported to the caller.
     received_cursor: Option<Cursor>,
-    /// The reported batches that the caller has not completely stored. The credit bounds them.
-    unstored_batches: VecDeque<Batch>,
+    /// The reported batches whose credit the caller has not released. The credit bounds them.
+    unreleased_batches: VecDeque<Batch>,
     stored_sequence: u64,
     /// The cursor of a `ResyncRequired` that the caller has not confirmed.
     resume_cursor: Option<Cursor>,
@@ -35,7 +35,7 @@ struct Subscription {
     implied_check_id: u64,
     transmitted_check_id: u64,
     is_caught_up: bool,
-    /// The credit of stored envelopes that the next `Ack` returns.
+    /// The credit of released envelopes that the next `Ack` returns.
     freed_credit_bytes: u64,
     ack_at: Option<Instant>,
 }
@@ -46,7 +46,7 @@ impl Inbox {
             is_enabled,
             stored_sequence: cursor.as_ref().map_or(0, |cursor| cursor.sequence),
             received_cursor: cursor,
-            unstored_batches: VecDeque::new(),
+            unreleased_batches: VecDeque::new(),
             resume_cursor: None,
             last_check_id: 0,
             subscription: None,
@@ -63,7 +63,7 @@ impl Inbox {
 
     /// Whether a `CaughtUp` is outstanding and the caller withholds no credit.
     pub fn is_owed_answer(&self) -> bool {
-        self.unstored_batches.is_empty() && self.subscription.as_ref().is_some_and(|state| !state.is_caught_up)
+        self.unreleased_batches.is_empty() && self.subscription.as_ref().is_some_and(|state| !state.is_caught_up)
     }
 
     pub fn request_check(&mut self) -> u64 {
@@ -75,7 +75,7 @@ impl Inbox {
     /// Returns a `Subscribe` if one is due. It acknowledges its cursor, so it waits until the caller has stored
     /// everything from the previous subscription; no envelope is thus reported twice.
     pub fn start_subscription(&mut self, options: &SessionOptions) -> Option<Subscribe> {
-        let is_stored = self.unstored_batches.is_empty() && self.resume_cursor.is_none();
+        let is_stored = self.stored_sequence == self.received_sequence() && self.resume_cursor.is_none();
         if !self.is_enabled || self.subscription.is_some() || !is_stored {
             return None;
         }
@@ -110,7 +110,7 @@ impl Inbox {
         });
         cursor.sequence += envelopes.len() as u64;
         let credit_bytes = envelopes.iter().map(Envelope::credit_bytes).sum();
-        self.unstored_batches.push_back(Batch { last_sequence: cursor.sequence, credit_bytes });
+        self.unreleased_batches.push_back(Batch { last_sequence: cursor.sequence, credit_bytes });
         Ok(Some(Event::Envelopes { first_sequence, envelopes, cursor: cursor.clone() }))
     }
 
@@ -142,21 +142,24 @@ impl Inbox {
 
     pub fn confirm_resync(&mut self) {
         if let Some(cursor) = self.resume_cursor.take() {
-            self.unstored_batches.clear();
+            self.unreleased_batches.clear();
             self.stored_sequence = cursor.sequence;
             self.received_cursor = Some(cursor);
         }
     }
 
     pub fn mark_stored(&mut self, sequence: u64, options: &SessionOptions, now: Instant) {
+        if sequence > self.stored_sequence {
+            self.release_credit(sequence, options, now);
+            self.stored_sequence = sequence;
+        }
+    }
+
+    pub fn release_credit(&mut self, sequence: u64, options: &SessionOptions, now: Instant) {
         let received_sequence = self.received_sequence();
         assert!(sequence <= received_sequence, "sequence {sequence} exceeds received_sequence {received_sequence}");
-        if sequence <= self.stored_sequence {
-            return;
-        }
-        self.stored_sequence = sequence;
         let mut credit_bytes = 0;
-        while let Some(batch) = self.unstored_batches.pop_front_if(|batch| batch.last_sequence <= sequence) {
+        while let Some(batch) = self.unreleased_batches.pop_front_if(|batch| batch.last_sequence <= sequence) {
             credit_bytes += batch.credit_bytes;
         }
         if let Some(subscription) = &mut self.subscription {

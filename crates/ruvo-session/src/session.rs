@@ -187,6 +187,12 @@ impl Session {
         self.inbox.mark_stored(sequence, &self.config.options, now);
     }
 
+    /// Declares that the envelopes through `sequence` no longer occupy memory, so that the relay may deliver more. It
+    /// does not acknowledge them: [`Self::mark_stored`] must follow.
+    pub fn release_credit(&mut self, sequence: u64, now: Instant) {
+        self.inbox.release_credit(sequence, &self.config.options, now);
+    }
+
     /// Declares that the last [`Event::ResyncRequired`] and all envelopes before it are stored, and resumes delivery.
     pub fn confirm_resync(&mut self) {
         self.inbox.confirm_resync();

@@ -98,3 +98,16 @@ fn resync_pauses_the_subscription_and_keeps_an_outstanding_check() {
     fixture.receive(Server::CaughtUp(CaughtUp { sequence: 8, check_id: 0 }));
     assert_eq!(fixture.take_events(), [Event::CaughtUp { sequence: 8, check_id }]);
 }
+
+#[test]
+fn released_credit_acknowledges_nothing_and_delays_the_next_subscription() {
+    let mut fixture = Fixture::start_logged_in(true);
+    fixture.receive(deliver(1, 10));
+    fixture.session.release_credit(10, fixture.now);
+    assert_eq!(fixture.take_messages(), [Client::Ack(Ack { sequence: 0, credit_bytes: 320 })]);
+    fixture.lose_connection();
+    assert_eq!(fixture.log_in(SendAck::default()).subscribe, None);
+    assert_eq!(fixture.take_messages(), []);
+    fixture.session.mark_stored(10, fixture.now);
+    assert_eq!(fixture.take_messages(), [subscribe_at(10)]);
+}
