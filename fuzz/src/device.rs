@@ -136,7 +136,7 @@ pub fn check_operations(steps: &[Step]) {
             let Ok(operation) = Operation::decode(step.data.clone()) else { continue };
             let author = operation.header.payload.identity.author;
             let operation = operation.authenticate(account_id, author, |_| None);
-            device.open_history().apply(operation).expect("no operation makes a batch fail");
+            device.open_history().apply(operation.ok().as_slice()).expect("no operation makes a batch fail");
         } else if let Ok(known) = &VersionVector::decode(step.data.clone()) {
             for conversation_id in device.open_history().list_shared_conversations(account_id).unwrap() {
                 device.read_missing(&SyncRequest { conversation_id, account_id, known, filter: SyncFilter::All });

@@ -4,14 +4,13 @@
 
 use std::collections::VecDeque;
 use std::error::Error;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rusqlite::Connection;
-use ruvo_client::history_store::{SCHEMA, SqliteHistoryStore};
+use ruvo_client::history_store::SqliteHistoryStore;
+use ruvo_client::store::{Durability, Store};
 use ruvo_history::testing::TestDevice;
 use ruvo_history::{
     Change, Content, ConversationId, Direction, Draft, History, MembershipCache, Operation, OperationId, SyncFilter,
@@ -102,28 +101,17 @@ fn read_cpu_time() -> Result<Duration> {
     Ok(rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into()?)
 }
 
-fn open_database(path: &Path) -> Result<Connection> {
-    let connection = Connection::open(path)?;
-    connection.execute_batch(&std::env::var("PRE").unwrap_or_default())?;
-    connection.execute_batch(
-        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA cache_size = -16384;
-         PRAGMA temp_store = MEMORY; PRAGMA wal_autocheckpoint = 10000",
-    )?;
-    connection.set_prepared_statement_cache_capacity(64);
-    Ok(connection)
-}
-
 /// Runs `work` in a transaction, and returns its result and its duration, including the commit.
 fn run_transaction<T>(
-    connection: &Connection,
+    store: &Store,
     cache: &mut MembershipCache,
     work: impl FnOnce(&mut History<'_>) -> Result<T>,
 ) -> Result<(T, Duration)> {
     let local_device = TestDevice::new(0, 2).local_device;
     let start = Instant::now();
-    let transaction = connection.unchecked_transaction()?;
-    let result = work(&mut History::new(&mut SqliteHistoryStore::new(&transaction), cache, local_device))?;
-    transaction.commit()?;
+    store.begin(Durability::Immediate)?;
+    let result = work(&mut History::new(&mut SqliteHistoryStore::new(store), cache, local_device))?;
+    store.commit()?;
     Ok((result, start.elapsed()))
 }
 
@@ -132,7 +120,6 @@ fn main() -> Result<()> {
     let operation_count: usize = arguments.next().unwrap_or(Ok(300_000))?;
     let batch_size: usize = arguments.next().unwrap_or(Ok(4_096))?;
     let directory = tempfile::tempdir()?;
-    let path = directory.path().join("device.db");
     let account_id = TestDevice::derive_account_id(0);
     let mut traffic = Traffic::new();
     let batches: Vec<_> = (0..operation_count)
@@ -140,8 +127,7 @@ fn main() -> Result<()> {
         .map(|first| traffic.generate_batch(batch_size.min(operation_count - first)))
         .collect::<Result<_>>()?;
 
-    let connection = open_database(&path)?;
-    connection.execute_batch(SCHEMA)?;
+    let store = Store::create_or_open(directory.path(), Duration::ZERO)?;
     let cache = &mut MembershipCache::default();
     let (start, mut decode_time, mut apply_time) = (Instant::now(), Duration::ZERO, Duration::ZERO);
     let start_cpu_time = read_cpu_time()?;
@@ -151,16 +137,19 @@ fn main() -> Result<()> {
             batch.into_iter().map(|bytes| Operation::decode(bytes)?.authenticate(account_id, account_id, |_| None));
         let operations = operations.collect::<std::result::Result<Vec<_>, _>>()?;
         decode_time += decode_start.elapsed();
-        run_transaction(&connection, cache, |history| {
+        run_transaction(&store, cache, |history| {
             let apply_start = Instant::now();
-            history.apply(operations)?;
+            history.apply(&operations)?;
             apply_time += apply_start.elapsed();
             Ok(())
         })?;
     }
-    drop(connection);
+    store.complete_erasures()?;
+    drop(store);
     let cpu_time = read_cpu_time()? - start_cpu_time;
-    let (total_time, file_mib) = (start.elapsed(), path.metadata()?.len() >> 20);
+    let total_time = start.elapsed();
+    let file_lengths = std::fs::read_dir(&directory)?.map(|entry| Ok(entry?.metadata()?.len()));
+    let file_mib = file_lengths.sum::<Result<u64>>()? >> 20;
     println!(
         "{operation_count} operations: {total_time:.2?} (CPU {cpu_time:.2?}, decode {decode_time:.2?}, apply {apply_time:.2?}), {file_mib} MiB"
     );
@@ -168,27 +157,26 @@ fn main() -> Result<()> {
     let conversation_id = traffic.groups[0];
     let expected_digest = traffic.devices[0].open_history().compute_digest(conversation_id)?;
     let start = Instant::now();
-    let (connection, cache) = (open_database(&path)?, &mut MembershipCache::default());
-    run_transaction(&connection, cache, |history| Ok(history.list_conversations()?))?;
+    let (store, cache) = (Store::open(directory.path(), Duration::ZERO)?, &mut MembershipCache::default());
+    run_transaction(&store, cache, |history| Ok(history.list_conversations()?))?;
     println!("open and list the conversations: {:.2?}", start.elapsed());
-    let (_, duration) = run_transaction(&connection, cache, |history| {
+    let (_, duration) = run_transaction(&store, cache, |history| {
         Ok((
             history.get_conversation(conversation_id)?,
             history.read_messages(conversation_id, Direction::Backward, None, 50)?,
         ))
     })?;
     println!("read 50 messages and the unread count: {duration:.2?}");
-    let (digest, duration) =
-        run_transaction(&connection, cache, |history| Ok(history.compute_digest(conversation_id)?))?;
+    let (digest, duration) = run_transaction(&store, cache, |history| Ok(history.compute_digest(conversation_id)?))?;
     assert_eq!(digest, expected_digest);
     println!("compute the digest: {duration:.2?}");
-    let (_, duration) = run_transaction(&connection, cache, |history| {
+    let (_, duration) = run_transaction(&store, cache, |history| {
         let draft = Draft::Change { conversation_id, change: Change::Send(Content::from_text("Hello")) };
         let created = history.create(draft, traffic.time_ms, &mut traffic.rng)?;
         Ok(history.seal(created.handles[0], traffic.time_ms, |_| [0; 64])?)
     })?;
     println!("create and seal a message: {duration:.2?}");
-    let (served_count, duration) = run_transaction(&connection, cache, |history| {
+    let (served_count, duration) = run_transaction(&store, cache, |history| {
         let request = SyncRequest { conversation_id, account_id, known: &Default::default(), filter: SyncFilter::All };
         let (mut served_count, mut cursor) = (0, None);
         while served_count == 0 || cursor.is_some() {

@@ -111,6 +111,10 @@ impl Error {
         }
     }
 
+    pub(crate) fn build_io(path: &std::path::Path) -> impl FnOnce(std::io::Error) -> Self {
+        |source| Self::Io { path: path.to_owned(), source: source.into() }
+    }
+
     pub(crate) fn build_corruption(record: &'static str, reason: impl ToString) -> Self {
         Self::CorruptStore { record, reason: reason.to_string() }
     }

@@ -1,6 +1,6 @@
 //! The SQLite implementation of [`HistoryStore`].
 
-mod chunks;
+mod dots;
 mod keys;
 mod operations;
 mod sql;
@@ -12,7 +12,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keys::Keys;
 use operations::{HeaderKeys, Operations, select_records};
-use rusqlite::Connection;
 use ruvo_history::{
     ConversationId, Direction, Header, HistoryStore, OperationHandle, Position, Record, Resolution, StoreError, Stream,
     SubjectKey,
@@ -20,12 +19,14 @@ use ruvo_history::{
 use ruvo_protocol::AccountId;
 use sql::{Database, to_integer};
 
+use crate::store::Store;
+
 /// The statements that create the store's tables.
 pub const SCHEMA: &str = include_str!("history_store/schema.sql");
 
 /// The history's tables in a device's database, for the duration of one transaction, which the caller owns.
 ///
-/// Erasure is complete only with `PRAGMA secure_delete = ON`, and after a checkpoint that truncates the WAL.
+/// Erasure is complete after [`Store::complete_erasures`].
 pub struct SqliteHistoryStore<'a> {
     database: Database<'a>,
     keys: RefCell<Keys<'a>>,
@@ -33,10 +34,10 @@ pub struct SqliteHistoryStore<'a> {
 }
 
 impl<'a> SqliteHistoryStore<'a> {
-    /// Uses the tables of [`SCHEMA`] in `connection`.
-    pub fn new(connection: &'a Connection) -> Self {
-        let database = Database(connection);
-        Self { database, keys: Keys::new(database).into(), operations: Operations::new(database).into() }
+    /// Uses the tables of [`SCHEMA`] in `store`.
+    pub fn new(store: &'a Store) -> Self {
+        let database = Database(store.connection());
+        Self { database, keys: Keys::new(database).into(), operations: Operations::new(store).into() }
     }
 
     fn find_conversation_key(&self, conversation_id: ConversationId) -> Result<Option<i64>, StoreError> {
@@ -49,16 +50,19 @@ impl<'a> SqliteHistoryStore<'a> {
         Ok(HeaderKeys { conversation_key: keys.ensure_conversation(conversation_id)?, stream_key, subject_key })
     }
 
-    /// Brings `history_dots` up to date, and returns the parameters that select a range of it.
-    fn prepare_dot_query(
+    fn list_handles(
         &self,
         conversation_id: ConversationId,
         stream: Stream,
         counters: RangeInclusive<u64>,
-    ) -> Result<(Option<i64>, i64, i64), StoreError> {
-        self.operations.borrow_mut().index_all_dots()?;
-        let stream_key = self.keys.borrow_mut().find_stream(conversation_id, stream)?;
-        Ok((stream_key, to_integer(*counters.start()), to_integer(*counters.end())))
+        after: OperationHandle,
+        limit: usize,
+    ) -> Result<Vec<OperationHandle>, StoreError> {
+        let Some(stream_key) = self.keys.borrow_mut().find_stream(conversation_id, stream)? else {
+            return Ok(Vec::new());
+        };
+        let counters = to_integer(*counters.start())..=to_integer(*counters.end());
+        self.operations.borrow_mut().dots.list_handles(stream_key, counters, after, limit)
     }
 }
 
@@ -153,8 +157,7 @@ impl HistoryStore for SqliteHistoryStore<'_> {
     }
 
     fn get_record(&self, handle: OperationHandle) -> Result<Option<Record>, StoreError> {
-        let sql = select_records!("history_operations AS operation WHERE handle = ?");
-        Ok(self.operations.borrow_mut().query_records(sql, [handle.0], 1)?.pop())
+        Ok(self.operations.borrow_mut().list_by_handle(&[handle])?.pop())
     }
 
     fn list_by_subject(&self, subject_key: SubjectKey) -> Result<Vec<Record>, StoreError> {
@@ -169,13 +172,8 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         after: OperationHandle,
         limit: usize,
     ) -> Result<Vec<Record>, StoreError> {
-        let sql = select_records!(
-            "history_dots AS dot CROSS JOIN history_operations AS operation USING (handle)
-             WHERE dot.stream_key = ?1 AND dot.counter BETWEEN ?2 AND ?3 AND (dot.counter > ?2 OR dot.handle > ?4)
-             ORDER BY dot.counter, dot.handle"
-        );
-        let (stream_key, first, last) = self.prepare_dot_query(conversation_id, stream, counters)?;
-        self.operations.borrow_mut().query_records(sql, (stream_key, first, last, after.0), limit)
+        let handles = self.list_handles(conversation_id, stream, counters, after, limit)?;
+        self.operations.borrow_mut().list_by_handle(&handles)
     }
 
     fn count_readable(
@@ -184,10 +182,8 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         stream: Stream,
         counters: RangeInclusive<u64>,
     ) -> Result<u64, StoreError> {
-        let sql = "SELECT count(*) FROM history_dots AS dot CROSS JOIN history_operations USING (handle)
-                   WHERE dot.stream_key = ? AND dot.counter BETWEEN ? AND ? AND resolution >> 3 IN (4, 5)";
-        let count = self.database.query_value(sql, self.prepare_dot_query(conversation_id, stream, counters)?)?;
-        Ok(count.map_or(0, i64::unsigned_abs))
+        let handles = self.list_handles(conversation_id, stream, counters, OperationHandle::default(), usize::MAX)?;
+        self.operations.borrow_mut().count_readable(&handles)
     }
 
     fn list_displayed(
@@ -241,6 +237,6 @@ impl HistoryStore for SqliteHistoryStore<'_> {
     }
 
     fn flush(&mut self) -> Result<(), StoreError> {
-        self.operations.get_mut().finish_call()
+        self.operations.get_mut().flush()
     }
 }

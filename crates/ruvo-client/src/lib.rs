@@ -22,7 +22,8 @@ mod link;
 mod profile;
 mod recovery;
 mod safety_number;
-mod store;
+#[doc(hidden)]
+pub mod store;
 
 pub use client::{Client, Subscription, SyncReport};
 pub use device::{Conversation, Delivery, DeviceInfo, Message, MessageState, Receipt, SyncProgress};

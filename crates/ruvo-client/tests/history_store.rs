@@ -2,29 +2,29 @@
 #![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use rusqlite::Connection;
-use ruvo_client::history_store::{SCHEMA, SqliteHistoryStore};
+use ruvo_client::history_store::SqliteHistoryStore;
+use ruvo_client::store::{Durability, Store};
 use ruvo_history::testing::{Simulation, TestDevice};
 use ruvo_history::{Change, Content, Direction, Draft, MemoryStore, Message};
+use tempfile::TempDir;
 
-fn create_database(path: impl AsRef<Path>) -> Connection {
-    let connection = Connection::open(path).unwrap();
-    connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON").unwrap();
-    connection.execute_batch(SCHEMA).unwrap();
-    connection.set_prepared_statement_cache_capacity(64);
-    connection
+/// Returns an empty store, and the directory that must outlive it.
+fn create_store() -> (Store, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    (Store::create_or_open(directory.path(), Duration::ZERO).unwrap(), directory)
 }
 
 #[test]
 fn both_stores_give_equal_results() {
     for seed in 0..20 {
-        let connections: Vec<_> = (0..8).map(|_| create_database(":memory:")).collect();
-        let mut stores = connections.iter().map(SqliteHistoryStore::new);
+        let stores: Vec<_> = (0..8).map(|_| create_store()).collect();
+        stores.iter().for_each(|(store, _)| store.begin(Durability::Deferred).unwrap());
+        let mut stores = stores.iter().map(|(store, _)| SqliteHistoryStore::new(store));
         let mut in_sqlite = Simulation::new(seed, || stores.next().unwrap());
         let mut in_memory = Simulation::new(seed, MemoryStore::default);
         (in_sqlite.has_equivocation, in_memory.has_equivocation) = (seed % 2 == 0, seed % 2 == 0);
@@ -43,8 +43,8 @@ fn both_stores_give_equal_results() {
 
 #[test]
 fn pages_cover_messages_with_equal_timestamps_once() {
-    let connection = create_database(":memory:");
-    let mut reader = TestDevice::with_store(1, 1, SqliteHistoryStore::new(&connection));
+    let (store, _directory) = create_store();
+    let mut reader = TestDevice::with_store(1, 1, SqliteHistoryStore::new(&store));
     let mut senders = [3, 1, 2].map(|device_index| TestDevice::new(2, device_index));
     let [id, ..] = senders.each_mut().map(|sender| sender.open_direct(reader.account_id()));
     for sender in &mut senders {
@@ -66,7 +66,7 @@ fn pages_cover_messages_with_equal_timestamps_once() {
 
 #[test]
 fn membership_cache_survives_a_rollback() {
-    let mut connection = create_database(":memory:");
+    let (store, _directory) = create_store();
     let mut admin = TestDevice::new(1, 1);
     let local_device = TestDevice::new(2, 1).local_device;
     let account_id = local_device.address.account_id;
@@ -77,29 +77,22 @@ fn membership_cache_survives_a_rollback() {
     for (operations, is_committed, expected_member_count) in
         [(creation, true, 2), (removal, false, 1), (vec![], true, 2)]
     {
-        let transaction = connection.transaction().unwrap();
-        let mut store = SqliteHistoryStore::new(&transaction);
-        let mut history = ruvo_history::History::new(&mut store, &mut cache, local_device);
-        history
-            .apply(
-                operations
-                    .into_iter()
-                    .map(|operation| operation.authenticate(account_id, account_id, |_| None).unwrap()),
-            )
-            .unwrap();
+        store.begin(Durability::Deferred).unwrap();
+        let mut history_store = SqliteHistoryStore::new(&store);
+        let mut history = ruvo_history::History::new(&mut history_store, &mut cache, local_device);
+        let operations =
+            operations.into_iter().map(|operation| operation.authenticate(account_id, account_id, |_| None).unwrap());
+        history.apply(&operations.collect::<Vec<_>>()).unwrap();
         assert_eq!(history.list_members(id).unwrap().len(), expected_member_count);
-        if is_committed {
-            transaction.commit().unwrap();
-        }
+        if is_committed { store.commit() } else { store.roll_back() }.unwrap();
     }
 }
 
 #[test]
 fn files_contain_no_revision_of_a_deleted_message() {
     const MESSAGE_COUNT: usize = 4_000;
-    let directory = tempfile::tempdir().unwrap();
-    let connection = create_database(directory.path().join("device.db"));
-    let mut receiver = TestDevice::with_store(1, 1, SqliteHistoryStore::new(&connection));
+    let (store, directory) = create_store();
+    let mut receiver = TestDevice::with_store(1, 1, SqliteHistoryStore::new(&store));
     let mut sender = TestDevice::new(2, 1);
     let id = sender.open_direct(receiver.account_id());
     let mut rng = StdRng::seed_from_u64(1);
@@ -121,11 +114,11 @@ fn files_contain_no_revision_of_a_deleted_message() {
     }
     operations.shuffle(&mut rng);
     for batch in operations.chunks(50) {
-        let transaction = connection.unchecked_transaction().unwrap();
+        store.begin(Durability::Deferred).unwrap();
         receiver.receive(batch);
-        transaction.commit().unwrap();
+        store.commit().unwrap();
     }
-    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    assert!(store.complete_erasures().unwrap());
 
     let mut found_numbers = BTreeSet::new();
     for entry in std::fs::read_dir(directory.path()).unwrap() {

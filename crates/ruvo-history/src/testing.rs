@@ -136,7 +136,7 @@ impl<S: HistoryStore> TestDevice<S> {
             decoded.authenticate(account_id, author, |_| None).expect("the operation is addressed to this account")
         });
         let mut history = self.open_history();
-        history.apply(operations).expect("the store works");
+        history.apply(&operations.collect::<Vec<_>>()).expect("the store works");
         history.take_changes()
     }
 

@@ -255,7 +255,7 @@ impl Worker {
                     }
                     Command::Wake => {}
                     Command::Decrypted(batch) => input.decrypted_batches.push(batch),
-                    Command::Close => return Ok(()),
+                    Command::Close => return self.end_session(),
                 }
             }
             timeout_at = self.step_device(StepInput { is_subscribed: self.is_subscribed, ..input })?;
@@ -304,6 +304,14 @@ impl Worker {
         for (reply, result) in replies {
             let _ = reply.send(result.map(|()| None));
         }
+        result
+    }
+
+    fn end_session(&mut self) -> Result<()> {
+        let mut device = self.shared.device.lock();
+        let (result, events) = (device.end_session(), device.take_events());
+        drop(device);
+        self.shared.publish_events(events);
         result
     }
 

@@ -214,12 +214,12 @@ impl NewDevice {
     /// Stores everything in one transaction with the effects of `change`.
     fn save(&mut self, enrollment: Enrollment, change: impl FnOnce(&Store, &mut Progress) -> Result<()>) -> Result<()> {
         self.profile.enrollment = enrollment;
-        let transaction = self.store.connection().unchecked_transaction()?;
-        change(&self.store, &mut self.progress)?;
-        self.profile.save(&self.store)?;
-        self.identity.save(&self.store)?;
-        self.progress.save(&self.store)?;
-        Ok(transaction.commit()?)
+        self.store.run_transaction(|| {
+            change(&self.store, &mut self.progress)?;
+            self.profile.save(&self.store)?;
+            self.identity.save(&self.store)?;
+            self.progress.save(&self.store)
+        })
     }
 
     fn complete(
@@ -229,7 +229,7 @@ impl NewDevice {
     ) -> Result<Client> {
         self.save(Enrollment::Complete(membership), change)?;
         // The log still contains the recovery secret or the link secret.
-        self.store.truncate_log()?;
+        self.store.complete_erasures()?;
         Ok(Client::new(Device::open(self.store, self.profile.config, membership)?))
     }
 

@@ -11,6 +11,9 @@ use crate::store::{bind_address, read_address};
 /// The unverified operations that are loaded at once.
 const VERIFICATION_PAGE_LENGTH: u32 = 256;
 
+/// The applied operations from which another thread frees them. It takes 0.7 µs each, mostly in cache misses.
+const MIN_BACKGROUND_DROP_COUNT: usize = 128;
+
 /// An operation, or the reason why it is malformed, with the device that sent it.
 pub(super) type SuppliedOperation = (DeviceAddress, Result<Operation, OperationError>);
 
@@ -60,7 +63,11 @@ impl Device {
         if operations.iter().any(|operation| operation.operation().header.payload.lane == Lane::Control) {
             self.history.mark_control_operation();
         }
-        self.history.run(&self.store, |history| history.apply(operations))
+        self.history.run(&self.store, |history| history.apply(&operations))?;
+        if operations.len() >= MIN_BACKGROUND_DROP_COUNT {
+            THREAD_POOL.spawn(move || drop(operations));
+        }
+        Ok(())
     }
 
     /// Verifies the waiting operations whose author's device list has arrived, and requests the other lists.

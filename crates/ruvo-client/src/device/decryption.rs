@@ -3,16 +3,13 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use prost::Message;
-use rayon::prelude::*;
 use ruvo_history::{Operation, OperationError};
 use vodozemac::megolm::{ExportedSessionKey, InboundGroupSession, MegolmMessage, SessionConfig};
 
 use crate::crypto::inbound_megolm::InboundSessionId;
 use crate::wire::OperationBatch;
-
-/// The messages that one thread decrypts in a row: about 3 ms, against at most 0.1 ms to advance the ratchet to them.
-const CHUNK_LENGTH: usize = 64;
 
 /// More would only cost memory, because storing their results on one thread is slower.
 const MAX_THREAD_COUNT: usize = 7;
@@ -28,7 +25,8 @@ pub static THREAD_POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
 pub(super) struct DecryptionTask {
     pub session: InboundSessionId,
     pub key: Arc<ExportedSessionKey>,
-    pub message: MegolmMessage,
+    pub message_index: u32,
+    pub ciphertext: Bytes,
 }
 
 /// The Megolm messages of consecutive envelopes.
@@ -47,8 +45,8 @@ pub struct DecryptedBatch {
 pub(super) struct DecryptedMessage {
     pub session: InboundSessionId,
     pub message_index: u32,
-    /// The ciphertext, if its signature or its MAC is invalid.
-    pub result: Result<ParsedOperations, Vec<u8>>,
+    /// The ciphertext, if its encoding, its signature or its MAC is invalid.
+    pub result: Result<ParsedOperations, Bytes>,
 }
 
 /// The operations of one message, each of which may be malformed.
@@ -60,17 +58,15 @@ impl DecryptionJob {
         self.tasks.len() <= 2
     }
 
+    /// Decrypts on the calling thread. Nested parallelism would let a thread that waits for part of this job start a
+    /// later job, and the mailbox can only store them in order.
     pub fn run(self) -> DecryptedBatch {
-        // A ratchet advances cheaply only from one message to the next, so each chunk gets runs of one session.
-        let mut tasks: Vec<_> = self.tasks.iter().enumerate().collect();
-        tasks.sort_by_key(|(_, task)| task.session);
-        let mut messages: Vec<_> = if tasks.len() <= CHUNK_LENGTH / 8 {
-            decrypt_chunk(&tasks)
-        } else {
-            THREAD_POOL.install(|| tasks.par_chunks(CHUNK_LENGTH).flat_map_iter(decrypt_chunk).collect())
+        // A ratchet advances cheaply only from one message to the next, so the messages of a key share one.
+        let mut ratchets = HashMap::default();
+        let decrypt_task = |task: &DecryptionTask| {
+            task.decrypt(ratchets.entry(Arc::as_ptr(&task.key)).or_insert_with(|| task.import_key()))
         };
-        messages.sort_unstable_by_key(|(index, _)| *index);
-        DecryptedBatch { batch_id: self.batch_id, messages: messages.into_iter().map(|(_, message)| message).collect() }
+        DecryptedBatch { batch_id: self.batch_id, messages: self.tasks.iter().map(decrypt_task).collect() }
     }
 }
 
@@ -84,26 +80,27 @@ impl DecryptionTask {
     }
 
     fn decrypt(&self, ratchet: &mut InboundGroupSession) -> DecryptedMessage {
-        let result = match ratchet.decrypt(&self.message) {
-            Ok(decrypted) => Ok(match OperationBatch::decode(Bytes::from(decrypted.plaintext)) {
+        let message = MegolmMessage::from_bytes(&self.ciphertext).ok();
+        let message = message.filter(|message| message.message_index() == self.message_index);
+        let result = match message.and_then(|message| ratchet.decrypt(&message).ok()) {
+            Some(decrypted) => Ok(match OperationBatch::decode(Bytes::from(decrypted.plaintext)) {
                 Ok(batch) => parse_operations(batch),
                 Err(error) => vec![Err(error.into())],
             }),
-            Err(_) => Err(self.message.to_bytes()),
+            None => Err(self.ciphertext.clone()),
         };
-        DecryptedMessage { session: self.session, message_index: self.message.message_index(), result }
+        DecryptedMessage { session: self.session, message_index: self.message_index, result }
     }
+}
+
+/// Returns the index of an encoded [`MegolmMessage`] without copying its ciphertext. A version byte precedes Protobuf
+/// fields, of which the index is the first.
+pub(super) fn read_message_index(ciphertext: &[u8]) -> Option<u32> {
+    const INDEX_FIELD_KEY: u8 = 1 << 3;
+    let [_version, INDEX_FIELD_KEY, fields @ ..] = ciphertext else { return None };
+    prost::decode_length_delimiter(fields).ok()?.try_into().ok()
 }
 
 pub(super) fn parse_operations(batch: OperationBatch) -> ParsedOperations {
     batch.operations.into_iter().map(Operation::decode).collect()
-}
-
-fn decrypt_chunk(tasks: &[(usize, &DecryptionTask)]) -> Vec<(usize, DecryptedMessage)> {
-    let mut messages = Vec::with_capacity(tasks.len());
-    for run in tasks.chunk_by(|left, right| Arc::ptr_eq(&left.1.key, &right.1.key)) {
-        let mut ratchet = run[0].1.import_key();
-        messages.extend(run.iter().map(|(index, task)| (*index, task.decrypt(&mut ratchet))));
-    }
-    messages
 }

@@ -8,12 +8,14 @@
 //! which would no longer decrypt, and finds their keys in the store.
 
 mod keys;
+mod pacing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keys::KeyCache;
+use pacing::{MAX_STEP_BATCH_COUNT, Pacing};
 use prost::Message;
 use ruvo_protocol::wire::{Cursor, Envelope, ResyncReason, ResyncRequired};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
@@ -28,13 +30,13 @@ use crate::profile::StoredCursor;
 use crate::wire::{Body, CipherSuite, OlmCiphertext, body, device_message};
 use crate::{Event, Result};
 
-/// With [`MAX_BATCH_BYTES`], bounds how long a step continues once a caller waits for the device.
-const MAX_BATCH_ENVELOPE_COUNT: usize = 2_048;
-const MAX_BATCH_BYTES: usize = 1 << 20;
-/// The batches that one step starts, and that it stores, if nothing waits for it. They share its commit.
-const MAX_STEP_BATCH_COUNT: usize = 2;
-/// The batches between stages 1 and 3: one step's are decrypted while the previous step's are stored.
-const MAX_PIPELINE_DEPTH: usize = 2 * MAX_STEP_BATCH_COUNT;
+/// With [`MAX_BATCH_BYTES`], the size of a decryption job: about 8 ms on one core.
+const MAX_BATCH_ENVELOPE_COUNT: usize = 128;
+const MAX_BATCH_BYTES: usize = 64 << 10;
+/// The batches that the history applies at once, which bounds how long a caller waits for a step.
+const MAX_GROUP_LENGTH: usize = 16;
+/// The batches between stages 1 and 3. They keep the decryption threads busy during a commit.
+const MAX_PIPELINE_DEPTH: usize = 96;
 /// The queued envelopes from which own operations take precedence over storing them.
 const MIN_BACKLOG_LENGTH: usize = 16;
 /// How long the mailbox waits for a sender's device list. Its envelopes then count as undecryptable.
@@ -51,15 +53,15 @@ pub struct Inbox {
     checks: BTreeMap<u64, u64>,
     passed_check_id: Option<u64>,
     resync: Option<ResyncRequired>,
-    /// The outbox's first and last position at the last step with a backlog, and whether that step took no batch.
-    outbox_bounds: Option<(i64, i64)>,
-    was_postponed: bool,
+    pub pacing: Pacing,
     /// When the first envelope stops waiting for its sender's device list.
     stall_deadline: Option<Instant>,
     /// The accounts whose device list has timed out once, and for which the mailbox does not wait again.
     unresolved_accounts: BTreeSet<AccountId>,
     /// Whether a device list has arrived that an unverified operation may be waiting for.
     pub must_retry_verification: bool,
+    /// The rows that the pipeline has changed in this session.
+    pub changed_row_count: u64,
 }
 
 struct QueuedEnvelope {
@@ -88,6 +90,20 @@ impl Inbox {
 
     pub fn has_passed_check(&self, check_id: u64) -> bool {
         self.passed_check_id >= Some(check_id)
+    }
+
+    pub fn passed_check_id(&self) -> Option<u64> {
+        self.passed_check_id
+    }
+
+    /// Whether own operations and stored envelopes compete for the device.
+    pub fn has_backlog(&self) -> bool {
+        !self.batches.is_empty() || self.envelopes.len() >= MIN_BACKLOG_LENGTH
+    }
+
+    /// Whether the device will take another step without waiting for the relay.
+    pub fn is_in_progress(&self) -> bool {
+        !self.batches.is_empty() || (!self.envelopes.is_empty() && self.stall_deadline.is_none())
     }
 
     pub fn stall_deadline(&self) -> Option<Instant> {
@@ -148,14 +164,27 @@ impl Device {
         now: Instant,
         has_waiting_caller: &dyn Fn() -> bool,
     ) -> Result<Option<SessionEnd>> {
-        for _ in 0..self.select_batch_count()? {
+        let step_batch_count = if self.session_state.inbox.has_backlog() {
+            let outbox_bounds = self.find_outbox_bounds()?;
+            self.session_state.inbox.pacing.select_batch_count(outbox_bounds, now)
+        } else {
+            MAX_STEP_BATCH_COUNT
+        };
+        let group_length = step_batch_count.clamp(1, MAX_GROUP_LENGTH);
+        for _ in 0..step_batch_count / group_length {
             // A batch that needs no job is stored in the step that starts it.
-            let has_stored = self.store_batch(session, now)?;
-            if self.session_state.inbox.can_start_batch() {
-                self.start_batch(now)?;
+            let has_stored = self.store_batches(session, group_length, now)?;
+            // More than it stores, so that the pipeline fills.
+            for _ in 0..2 * group_length {
+                if self.session_state.inbox.can_start_batch() {
+                    self.start_batch(now)?;
+                }
+                if has_waiting_caller() {
+                    break;
+                }
             }
             if !has_stored {
-                self.store_batch(session, now)?;
+                self.store_batches(session, group_length, now)?;
             }
             if has_waiting_caller() {
                 break;
@@ -181,35 +210,21 @@ impl Device {
         self.session_state.inbox.resync.take().map_or(Ok(None), |resync| self.handle_resync(session, &resync))
     }
 
-    /// Returns how many batches this step may take. With a backlog, a step that uploads or completes an own operation
-    /// takes none, unless the last step did the same, and one between the two takes a single batch.
-    fn select_batch_count(&mut self) -> Result<usize> {
-        if self.session_state.inbox.batches.is_empty() && self.session_state.inbox.envelopes.len() < MIN_BACKLOG_LENGTH
+    /// Stores up to `max_count` of the first batches together, and returns whether any was decrypted.
+    fn store_batches(&mut self, session: &mut Session, max_count: usize, now: Instant) -> Result<bool> {
+        let (mut messages, mut stored_count) = (Vec::new(), 0);
+        while stored_count < max_count
+            && let Some(batch) = self.session_state.inbox.batches.pop_front_if(|batch| batch.messages.is_some())
         {
-            return Ok(MAX_STEP_BATCH_COUNT);
+            let (batch_messages, sequence) = (batch.messages.unwrap_or_default(), batch.cursor.sequence);
+            self.record_delivered_operations(&batch_messages);
+            messages.extend(batch_messages);
+            self.progress.cursor = Some(batch.cursor);
+            self.session_state.inbox.pacing.release_batch(session, sequence, now);
+            stored_count += 1;
         }
-        let outbox_bounds = self.find_outbox_bounds()?;
-        let inbox = &mut self.session_state.inbox;
-        let has_outbox_changed = std::mem::replace(&mut inbox.outbox_bounds, outbox_bounds) != outbox_bounds;
-        inbox.was_postponed = has_outbox_changed && !inbox.was_postponed;
-        Ok(match (inbox.was_postponed, outbox_bounds) {
-            (true, _) => 0,
-            (false, Some(_)) => 1,
-            (false, None) => MAX_STEP_BATCH_COUNT,
-        })
-    }
-
-    /// Returns whether the first batch was decrypted, and is now stored.
-    fn store_batch(&mut self, session: &mut Session, now: Instant) -> Result<bool> {
-        let Some(batch) = self.session_state.inbox.batches.pop_front_if(|batch| batch.messages.is_some()) else {
-            return Ok(false);
-        };
-        let messages = batch.messages.unwrap_or_default();
-        self.record_delivered_operations(&messages);
         self.apply_decrypted_messages(messages)?;
-        self.progress.cursor = Some(batch.cursor);
-        session.mark_stored(batch.cursor.sequence, now);
-        Ok(true)
+        Ok(stored_count > 0)
     }
 
     fn start_batch(&mut self, now: Instant) -> Result<()> {
@@ -310,6 +325,8 @@ impl Device {
     /// Records the gap and moves the cursor past it. Everything before it is stored.
     fn handle_resync(&mut self, session: &mut Session, resync: &ResyncRequired) -> Result<Option<SessionEnd>> {
         self.counters.resync_count += 1;
+        // The next subscription acknowledges everything before the new cursor.
+        self.session_state.inbox.pacing = Pacing::default();
         self.events.push(Event::ResyncRequired);
         self.progress.cursor = resync.resume_cursor.as_ref().map(StoredCursor::from);
         self.progress.olm_sequence = self.progress.stored_sequence();

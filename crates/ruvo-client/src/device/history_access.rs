@@ -38,7 +38,7 @@ impl HistoryAccess {
         store: &Store,
         call: impl FnOnce(&mut History<'_>) -> Result<T, HistoryError>,
     ) -> Result<T> {
-        let mut history_store = SqliteHistoryStore::new(store.connection());
+        let mut history_store = SqliteHistoryStore::new(store);
         let mut history = History::new(&mut history_store, &mut self.membership_cache, self.local_device);
         let value = call(&mut history)?;
         let changes = history.take_changes();

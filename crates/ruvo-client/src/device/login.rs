@@ -7,14 +7,14 @@ use ruvo_protocol::ClientConfig;
 use ruvo_protocol::wire::{ErrorCode, Welcome};
 use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReason};
 
-use super::{Device, SessionState};
+use super::Device;
 use crate::crypto::{olm, outbound_megolm};
 use crate::directory::Directory;
 use crate::profile::{Incarnation, ReplacedCopy};
 use crate::{Error, Event, Result};
 
 /// Bounds the memory of a catch-up, and keeps several batches in its pipeline.
-const CREDIT_BYTES: u64 = 8 << 20;
+const CREDIT_BYTES: u64 = 10 << 20;
 
 /// Returns the settings of the SDK's sessions.
 pub fn build_session_config(config: &ClientConfig) -> Arc<SessionConfig> {
@@ -24,7 +24,7 @@ pub fn build_session_config(config: &ClientConfig) -> Arc<SessionConfig> {
 impl Device {
     /// Starts a session from the stored state, and abandons any earlier one. It does not subscribe to the mailbox.
     pub fn start_session(&mut self, now: Instant) -> Result<Session> {
-        self.session_state = SessionState::default();
+        self.end_session()?;
         self.directory = Directory::default();
         let incarnation = &self.progress.incarnation;
         let credentials = Credentials {

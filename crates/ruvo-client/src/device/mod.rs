@@ -2,7 +2,7 @@
 //! its keys from the thread's generator.
 //!
 //! The caller owns the [`Session`](ruvo_session::Session) and its transport. After each round of inputs it calls
-//! [`Device::step`], which handles them in one transaction. The session transmits nothing during the call, so no send
+//! [`Device::step`], which handles them atomically. The session transmits nothing during the call, so no send
 //! and no acknowledgement leaves before the state behind it is durable.
 
 mod accept;
@@ -22,6 +22,7 @@ mod step;
 mod sync;
 #[cfg(test)]
 mod tests;
+mod transaction;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -62,10 +63,11 @@ pub struct Device {
     /// The relay's wall clock at the start of the current step.
     relay_time_ms: u64,
     counters: Counters,
+    transaction: Option<transaction::OpenTransaction>,
     /// The events of committed transactions, followed by those of the open one.
     events: Vec<Event>,
-    /// Whether the write-ahead log may contain erased text.
-    must_truncate_log: bool,
+    /// Whether the files may still contain erased text.
+    has_erasures: bool,
     refusals: outbox::Refusals,
     registration: registration::Registration,
 }
@@ -85,12 +87,15 @@ struct SessionState {
     unreachable_devices: BTreeSet<DeviceAddress>,
     /// Whether the last step stopped at a limit on its duration.
     has_more_work: bool,
+    /// Why the transaction that held the session's envelopes was rolled back outside a step.
+    failure: Option<crate::Error>,
 }
 
 impl Device {
     pub fn open(store: Store, config: ClientConfig, membership: Membership) -> Result<Self> {
         let progress = Progress::load(&store)?;
         Ok(Self {
+            has_erasures: !store.is_log_empty()?,
             identity: Identity::load(&store)?,
             history: HistoryAccess::new(LocalDevice {
                 address: membership.address,
@@ -104,8 +109,8 @@ impl Device {
             session_state: SessionState::default(),
             relay_time_ms: 0,
             counters: Counters::default(),
+            transaction: None,
             events: Vec::new(),
-            must_truncate_log: false,
             refusals: outbox::Refusals::default(),
             registration: registration::Registration::default(),
         })
@@ -126,11 +131,6 @@ impl Device {
     /// The relay's wall clock at the last step.
     pub fn relay_time_ms(&self) -> u64 {
         self.relay_time_ms
-    }
-
-    /// Returns the events since the last call.
-    pub fn take_events(&mut self) -> Vec<Event> {
-        std::mem::take(&mut self.events)
     }
 
     /// Returns the stored device list of `account_id`, which has version 0 if there is none.
@@ -167,46 +167,12 @@ impl Device {
         list_active_addresses(list).filter(|address| *address != self.address()).collect()
     }
 
-    /// Runs `change` atomically and durably. After a failure the device again matches its store, but not its session.
-    fn run_transaction<T>(&mut self, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let (old_progress, old_counters, old_event_count) = (self.progress.clone(), self.counters, self.events.len());
-        self.store.execute("BEGIN", ())?;
-        let result = change(self).and_then(|value| {
-            self.absorb_history_changes()?;
-            if self.progress != old_progress {
-                self.progress.save(&self.store)?;
-            }
-            self.store.execute("COMMIT", ()).map(|_| value)
-        });
-        if result.is_err() {
-            self.history.reset(old_progress.incarnation.id);
-            (self.progress, self.counters) = (old_progress, old_counters);
-            self.events.truncate(old_event_count);
-            self.directory.clear_cache();
-            // SQLite has already rolled back after some errors, such as a full disk.
-            if !self.store.connection().is_autocommit() {
-                self.store.execute("ROLLBACK", ())?;
-            }
-            self.identity = Identity::load(&self.store)?;
-        }
-        // During a catch-up, one truncation at its end serves all of its deletes.
-        if self.must_truncate_log && self.session_state.inbox.is_drained() {
-            match self.store.truncate_log() {
-                Ok(()) => self.must_truncate_log = false,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot truncate the write-ahead log; the next transaction retries")
-                }
-            }
-        }
-        result
-    }
-
     /// Reacts to what the history's calls in this transaction have changed.
     fn absorb_history_changes(&mut self) -> Result<()> {
         let changes = self.history.take_changes();
         self.counters.applied_count += changes.applied_count;
         if changes.has_erased_content {
-            self.must_truncate_log = true;
+            self.has_erasures = true;
             self.discard_backfill_keys()?;
         }
         if changes.has_control_operation {

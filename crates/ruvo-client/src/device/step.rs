@@ -1,4 +1,4 @@
-//! One round of the state machine: inputs, then the work that they make possible, in one transaction.
+//! One round of the state machine: inputs, then the work that they make possible, atomically.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,6 +7,7 @@ use std::time::Instant;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 
 use super::{DecryptedBatch, Device};
+use crate::store::Durability;
 use crate::{Error, Event, Result};
 
 /// The inputs since the last step.
@@ -41,7 +42,27 @@ impl Device {
     pub fn step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<bool> {
         self.relay_time_ms = session.estimate_relay_time_ms(now).unwrap_or(self.relay_time_ms);
         self.session_state.has_more_work = false;
-        match self.run_transaction(|device| device.run_step(session, input, now))? {
+        if let Some(error) = self.session_state.failure.take() {
+            return Err(error);
+        }
+        let durability =
+            if self.session_state.inbox.has_backlog() { Durability::Deferred } else { Durability::Immediate };
+        let old_effects = self.observe_effects(session);
+        let end = self.extend_transaction(durability, |device| device.run_step(session, input, now))?;
+        let inbox = &self.session_state.inbox;
+        let must_sync = end.is_some()
+            || self.observe_effects(session) != old_effects
+            || !inbox.is_in_progress()
+            || inbox.pacing.must_acknowledge();
+        if must_sync || inbox.pacing.must_commit(self.count_uncommitted_operations(), now) {
+            self.commit_transaction()?;
+        }
+        if must_sync {
+            self.store.sync_log()?;
+            self.session_state.inbox.pacing.acknowledge(session, now);
+            self.complete_erasures_if_due();
+        }
+        match end {
             None => Ok(true),
             Some(SessionEnd::Restart) => Ok(false),
             Some(SessionEnd::Failure(error)) => Err(error),
@@ -77,6 +98,17 @@ impl Device {
         self.counters
     }
 
+    /// Returns a value that changes with each step whose effects others can observe: it has changed a row outside the
+    /// mailbox's pipeline, from which a send or a request may follow, or it has completed a check of the mailbox.
+    fn observe_effects(&self, session: &Session) -> (u64, u64, Option<u64>) {
+        let inbox = &self.session_state.inbox;
+        (
+            self.store.connection().total_changes() - inbox.changed_row_count,
+            session.last_sequence(),
+            inbox.passed_check_id(),
+        )
+    }
+
     fn run_step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<Option<SessionEnd>> {
         for event in input.session_events {
             if let Some(end) = self.handle_session_event(session, event)? {
@@ -86,11 +118,14 @@ impl Device {
         self.confirm_sends(session)?;
         self.session_state.inbox.add_decrypted_batches(input.decrypted_batches);
         let has_waiting_caller = || input.waiting_caller_count.load(Ordering::Relaxed) > 0;
-        if let Some(end) = self.download(session, now, &has_waiting_caller)? {
-            return Ok(Some(end));
+        let old_row_count = self.store.connection().total_changes();
+        let end = self.download(session, now, &has_waiting_caller)?;
+        self.absorb_history_changes()?;
+        self.session_state.inbox.changed_row_count += self.store.connection().total_changes() - old_row_count;
+        if end.is_some() {
+            return Ok(end);
         }
         if session.is_established() {
-            self.absorb_history_changes()?;
             self.upload_backfills(session)?;
             self.upload_outbox(session, input.is_subscribed)?;
             self.run_sync(session, now)?;

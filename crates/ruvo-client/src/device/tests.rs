@@ -32,7 +32,9 @@ struct ScriptedDevice {
     session: Session,
     conversation_id: ConversationId,
     now: Instant,
-    _directory: tempfile::TempDir,
+    /// The greatest sequence that the device has acknowledged.
+    acknowledged_sequence: u64,
+    directory: tempfile::TempDir,
 }
 
 impl ScriptedDevice {
@@ -54,7 +56,14 @@ impl ScriptedDevice {
         device.extend_device_list(address.account_id, 0, &[entry]).unwrap();
         let conversation_id =
             device.submit([Draft::OpenDirect { peer: address.account_id }], 0).unwrap()[0].conversation_id;
-        Self { session: device.start_session(now).unwrap(), device, conversation_id, now, _directory: directory }
+        Self {
+            session: device.start_session(now).unwrap(),
+            device,
+            conversation_id,
+            now,
+            acknowledged_sequence: 0,
+            directory,
+        }
     }
 
     fn send_text(&mut self, text: &str) -> Receipt {
@@ -108,12 +117,21 @@ impl ScriptedDevice {
         while let Some(action) = self.session.poll_action(self.now) {
             let Action::Transmit(frame) = action else { continue };
             for message in ClientFrame::decode(frame).unwrap().messages {
-                if let Some(client_message::Kind::Send(send)) = message.kind {
-                    sends.push(send);
+                match message.kind {
+                    Some(client_message::Kind::Send(send)) => sends.push(send),
+                    Some(client_message::Kind::Ack(ack)) => self.acknowledged_sequence = ack.sequence,
+                    _ => {}
                 }
             }
         }
         sends
+    }
+
+    /// Returns the cursor that the next process would find.
+    fn read_committed_sequence(&self) -> u64 {
+        let connection = rusqlite::Connection::open(self.directory.path().join("device.sqlite")).unwrap();
+        let sql = "SELECT coalesce(CAST(value AS TEXT) ->> '$.cursor.sequence', 0) FROM state WHERE name = 'progress'";
+        connection.query_row(sql, (), |row| row.get(0)).unwrap()
     }
 
     fn count_backfill_keys(&self) -> u32 {
@@ -168,6 +186,36 @@ fn unavailable_device_list_delays_the_mailbox_only_until_its_timeout() {
     device.now = deadline;
     device.run_step();
     assert_eq!(device.device.progress.stored_sequence(), 3);
+}
+
+#[test]
+fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
+    const ENVELOPE_COUNT: u64 = 60_000;
+    let mut device = ScriptedDevice::new();
+    device.log_in();
+    let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
+    let sender_account_id = device.device.account_id().to_bytes();
+    let envelope = Envelope { sender_account_id, sender_device_index: 1, body, ..Envelope::default() };
+    let envelopes = vec![envelope; ENVELOPE_COUNT as usize];
+    device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes }));
+
+    let mut uncommitted_step_count = 0;
+    while device.device.progress.stored_sequence() < ENVELOPE_COUNT {
+        let (stored_sequence, committed_sequence) =
+            (device.device.progress.stored_sequence(), device.read_committed_sequence());
+        assert!(device.acknowledged_sequence <= committed_sequence);
+        uncommitted_step_count += u32::from(committed_sequence < stored_sequence);
+        if committed_sequence < stored_sequence && uncommitted_step_count == 3 {
+            let draft = Draft::Change { conversation_id: ConversationId([7; 16]), change: Change::MarkRead };
+            assert!(device.device.submit([draft], 0).is_err());
+            assert_eq!(device.read_committed_sequence(), stored_sequence);
+        }
+        device.run_step();
+    }
+    assert!(uncommitted_step_count > 3);
+    device.now += Duration::from_secs(1);
+    device.run_step();
+    assert_eq!([device.read_committed_sequence(), device.acknowledged_sequence], [ENVELOPE_COUNT; 2]);
 }
 
 /// Changes up to three bytes of one of `samples`.

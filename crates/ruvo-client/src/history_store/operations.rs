@@ -1,28 +1,28 @@
-//! The table of operations: buffered inserts, the deferred index of dots, and the conversion of rows to records.
+//! The table of operations: buffered inserts, and the conversion of rows to records.
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use rusqlite::{Params, Row, params};
+use rusqlite::{OptionalExtension, Params, Row, params};
 use ruvo_history::{Header, OperationHandle, Record, Resolution, Status, StoreError, SubjectKey};
 
-use super::chunks::{Chunks, Location};
+use super::dots::{DotEntry, Dots};
 use super::sql::{Database, to_integer};
+use crate::store::{Location, Store};
 
 /// The rows of one `INSERT`, which opens the table and its indexes once for all of them.
 const ROWS_PER_INSERT: usize = 32;
-const COLUMN_COUNT: usize = 10;
-/// The operations that a catch-up adds before their dots are indexed.
-const MAX_UNINDEXED_COUNT: i64 = 32_768;
-/// A call that adds fewer operations is interactive. It indexes this many dots, so that it never pays for a catch-up.
-const INTERACTIVE_COUNT: i64 = 128;
+const COLUMNS: &str = "resolution, digest_term, conversation_key, stream_key, counter, timestamp, subject_key,
+                       header_location, content_location";
+const COLUMN_COUNT: usize = 9;
 
 static INSERT_STATEMENTS: LazyLock<[String; 2]> = LazyLock::new(|| {
     let row = format!("({})", ["?"; COLUMN_COUNT].join(","));
-    // With OR FAIL, SQLite keeps no journal for the statement. The caller rolls back after any error.
-    [1, ROWS_PER_INSERT]
-        .map(|count| format!("INSERT OR FAIL INTO history_operations VALUES {}", vec![&*row; count].join(",")))
+    // With OR FAIL and without a handle, SQLite keeps no journal for the statement. The caller rolls back after an error.
+    let build_statement =
+        |count| format!("INSERT OR FAIL INTO history_operations ({COLUMNS}) VALUES {}", vec![&*row; count].join(","));
+    [1, ROWS_PER_INSERT].map(build_statement)
 });
 
 /// Builds a query for [`Operations::query_records`] from what follows the table's name.
@@ -47,12 +47,11 @@ pub struct HeaderKeys {
 /// Reads and writes `history_operations`. Every method sees the rows that earlier ones buffered.
 pub struct Operations<'a> {
     database: Database<'a>,
-    chunks: Chunks<'a>,
-    /// The greatest handle, once a row was inserted.
+    store: &'a Store,
+    /// The greatest handle, once a row was inserted. SQLite gives each new row the next one.
     last_handle: Option<i64>,
     buffered_rows: Vec<NewRow>,
-    /// The rows that were inserted since the last [`Self::finish_call`].
-    inserted_count: i64,
+    pub dots: Dots<'a>,
     /// Subject keys that no record has. A batch looks up and inserts ascending keys, so most lookups need no query.
     unused_subject_keys: Range<i64>,
 }
@@ -76,14 +75,13 @@ struct StoredRow {
 }
 
 impl<'a> Operations<'a> {
-    pub fn new(database: Database<'a>) -> Self {
-        let chunks = Chunks::new(database);
+    pub fn new(store: &'a Store) -> Self {
         Self {
-            database,
-            chunks,
+            database: Database(store.connection()),
+            store,
             last_handle: None,
             buffered_rows: Vec::new(),
-            inserted_count: 0,
+            dots: Dots::new(Database(store.connection())),
             unused_subject_keys: 0..0,
         }
     }
@@ -97,7 +95,6 @@ impl<'a> Operations<'a> {
     ) -> Result<OperationHandle, StoreError> {
         let handle = self.find_last_handle()? + 1;
         self.last_handle = Some(handle);
-        self.inserted_count += 1;
         let row = NewRow {
             handle,
             resolution,
@@ -105,8 +102,13 @@ impl<'a> Operations<'a> {
             counter: to_integer(header.placement.counter),
             timestamp: to_integer(header.position().timestamp),
             header_location: self.append_header(keys, header)?,
-            content_location: content.map(|content| self.chunks.append(&[content])).transpose()?,
+            content_location: content.map(|content| self.append_content(content)).transpose()?,
         };
+        self.dots.insert(DotEntry {
+            stream_key: keys.stream_key,
+            counter: row.counter,
+            handle: OperationHandle(handle),
+        });
         self.buffered_rows.push(row);
         if self.buffered_rows.len() == ROWS_PER_INSERT {
             self.write_rows()?;
@@ -123,11 +125,13 @@ impl<'a> Operations<'a> {
         self.write_rows()?;
         let location = self.append_header(keys, header)?;
         let (counter, timestamp) = (to_integer(header.placement.counter), to_integer(header.position().timestamp));
-        self.database.execute(
-            "UPDATE history_dots SET stream_key = ?1, counter = ?2
-             WHERE (stream_key, counter, handle) = (SELECT stream_key, counter, handle FROM history_operations WHERE handle = ?3)",
-            (keys.stream_key, counter, handle.0),
-        )?;
+        let sql = "SELECT stream_key, counter FROM history_operations WHERE handle = ?";
+        let parse_row = |row: &Row<'_>| Ok(DotEntry { stream_key: row.get(0)?, counter: row.get(1)?, handle });
+        let entry = DotEntry { stream_key: keys.stream_key, counter, handle };
+        if let Some(old_entry) = self.database.query_rows(sql, [handle.0], 1, parse_row)?.pop_if(|old| *old != entry) {
+            self.dots.remove(old_entry)?;
+            self.dots.insert(entry);
+        }
         self.database.execute(
             "UPDATE history_operations SET resolution = 0, digest_term = NULL,
                  stream_key = ?, counter = ?, timestamp = ?, subject_key = ?, header_location = ?
@@ -143,13 +147,18 @@ impl<'a> Operations<'a> {
     }
 
     pub fn get_content(&mut self, handle: OperationHandle) -> Result<Option<Bytes>, StoreError> {
-        self.find_content(handle)?.map(|location| self.chunks.read(location)).transpose()
+        self.find_content(handle)?
+            .map(|location| self.store.contents.borrow().read(location))
+            .transpose()
+            .map_err(StoreError::new)
     }
 
     /// Erases the record's content, if any, and stores `content` instead.
     pub fn replace_content(&mut self, handle: OperationHandle, content: Option<&Bytes>) -> Result<(), StoreError> {
-        self.find_content(handle)?.map(|location| self.chunks.erase(location)).transpose()?;
-        let location = content.map(|content| self.chunks.append(&[content])).transpose()?;
+        if let Some(location) = self.find_content(handle)? {
+            self.store.erase_content(location).map_err(StoreError::new)?;
+        }
+        let location = content.map(|content| self.append_content(content)).transpose()?;
         let sql = "UPDATE history_operations SET content_location = ? WHERE handle = ?";
         self.database.execute(sql, (location.map(|location| location.0), handle.0))
     }
@@ -178,6 +187,30 @@ impl<'a> Operations<'a> {
         Ok(records)
     }
 
+    /// Returns the records of those `handles` that exist.
+    pub fn list_by_handle(&mut self, handles: &[OperationHandle]) -> Result<Vec<Record>, StoreError> {
+        self.write_rows()?;
+        let mut statement =
+            self.database.prepare(select_records!("history_operations AS operation WHERE handle = ?"))?;
+        let mut records = Vec::with_capacity(handles.len());
+        for handle in handles {
+            let row = statement.query_row([handle.0], StoredRow::parse).optional().map_err(StoreError::new)?;
+            records.extend(row.map(|row| self.build_record(&row)).transpose()?);
+        }
+        Ok(records)
+    }
+
+    /// Counts the records of `handles` whose status is readable.
+    pub fn count_readable(&mut self, handles: &[OperationHandle]) -> Result<u64, StoreError> {
+        self.write_rows()?;
+        let mut statement = self.database.prepare("SELECT resolution >> 3 FROM history_operations WHERE handle = ?")?;
+        let count_record = |handle: &OperationHandle| {
+            let status = statement.query_row([handle.0], |row| row.get(0)).map_err(StoreError::new)?;
+            Ok(u64::from(Status::from_number(status).is_some_and(Status::is_readable)))
+        };
+        handles.iter().map(count_record).sum()
+    }
+
     /// Returns the first `limit` records of a query from [`select_records`].
     pub fn query_records(
         &mut self,
@@ -190,39 +223,10 @@ impl<'a> Operations<'a> {
         rows.iter().map(|row| self.build_record(row)).collect()
     }
 
-    /// Brings `history_dots` up to date.
-    pub fn index_all_dots(&mut self) -> Result<(), StoreError> {
-        self.index_dots(1, i64::MAX)
-    }
-
-    /// Writes everything that is buffered, and indexes as many dots as the size of the call justifies.
-    pub fn finish_call(&mut self) -> Result<(), StoreError> {
+    /// Writes everything that is buffered.
+    pub fn flush(&mut self) -> Result<(), StoreError> {
         self.write_rows()?;
-        self.chunks.flush()?;
-        match std::mem::take(&mut self.inserted_count) {
-            0 => Ok(()),
-            ..INTERACTIVE_COUNT => self.index_dots(INTERACTIVE_COUNT, INTERACTIVE_COUNT),
-            _ => self.index_dots(MAX_UNINDEXED_COUNT, i64::MAX),
-        }
-    }
-
-    /// Indexes the oldest `max_count` unindexed dots, if there are at least `min_count`.
-    fn index_dots(&mut self, min_count: i64, max_count: i64) -> Result<(), StoreError> {
-        self.write_rows()?;
-        let indexed_handle =
-            self.database.query_value("SELECT last_handle FROM history_dots_progress", ())?.unwrap_or(0);
-        let unindexed_count = self.find_last_handle()? - indexed_handle;
-        if unindexed_count < min_count {
-            return Ok(());
-        }
-        let last_handle = indexed_handle + unindexed_count.min(max_count);
-        // A read may get here outside a transaction, so the insert must be repeatable.
-        self.database.execute(
-            "INSERT OR IGNORE INTO history_dots SELECT stream_key, counter, handle FROM history_operations
-             WHERE handle > ? AND handle <= ? ORDER BY stream_key, counter",
-            (indexed_handle, last_handle),
-        )?;
-        self.database.execute("UPDATE history_dots_progress SET last_handle = ?", [last_handle])
+        self.dots.flush()
     }
 
     fn find_last_handle(&self) -> Result<i64, StoreError> {
@@ -241,7 +245,12 @@ impl<'a> Operations<'a> {
         if self.unused_subject_keys.contains(&keys.subject_key.0) {
             self.unused_subject_keys.start = keys.subject_key.0 + 1;
         }
-        self.chunks.append(&[&[header.signature.len() as u8], &header.signature, &header.encoded])
+        let parts = [&[header.signature.len() as u8][..], &header.signature, &header.encoded];
+        self.store.headers.borrow_mut().append(&parts).map_err(StoreError::new)
+    }
+
+    fn append_content(&self, content: &[u8]) -> Result<Location, StoreError> {
+        self.store.contents.borrow_mut().append(&[content]).map_err(StoreError::new)
     }
 
     /// Writes the buffered rows if they include `handle`.
@@ -258,7 +267,6 @@ impl<'a> Operations<'a> {
         for rows in self.buffered_rows.chunks(if is_full { ROWS_PER_INSERT } else { 1 }) {
             for (row_index, row) in rows.iter().enumerate() {
                 let values = params![
-                    row.handle,
                     encode_resolution(row.resolution),
                     encode_digest_term(row.resolution),
                     row.keys.conversation_key,
@@ -281,7 +289,7 @@ impl<'a> Operations<'a> {
 
     fn build_record(&mut self, row: &StoredRow) -> Result<Record, StoreError> {
         let build_error = || StoreError::new(format!("the row of operation {} is invalid", row.handle.0));
-        let bytes = self.chunks.read(row.header_location)?;
+        let bytes = self.store.headers.borrow().read(row.header_location).map_err(StoreError::new)?;
         let signature_end = bytes.first().map(|&length| 1 + usize::from(length));
         let signature_end = signature_end.filter(|&end| end <= bytes.len()).ok_or_else(build_error)?;
         let header = Header::decode(bytes.slice(signature_end..), bytes.slice(1..signature_end));

@@ -31,7 +31,7 @@ CREATE TABLE history_operations (
     counter INTEGER NOT NULL,
     timestamp INTEGER NOT NULL,
     subject_key INTEGER NOT NULL,
-    -- Locations in history_chunks: key << 32 | offset << 20 | length.
+    -- Locations in the payload files: offset << 20 | length.
     header_location INTEGER NOT NULL,
     content_location INTEGER
 );
@@ -39,21 +39,10 @@ CREATE INDEX history_operations_by_subject ON history_operations (subject_key);
 CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp) WHERE resolution >= 32;
 CREATE INDEX history_operations_waiting ON history_operations (conversation_key) WHERE resolution & 4;
 
--- An index of the operations through history_dots_progress.last_handle. It is filled later and in sorted runs, because
--- keeping it current would rewrite one page per active stream in every commit.
+-- The handles of a stream's operations, by buckets of counters. dots.rs has the format.
 CREATE TABLE history_dots (
     stream_key INTEGER NOT NULL,
-    counter INTEGER NOT NULL,
-    handle INTEGER NOT NULL,
-    PRIMARY KEY (stream_key, counter, handle)
+    bucket INTEGER NOT NULL,
+    entries BLOB NOT NULL,
+    PRIMARY KEY (stream_key, bucket)
 ) WITHOUT ROWID;
-CREATE TABLE history_dots_progress (last_handle INTEGER NOT NULL) STRICT;
-INSERT INTO history_dots_progress VALUES (0);
-
--- Headers and contents, packed into rows of up to a page. Rows are only appended, or overwritten with the same length,
--- so SQLite never moves one. When it rebalances a b-tree, it can leave copies of rows in a page's unused space, which
--- secure_delete does not clear.
-CREATE TABLE history_chunks (
-    key INTEGER PRIMARY KEY,
-    bytes BLOB NOT NULL
-) STRICT;

@@ -3,6 +3,18 @@
 -- JSON values: the profile, the identity and the progress.
 CREATE TABLE state (name TEXT PRIMARY KEY, value BLOB NOT NULL);
 
+-- The files beside the database that hold the operations' headers and contents.
+CREATE TABLE payload_files (
+    name TEXT PRIMARY KEY,
+    -- The bytes that belong to committed transactions.
+    length INTEGER NOT NULL,
+    -- In an encrypted store, the random key of the file's items.
+    key BLOB
+) WITHOUT ROWID;
+
+-- The contents that are erased and not yet overwritten.
+CREATE TABLE erased_contents (location INTEGER PRIMARY KEY);
+
 -- Verified device lists, as DeviceListEntries.
 CREATE TABLE device_lists (
     account_id BLOB PRIMARY KEY,

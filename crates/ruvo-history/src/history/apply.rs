@@ -16,8 +16,8 @@ impl History<'_> {
     /// buffered. Only the store can make it fail.
     ///
     /// A batch resolves each message and each group's membership once, so batches of thousands are the fastest.
-    pub fn apply(&mut self, operations: impl IntoIterator<Item = AuthenticOperation>) -> Result<(), HistoryError> {
-        let mut new_operations = Vec::new();
+    pub fn apply(&mut self, operations: &[AuthenticOperation]) -> Result<(), HistoryError> {
+        let mut new_operations = Vec::with_capacity(operations.len());
         let mut repeated_dots = Vec::new();
         for AuthenticOperation(operation) in operations {
             let (payload, dot) = (&operation.header.payload, operation.header.dot());
@@ -30,9 +30,9 @@ impl History<'_> {
         }
         new_operations.sort_by(|first, second| first.0.cmp(&second.0));
         for group in new_operations.chunk_by(|first, second| first.0 == second.0) {
-            self.update_subject(&group[0].0, group.iter().map(|entry| &entry.1))?;
+            self.update_subject(&group[0].0, group.iter().map(|entry| entry.1))?;
         }
-        for operation in &repeated_dots {
+        for operation in repeated_dots {
             self.apply_repeated_dot(operation)?;
         }
         Ok(self.flush()?)

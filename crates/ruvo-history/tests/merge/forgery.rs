@@ -203,7 +203,7 @@ fn no_single_byte_change_makes_the_engine_panic() {
             bytes[index] ^= mask;
             let operation = Operation::decode(bytes.into())
                 .and_then(|decoded| decoded.authenticate(account_id, account_id, |_| None));
-            admin.open_history().apply(operation).unwrap();
+            admin.open_history().apply(operation.ok().as_slice()).unwrap();
         }
     }
     admin.take_snapshots();

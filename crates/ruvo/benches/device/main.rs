@@ -18,15 +18,13 @@ use ruvo_cluster::{ClusterOptions, LocalCluster};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const TIMEOUT: Duration = Duration::from_secs(1_800);
-/// The rounds of syncs that complete any link.
-const LINK_ROUND_COUNT: usize = 5;
 
 #[derive(Parser)]
 struct Arguments {
     /// The operations that wait for the measured account.
     #[arg(long, default_value_t = 300_000)]
     operations: usize,
-    /// The runs of the catch-up and of the link, each with a device of its own.
+    /// The runs of each catch-up and of the link, each with a device of its own.
     #[arg(long, default_value_t = 3)]
     repeat: usize,
     /// The percentage of the operations that are messages. Of the others, three quarters are edits and the rest deletes.
@@ -99,19 +97,12 @@ fn main() -> Result<()> {
     };
     let catch_up_runs = select_runs(Scenario::CatchUp, &runs);
     let resume_runs = select_runs(Scenario::Resume, &programs[..1]);
-    let sending_runs = select_runs(Scenario::Sending, &programs);
+    let sending_runs = select_runs(Scenario::Sending, &runs);
     let mut directories = Vec::new();
     for index in 0..catch_up_runs.len() + resume_runs.len() + sending_runs.len() {
         let directory = link_device(&cluster, &reader, &format!("offline-{index}"))?;
         Client::open(&directory, TIMEOUT)?.sync(TIMEOUT)?;
         directories.push(directory);
-    }
-    // A device would otherwise answer the later devices' link requests with the backlog, during its catch-up.
-    for _ in 0..LINK_ROUND_COUNT {
-        reader.sync(TIMEOUT)?;
-        for directory in &directories {
-            Client::open(directory, TIMEOUT)?.sync(TIMEOUT)?;
-        }
     }
     traffic::generate_backlog(&cluster, &reader, arguments.operations, arguments.message_percent)?;
     let expected = reader.list_conversations()?;
@@ -142,6 +133,7 @@ fn main() -> Result<()> {
     }
     for (program, directory) in sending_runs.iter().zip(directories) {
         program.run_task("catch up while sending", Task::SyncWhileSending, directory)?;
+        program.run_task("send without a backlog", Task::Send, directory)?;
         std::fs::remove_dir_all(directory)?;
     }
     for program in select_runs(Scenario::LocalCalls, &programs) {

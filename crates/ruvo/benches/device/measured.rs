@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use clap::ValueEnum;
 use rustix::time::{ClockId, clock_gettime};
-use ruvo_client::{Client, Direction};
+use ruvo_client::{Client, ConversationId, Direction};
 use serde::{Deserialize, Serialize};
 
 use crate::TIMEOUT;
@@ -23,6 +23,8 @@ pub enum Task {
     Sync,
     /// The same, while another thread sends messages and reads pages.
     SyncWhileSending,
+    /// Sends messages and reads pages in the same way, with nothing to receive.
+    Send,
     /// Repeatedly opens the store, lists the conversations, reads a page and sends, without a connection.
     LocalCalls,
 }
@@ -53,8 +55,16 @@ impl Measurement {
         Ok(result)
     }
 
+    /// Uses the account's conversation with itself, and waits for the acknowledgement.
+    fn send_after_interval(&mut self, client: &Client) -> Result<()> {
+        std::thread::sleep(SEND_INTERVAL);
+        let receipt =
+            self.use_conversation(client, ConversationId::derive_direct(client.account_id(), client.account_id()))?;
+        self.time_call("acknowledgement", || client.wait_for_acknowledgement(&receipt, TIMEOUT))
+    }
+
     /// Reads a page with the unread count, and sends a message.
-    fn use_conversation(&mut self, client: &Client, id: ruvo_client::ConversationId) -> Result<ruvo_client::Receipt> {
+    fn use_conversation(&mut self, client: &Client, id: ConversationId) -> Result<ruvo_client::Receipt> {
         self.time_call("read a page", || {
             client.get_conversation(id)?;
             client.read_messages(id, Direction::Backward, None, PAGE_LENGTH)
@@ -83,6 +93,11 @@ pub fn run_task(task: Task, directory: &Path) -> Result<Measurement> {
     match task {
         Task::Sync => measurement.applied_count = Client::open(directory, TIMEOUT)?.sync(TIMEOUT)?.applied_count,
         Task::SyncWhileSending => sync_while_sending(&Client::open(directory, TIMEOUT)?, &mut measurement)?,
+        Task::Send => {
+            let client = Client::open(directory, TIMEOUT)?;
+            client.sync(TIMEOUT)?;
+            (0..LOCAL_CALL_COUNT).try_for_each(|_| measurement.send_after_interval(&client))?;
+        }
         Task::LocalCalls => (0..LOCAL_CALL_COUNT).try_for_each(|_| make_local_calls(directory, &mut measurement))?,
     }
     measurement.duration = start.elapsed();
@@ -93,13 +108,11 @@ pub fn run_task(task: Task, directory: &Path) -> Result<Measurement> {
 }
 
 fn sync_while_sending(client: &Client, measurement: &mut Measurement) -> Result<()> {
-    let conversation_id = client.open_direct_conversation(client.account_id())?.conversation_id;
+    client.open_direct_conversation(client.account_id())?;
     std::thread::scope(|scope| {
         let sync = scope.spawn(|| client.sync(TIMEOUT));
         while !sync.is_finished() {
-            std::thread::sleep(SEND_INTERVAL);
-            let receipt = measurement.use_conversation(client, conversation_id)?;
-            measurement.time_call("acknowledgement", || client.wait_for_acknowledgement(&receipt, TIMEOUT))?;
+            measurement.send_after_interval(client)?;
         }
         measurement.applied_count = sync.join().map_err(|_| anyhow!("the sync panicked"))??.applied_count;
         Ok(())

@@ -5,12 +5,12 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use ruvo_protocol::DeviceAddress;
-use vodozemac::megolm::{ExportedSessionKey, MegolmMessage};
+use vodozemac::megolm::ExportedSessionKey;
 
 use crate::Result;
 use crate::crypto::inbound_megolm::{InboundSession, InboundSessionId};
 use crate::device::Device;
-use crate::device::decryption::{DecryptedMessage, DecryptionTask};
+use crate::device::decryption::{DecryptedMessage, DecryptionTask, read_message_index};
 use crate::store::Store;
 use crate::wire::{MegolmCiphertext, MegolmKey};
 
@@ -75,17 +75,15 @@ impl Device {
         ciphertext: &MegolmCiphertext,
     ) -> Result<Option<DecryptionTask>> {
         let session = InboundSessionId { sender, session_id: ciphertext.session_id };
-        let Ok(message) = MegolmMessage::from_bytes(&ciphertext.ciphertext)
-            .map_err(|error| self.report_invalid_envelope(sender, error))
-        else {
+        let ciphertext = ciphertext.ciphertext.clone();
+        let Some(message_index) = read_message_index(&ciphertext) else {
+            self.report_invalid_envelope(sender, "the Megolm message has no index");
             return Ok(None);
         };
-        match self.session_state.inbox.keys.find_key(&self.store, session, message.message_index())? {
-            KeyLookup::Found(key) => Ok(Some(DecryptionTask { session, key, message })),
+        match self.session_state.inbox.keys.find_key(&self.store, session, message_index)? {
+            KeyLookup::Found(key) => Ok(Some(DecryptionTask { session, key, message_index, ciphertext })),
             KeyLookup::AlreadyDecrypted => Ok(None),
-            KeyLookup::Missing => {
-                self.keep_undecryptable(session, message.message_index(), &ciphertext.ciphertext).map(|()| None)
-            }
+            KeyLookup::Missing => self.keep_undecryptable(session, message_index, &ciphertext).map(|()| None),
         }
     }
 

@@ -1,0 +1,104 @@
+//! The device's transactions, which keep its memory and its store consistent.
+//!
+//! A transaction normally commits durably at the end of its call. Only a catch-up keeps one open across steps, because
+//! a commit writes every page that it changed, and thousands of operations change the same pages. The relay keeps the
+//! envelopes until they are acknowledged, so nothing is lost with such a transaction.
+
+use super::{Counters, Device};
+use crate::crypto::identity::Identity;
+use crate::profile::Progress;
+use crate::store::Durability;
+use crate::{Event, Result};
+
+/// What a rollback of the open transaction restores in memory.
+pub struct OpenTransaction {
+    progress: Progress,
+    counters: Counters,
+    event_count: usize,
+}
+
+impl Device {
+    /// Returns the events of the transactions that were committed since the last call.
+    pub fn take_events(&mut self) -> Vec<Event> {
+        let event_count = match &mut self.transaction {
+            Some(transaction) => std::mem::take(&mut transaction.event_count),
+            None => self.events.len(),
+        };
+        self.events.drain(..event_count).collect()
+    }
+
+    /// Commits what the session has received, and forgets the session.
+    pub fn end_session(&mut self) -> Result<()> {
+        let result = self.commit_transaction();
+        self.session_state = Default::default();
+        result?;
+        self.store.sync_log()?;
+        self.complete_erasures_if_due();
+        Ok(())
+    }
+
+    /// Runs `change` atomically and durably. After a failure the device again matches its store.
+    pub(super) fn run_transaction<T>(&mut self, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.commit_transaction().inspect_err(|error| self.session_state.failure = Some(error.clone()))?;
+        let value = self.extend_transaction(Durability::Immediate, change)?;
+        self.commit_transaction()?;
+        self.complete_erasures_if_due();
+        Ok(value)
+    }
+
+    /// Runs `change` in the open transaction, or in a new one with `durability`. A failure rolls all of it back.
+    pub(super) fn extend_transaction<T>(
+        &mut self,
+        durability: Durability,
+        change: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        if self.transaction.is_none() {
+            self.store.begin(durability)?;
+            let (progress, counters, event_count) = (self.progress.clone(), self.counters, self.events.len());
+            self.transaction = Some(OpenTransaction { progress, counters, event_count });
+        }
+        let result = change(self).and_then(|value| self.absorb_history_changes().map(|()| value));
+        self.roll_back_on_error(result)
+    }
+
+    /// Commits the open transaction, if there is one.
+    pub(super) fn commit_transaction(&mut self) -> Result<()> {
+        let Some(transaction) = &self.transaction else { return Ok(()) };
+        let saved = if self.progress == transaction.progress { Ok(()) } else { self.progress.save(&self.store) };
+        let result = saved.and_then(|()| self.store.commit());
+        self.roll_back_on_error(result)?;
+        self.transaction = None;
+        Ok(())
+    }
+
+    /// The operations that the open transaction has applied, or its envelopes if they are more.
+    pub(super) fn count_uncommitted_operations(&self) -> u64 {
+        let Some(OpenTransaction { progress, counters, .. }) = &self.transaction else { return 0 };
+        let envelope_count = self.progress.stored_sequence().saturating_sub(progress.stored_sequence());
+        envelope_count.max(self.counters.applied_count - counters.applied_count)
+    }
+
+    /// Removes erased text from the files. One pass at the end of a catch-up serves all of its deletes.
+    pub(super) fn complete_erasures_if_due(&mut self) {
+        if self.has_erasures && self.session_state.inbox.is_drained() {
+            match self.store.complete_erasures() {
+                Ok(is_complete) => self.has_erasures = !is_complete,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot overwrite erased text; the next transaction retries")
+                }
+            }
+        }
+    }
+
+    fn roll_back_on_error<T>(&mut self, result: Result<T>) -> Result<T> {
+        if let Some(transaction) = self.transaction.take_if(|_| result.is_err()) {
+            self.history.reset(transaction.progress.incarnation.id);
+            (self.progress, self.counters) = (transaction.progress, transaction.counters);
+            self.events.truncate(transaction.event_count);
+            self.directory.clear_cache();
+            self.store.roll_back()?;
+            self.identity = Identity::load(&self.store)?;
+        }
+        result
+    }
+}

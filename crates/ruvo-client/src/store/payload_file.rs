@@ -1,0 +1,238 @@
+//! An append-only file of byte strings, to which the database refers by location.
+//!
+//! In the database they would be written twice, to the log and at a checkpoint, and would displace the indexes from the
+//! page cache. The database holds the file's committed length, so both change atomically: the file is synced before a
+//! commit, and whatever lies beyond that length belongs to no transaction.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::Bytes;
+
+use super::background::BackgroundTask;
+use crate::{Error, Result};
+
+const LENGTH_BITS: u32 = 20;
+/// The buffered bytes from which another thread writes them.
+const MIN_BACKGROUND_BYTES: usize = 256 << 10;
+/// The buffered bytes at which an append waits for the disk.
+const MAX_BUFFER_BYTES: usize = 4 << 20;
+/// The unit in which an erasure rewrites the file and frees disk space.
+const BLOCK_BYTES: u64 = 4_096;
+/// The most that an erasure reads and writes at once.
+const MAX_ERASURE_SPAN_BYTES: u64 = 1 << 20;
+
+/// Where an item is: its offset in the upper bits, and its length in the lower [`LENGTH_BITS`].
+#[derive(Clone, Copy)]
+pub struct Location(pub i64);
+
+impl Location {
+    fn range(self) -> Range<u64> {
+        let offset = self.0.cast_unsigned() >> LENGTH_BITS;
+        offset..offset + self.0.cast_unsigned() % (1 << LENGTH_BITS)
+    }
+}
+
+/// The items that a task writes, and the task.
+type BackgroundWrite = (Arc<Vec<u8>>, BackgroundTask<io::Result<()>>);
+
+/// An open file, with the items that it does not contain yet.
+pub struct PayloadFile {
+    path: PathBuf,
+    file: File,
+    /// A second handle, whose position only [`write_durably`] moves.
+    writer: Arc<File>,
+    /// With a key, an item is stored as a random nonce, its ciphertext and a tag that also covers its offset.
+    key: Option<LessSafeKey>,
+    committed_length: u64,
+    /// The items directly before `buffer`, while another thread writes them.
+    background_write: Option<BackgroundWrite>,
+    buffer_offset: u64,
+    buffer: Vec<u8>,
+}
+
+impl PayloadFile {
+    /// Opens an existing file, of which the database refers to `committed_length` bytes.
+    pub fn open(path: PathBuf, is_writable: bool, committed_length: u64, key: Option<[u8; 32]>) -> Result<Self> {
+        let open_file = || File::options().read(true).write(is_writable).open(&path).map_err(Error::build_io(&path));
+        let (file, writer) = (open_file()?, Arc::new(open_file()?));
+        let length = file.metadata().map_err(Error::build_io(&path))?.len();
+        if length < committed_length {
+            let reason = format!("{} has {length} bytes instead of {committed_length}", path.display());
+            return Err(Error::build_corruption("history", reason));
+        }
+        let build_key = |key: [u8; 32]| UnboundKey::new(&AES_256_GCM, &key).expect("AES-256 takes 32 bytes");
+        let (key, buffer_offset) = (key.map(build_key).map(LessSafeKey::new), committed_length);
+        Ok(Self {
+            path,
+            file,
+            writer,
+            key,
+            committed_length,
+            background_write: None,
+            buffer_offset,
+            buffer: Vec::new(),
+        })
+    }
+
+    /// Appends the concatenation of `parts`.
+    pub fn append(&mut self, parts: &[&[u8]]) -> Result<Location> {
+        if self.buffer.len() >= MAX_BUFFER_BYTES
+            || (self.buffer.len() >= MIN_BACKGROUND_BYTES
+                && self.background_write.as_ref().is_none_or(|(_, task)| task.is_finished()))
+        {
+            self.start_write()?;
+        }
+        let (start, offset) = (self.buffer.len(), self.compute_length());
+        if let Some(key) = &self.key {
+            let nonce: [u8; NONCE_LEN] = rand::random();
+            self.buffer.extend_from_slice(&nonce);
+            parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
+            let (nonce, text) = (Nonce::assume_unique_for_key(nonce), &mut self.buffer[start + NONCE_LEN..]);
+            let tag = key.seal_in_place_separate_tag(nonce, Aad::from(offset.to_be_bytes()), text);
+            self.buffer.extend_from_slice(tag.expect("an item is below AES-GCM's limit on length").as_ref());
+        } else {
+            parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
+        }
+        let length = self.compute_length() - offset;
+        assert!(length < 1 << LENGTH_BITS, "an item of {length} bytes exceeds every operation");
+        Ok(Location(((offset << LENGTH_BITS) | length).cast_signed()))
+    }
+
+    pub fn read(&self, location: Location) -> Result<Bytes> {
+        let Range { start, end } = location.range();
+        let build_error = || {
+            Error::build_corruption("history", format!("bytes {start}..{end} of {} are invalid", self.path.display()))
+        };
+        let written_items = self.background_write.as_ref().map_or(&[][..], |(items, _)| items);
+        let buffers =
+            [(self.buffer_offset, &self.buffer[..]), (self.buffer_offset - written_items.len() as u64, written_items)];
+        let mut item = match buffers.into_iter().find(|(offset, _)| *offset <= start) {
+            Some((offset, items)) => {
+                items.get((start - offset) as usize..(end - offset) as usize).ok_or_else(build_error)?.to_vec()
+            }
+            None => self.read_range(start..end).map_err(Error::build_io(&self.path))?,
+        };
+        let Some(key) = &self.key else { return Ok(item.into()) };
+        let (nonce, text) = item.split_first_chunk_mut::<NONCE_LEN>().ok_or_else(build_error)?;
+        let text = key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(start.to_be_bytes()), text);
+        let length = text.map_err(|_| build_error())?.len();
+        Ok(Bytes::from(item).slice(NONCE_LEN..NONCE_LEN + length))
+    }
+
+    /// Starts to write the buffer on another thread, after the previous write.
+    pub fn start_write(&mut self) -> Result<()> {
+        self.finish_write()?;
+        if !self.buffer.is_empty() {
+            let (items, writer, offset) =
+                (Arc::new(std::mem::take(&mut self.buffer)), Arc::clone(&self.writer), self.buffer_offset);
+            self.buffer_offset += items.len() as u64;
+            self.buffer.reserve(items.len());
+            let task_items = Arc::clone(&items);
+            let task = BackgroundTask::start("ruvo-write", move || write_durably(&writer, offset, &task_items))?;
+            self.background_write = Some((items, task));
+        }
+        Ok(())
+    }
+
+    /// Makes all items durable. Returns the length that the transaction must store, unless it is unchanged.
+    pub fn sync(&mut self) -> Result<Option<u64>> {
+        self.finish_write()?;
+        if !self.buffer.is_empty() {
+            write_durably(&self.writer, self.buffer_offset, &self.buffer).map_err(Error::build_io(&self.path))?;
+            self.buffer_offset += std::mem::take(&mut self.buffer).len() as u64;
+        }
+        Ok(Some(self.buffer_offset).filter(|length| *length != self.committed_length))
+    }
+
+    /// Records that the result of [`Self::sync`] is committed.
+    pub fn confirm_commit(&mut self) {
+        self.committed_length = self.buffer_offset;
+    }
+
+    /// Forgets the items since the last commit.
+    pub fn roll_back(&mut self) {
+        (self.background_write, self.buffer_offset, self.buffer) = (None, self.committed_length, Vec::new());
+    }
+
+    /// Durably overwrites `locations`, which ascend, with zeros, and removes what uncommitted transactions have left.
+    /// No transaction may be open.
+    pub fn erase(&self, locations: &[Location]) -> Result<()> {
+        self.write_erasures(locations).map_err(Error::build_io(&self.path))
+    }
+
+    fn write_erasures(&self, locations: &[Location]) -> io::Result<()> {
+        let has_uncommitted_items = self.file.metadata()?.len() > self.committed_length;
+        if has_uncommitted_items {
+            self.file.set_len(self.committed_length)?;
+        }
+        let find_blocks = |location: &Location| {
+            let Range { start, end } = location.range();
+            start - start % BLOCK_BYTES..end.next_multiple_of(BLOCK_BYTES).min(self.committed_length)
+        };
+        let is_same_span = |first: &Location, second: &Location| {
+            let (first, second) = (find_blocks(first), find_blocks(second));
+            second.start <= first.end && first.start / MAX_ERASURE_SPAN_BYTES == second.start / MAX_ERASURE_SPAN_BYTES
+        };
+        for locations in locations.chunk_by(is_same_span) {
+            let span = find_blocks(&locations[0]).start..find_blocks(&locations[locations.len() - 1]).end;
+            let mut bytes = self.read_range(span.clone())?;
+            for Range { start, end } in locations.iter().map(|location| location.range()) {
+                let item = bytes.get_mut((start - span.start) as usize..(end - span.start) as usize);
+                item.ok_or(io::ErrorKind::UnexpectedEof)?.fill(0);
+            }
+            // The other items keep their bytes, so a torn write cannot damage them.
+            (&self.file).seek(SeekFrom::Start(span.start))?;
+            (&self.file).write_all(&bytes)?;
+            self.free_empty_blocks(span.start, &bytes);
+        }
+        if has_uncommitted_items || !locations.is_empty() { self.file.sync_data() } else { Ok(()) }
+    }
+
+    /// Returns the disk space of the blocks of zeros among `bytes`, which are at `offset`, where the system can.
+    #[allow(unused_variables)]
+    fn free_empty_blocks(&self, mut offset: u64, bytes: &[u8]) {
+        let (blocks, _) = bytes.as_chunks::<{ BLOCK_BYTES as usize }>();
+        let are_empty: Vec<bool> = blocks.iter().map(|block| *block == [0; _]).collect();
+        for run in are_empty.chunk_by(|first, second| first == second) {
+            let length = run.len() as u64 * BLOCK_BYTES;
+            #[cfg(any(target_os = "linux", target_os = "android"))]
+            if run[0] {
+                use rustix::fs::{FallocateFlags, fallocate};
+                // Some file systems have no holes. The blocks then keep their zeros.
+                let _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length);
+            }
+            offset += length;
+        }
+    }
+
+    fn compute_length(&self) -> u64 {
+        self.buffer_offset + self.buffer.len() as u64
+    }
+
+    fn finish_write(&mut self) -> Result<()> {
+        self.background_write.take().map_or(Ok(()), |(_, task)| task.join().map_err(Error::build_io(&self.path)))
+    }
+
+    fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; range.end.saturating_sub(range.start) as usize];
+        cfg_select! {
+            unix => std::os::unix::fs::FileExt::read_exact_at(&self.file, &mut bytes, range.start)?,
+            _ => {
+                (&self.file).seek(SeekFrom::Start(range.start))?;
+                io::Read::read_exact(&mut &self.file, &mut bytes)?;
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+fn write_durably(mut file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    file.seek(SeekFrom::Start(offset))?;
+    file.write_all(bytes)?;
+    file.sync_data()
+}

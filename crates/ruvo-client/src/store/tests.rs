@@ -1,0 +1,116 @@
+use std::fs;
+
+use super::*;
+
+/// Returns an empty store, and the directory that must outlive it.
+pub fn create_store() -> (Store, tempfile::TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    (Store::create_or_open(directory.path(), Duration::ZERO).unwrap(), directory)
+}
+
+fn append_content(store: &Store, content: &[u8]) -> Location {
+    store.contents.borrow_mut().append(&[content]).unwrap()
+}
+
+/// Opens a copy of the files as they are now, like the next process after a kill.
+fn open_copy(directory: &Path) -> (Store, tempfile::TempDir) {
+    let copy = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    (Store::open(copy.path(), Duration::ZERO).unwrap(), copy)
+}
+
+fn read_content_file(directory: &tempfile::TempDir) -> Vec<u8> {
+    fs::read(directory.path().join(CONTENT_FILE_NAME)).unwrap()
+}
+
+#[test]
+fn open_refuses_a_locked_store_and_a_newer_format() {
+    let (store, directory) = create_store();
+    assert!(matches!(Store::open(directory.path(), Duration::ZERO), Err(Error::StoreLocked { .. })));
+    store.connection.pragma_update(None, "user_version", FORMAT_VERSION + 1).unwrap();
+    drop(store);
+    assert!(matches!(Store::open(directory.path(), Duration::ZERO), Err(Error::UnsupportedStoreVersion { .. })));
+}
+
+#[test]
+fn open_refuses_a_truncated_payload_file() {
+    let (store, directory) = create_store();
+    store.run_transaction(|| Ok(append_content(&store, b"text"))).unwrap();
+    drop(store);
+    fs::write(directory.path().join(CONTENT_FILE_NAME), b"te").unwrap();
+    let error = Store::open(directory.path(), Duration::ZERO).err().unwrap();
+    assert!(error.to_string().ends_with("contents has 2 bytes instead of 4"), "{error}");
+}
+
+#[test]
+fn items_are_readable_before_during_and_after_their_write() {
+    let (store, directory) = create_store();
+    let build_item = |index: usize| vec![index as u8; 1 + index * 37 % 9_000];
+    let mut locations = Vec::new();
+    store.begin(Durability::Deferred).unwrap();
+    for index in 0..3_000 {
+        locations.push(append_content(&store, &build_item(index)));
+        for earlier_index in [0, 40, 100, 1_000].map(|distance| index.saturating_sub(distance)) {
+            assert_eq!(store.contents.borrow().read(locations[earlier_index]).unwrap(), build_item(earlier_index));
+        }
+    }
+    store.commit().unwrap();
+    let (copy, _copy_directory) = open_copy(directory.path());
+    for (index, location) in locations.into_iter().enumerate() {
+        assert_eq!(copy.contents.borrow().read(location).unwrap(), build_item(index));
+    }
+}
+
+#[test]
+fn uncommitted_items_leave_the_file_after_a_kill_or_a_rollback() {
+    let (store, directory) = create_store();
+    store.run_transaction(|| Ok(append_content(&store, b"kept"))).unwrap();
+    store.begin(Durability::Deferred).unwrap();
+    append_content(&store, b" and uncommitted");
+    store.contents.borrow_mut().sync().unwrap();
+    assert_eq!(read_content_file(&directory), b"kept and uncommitted");
+    assert_eq!(read_content_file(&open_copy(directory.path()).1), b"kept");
+
+    store.roll_back().unwrap();
+    store.run_transaction(|| Ok(append_content(&store, b" next"))).unwrap();
+    assert!(store.complete_erasures().unwrap());
+    assert_eq!(read_content_file(&directory), b"kept next");
+}
+
+#[test]
+fn erasure_is_undone_by_a_rollback_and_completed_after_a_kill() {
+    let (store, directory) = create_store();
+    let append_items = || Ok([b"one", b"two", b"six"].map(|item| append_content(&store, item)));
+    let locations = store.run_transaction(append_items).unwrap();
+    store.begin(Durability::Immediate).unwrap();
+    store.erase_content(locations[0]).unwrap();
+    store.roll_back().unwrap();
+    store.run_transaction(|| store.erase_content(locations[1])).unwrap();
+    assert_eq!(read_content_file(&open_copy(directory.path()).1), b"one\0\0\0six");
+}
+
+#[test]
+fn erasure_stays_incomplete_while_another_connection_reads_the_log() {
+    let (store, directory) = create_store();
+    store.connection.busy_timeout(Duration::ZERO).unwrap();
+    store.run_transaction(|| store.save_state("name", &1)).unwrap();
+    let reader = Connection::open(directory.path().join(DATABASE_FILE_NAME)).unwrap();
+    reader.execute_batch("BEGIN; SELECT count(*) FROM state").unwrap();
+    assert!(!store.complete_erasures().unwrap());
+    drop(reader);
+    assert!(store.complete_erasures().unwrap());
+}
+
+#[test]
+fn log_stays_bounded_under_continuous_commits() {
+    let (store, directory) = create_store();
+    for index in 0..200_u8 {
+        store.begin(Durability::Deferred).unwrap();
+        store.execute("REPLACE INTO state VALUES ('name', ?)", [vec![index; 1 << 20]]).unwrap();
+        store.commit().unwrap();
+    }
+    let log_bytes = fs::metadata(directory.path().join("device.sqlite-wal")).unwrap().len();
+    assert!(log_bytes < 64 << 20, "the log has {log_bytes} bytes");
+}

@@ -1,0 +1,142 @@
+//! Transactions across the database and the payload files, checkpoints, and erasure.
+
+use rusqlite::Connection;
+
+use super::background::BackgroundTask;
+use super::{FORMAT_VERSION, Location, Store};
+use crate::Result;
+
+/// The uncopied pages in the write-ahead log from which a checkpoint starts on another thread.
+const MIN_CHECKPOINT_FRAME_COUNT: i64 = 2_048;
+/// The pages in the log at which a commit completes the checkpoint itself. SQLite reuses the log only if all of it is
+/// copied when a transaction begins, which a checkpoint beside continuous commits never achieves.
+const MAX_LOG_FRAME_COUNT: i64 = 12_288;
+/// The erasures that are loaded at once.
+const ERASURE_PAGE_LENGTH: u32 = 65_536;
+
+/// When a transaction reaches the disk. Either kind survives the end of the process.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Durability {
+    /// At its commit, along with all earlier ones.
+    #[default]
+    Immediate,
+    /// No later than the next [`Store::sync_log`].
+    Deferred,
+}
+
+/// What the store knows about its write-ahead log.
+#[derive(Default)]
+pub struct LogState {
+    /// That of the current or the last transaction.
+    durability: Durability,
+    /// Whether a deferred commit may not have reached the disk.
+    pub is_unsynced: bool,
+    checkpoint: Option<BackgroundTask<()>>,
+}
+
+impl Store {
+    /// Runs `change` in a durable transaction.
+    pub fn run_transaction<T>(&self, change: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.begin(Durability::Immediate)?;
+        change().and_then(|value| self.commit().map(|()| value)).or_else(|error| self.roll_back().and(Err(error)))
+    }
+
+    /// Starts a transaction.
+    pub fn begin(&self, durability: Durability) -> Result<()> {
+        if durability != self.log.borrow().durability {
+            let level = if durability == Durability::Immediate { "FULL" } else { "NORMAL" };
+            self.connection.pragma_update(None, "synchronous", level)?;
+            self.log.borrow_mut().durability = durability;
+        }
+        self.execute("BEGIN", ()).map(drop)
+    }
+
+    /// Commits the transaction. After an error, call [`Self::roll_back`].
+    pub fn commit(&self) -> Result<()> {
+        // The two files are synced at the same time.
+        self.contents.borrow_mut().start_write()?;
+        for (name, file) in self.list_payload_files() {
+            if let Some(length) = file.borrow_mut().sync()? {
+                self.execute("UPDATE payload_files SET length = ? WHERE name = ?", (length, name))?;
+            }
+        }
+        let log = &mut *self.log.borrow_mut();
+        if log.durability == Durability::Immediate && log.is_unsynced {
+            // SQLite syncs the log only for a transaction that writes a page, which this statement always does.
+            self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+        }
+        self.execute("COMMIT", ())?;
+        self.list_payload_files().into_iter().for_each(|(_, file)| file.borrow_mut().confirm_commit());
+        log.is_unsynced = log.durability == Durability::Deferred;
+        // A later checkpoint repeats the work, and reports the error if it persists.
+        if let Err(error) = self.continue_checkpoints(log) {
+            tracing::warn!(%error, "cannot checkpoint the write-ahead log");
+        }
+        Ok(())
+    }
+
+    /// Discards the transaction.
+    pub fn roll_back(&self) -> Result<()> {
+        self.list_payload_files().into_iter().for_each(|(_, file)| file.borrow_mut().roll_back());
+        // SQLite has already rolled back after some errors, such as a full disk.
+        if self.connection.is_autocommit() { Ok(()) } else { self.execute("ROLLBACK", ()).map(drop) }
+    }
+
+    /// Makes all commits durable. No transaction may be open.
+    pub fn sync_log(&self) -> Result<()> {
+        let is_unsynced = self.log.borrow().is_unsynced;
+        if is_unsynced { self.run_transaction(|| Ok(())) } else { Ok(()) }
+    }
+
+    /// Schedules a content for [`Self::complete_erasures`]. Until the commit, a rollback may need it.
+    pub(crate) fn erase_content(&self, location: Location) -> Result<()> {
+        self.execute("INSERT INTO erased_contents VALUES (?)", [location.0]).map(drop)
+    }
+
+    /// Removes from the files all that committed transactions have erased: it overwrites contents, and empties the
+    /// write-ahead log, whose old page versions may contain keys and texts. No transaction may be open.
+    ///
+    /// Returns false if another process still reads the log.
+    pub fn complete_erasures(&self) -> Result<bool> {
+        self.headers.borrow().erase(&[])?;
+        loop {
+            let sql = "SELECT location FROM erased_contents ORDER BY location LIMIT ?";
+            let locations: Vec<_> = self.query_all(sql, [ERASURE_PAGE_LENGTH], |row| row.get(0).map(Location))?;
+            // A power loss must not undo the transaction that erased a content.
+            self.sync_log()?;
+            self.contents.borrow().erase(&locations)?;
+            let Some(last) = locations.last() else { break };
+            self.execute("DELETE FROM erased_contents WHERE location <= ?", [last.0])?;
+        }
+        self.log.borrow_mut().checkpoint = None;
+        let is_busy: bool = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", (), |row| row.get(0))?;
+        Ok(!is_busy)
+    }
+
+    pub(crate) fn is_log_empty(&self) -> Result<bool> {
+        Ok(self.count_log_frames()?.0 == 0)
+    }
+
+    /// Returns the pages in the write-ahead log, and how many of them are copied to the database.
+    fn count_log_frames(&self) -> Result<(i64, i64)> {
+        Ok(self.connection.query_row("PRAGMA wal_checkpoint(NOOP)", (), |row| Ok((row.get(1)?, row.get(2)?)))?)
+    }
+
+    fn continue_checkpoints(&self, log: &mut LogState) -> Result<()> {
+        let (frame_count, copied_count) = self.count_log_frames()?;
+        if frame_count >= MAX_LOG_FRAME_COUNT && frame_count > copied_count {
+            log.checkpoint = None;
+            self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
+        } else if frame_count - copied_count >= MIN_CHECKPOINT_FRAME_COUNT
+            && log.checkpoint.as_ref().is_none_or(BackgroundTask::is_finished)
+        {
+            let connection = Connection::open(&self.database_path)?;
+            log.checkpoint = Some(BackgroundTask::start("ruvo-checkpoint", move || {
+                if let Err(error) = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)") {
+                    tracing::warn!(%error, "a background checkpoint failed");
+                }
+            })?);
+        }
+        Ok(())
+    }
+}
