@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: compare.sh OUTPUT_DIRECTORY [RUN_COUNT [CASE_NAME...]]
 # Builds Ruvo, installs the peers, runs the cases in turn RUN_COUNT times (default 3), each on a new cluster, and writes
-# OUTPUT_DIRECTORY/comparison.md and comparison.svg. run_peer.sh lists the environment variables.
+# OUTPUT_DIRECTORY/comparison.md and comparison.svg. It exits 1 if a run failed. See run_peer.sh for environment variables.
 set -euo pipefail
 source_directory=$(cd "$(dirname "$0")" && pwd)
 project_directory=$(dirname "$source_directory")
@@ -35,11 +35,11 @@ run_case() {
     ruvo-drain) run_ruvo backlog ;;
     valkey-load)
         VALKEY_PRIMARY_COUNT=8 run_peer_load valkey --publishers-per-primary 16 \
-            --rates 1000,2000,4000,6000,8000,10000,12000,14000,16000,18000,20000,22000,24000,26000,29000,32000,38000,44000
+            --rates 2000,4000,8000,12000,14000,16000,18000,20000,22000,24000,26000,29000,32000,35000,38000,44000,52000
         ;;
     postgres-load)
         run_peer_load postgres --stream-count 4 \
-            --rates 1000,2000,4000,6000,8000,10000,12000,14000,16000,18000,20000,24000,32000,44000
+            --rates 2000,4000,8000,10000,12000,14000,16000,18000,20000,22000,24000,28000,32000,38000,44000
         ;;
     nats-load) run_peer_load nats --rates 250,500,1000,1500,2000,2500 ;;
     valkey-drain) "$run_peer" valkey drain ;;
@@ -58,10 +58,17 @@ cargo build --quiet --release --manifest-path "$project_directory/Cargo.toml" --
 python3 -m venv "$WORK_DIRECTORY/python"
 "$WORK_DIRECTORY/python/bin/pip" install --quiet --disable-pip-version-check -r "$source_directory/requirements.txt"
 
+exit_status=0
 for ((run_index = 1; run_index <= run_count; run_index++)); do
     for case_name in "${case_names[@]}"; do
         echo "run $run_index of $run_count: $case_name" >&2
-        run_case "$case_name" >"$output_directory/$case_name.$run_index.jsonl"
+        result_path=$output_directory/$case_name.$run_index.jsonl
+        if ! run_case "$case_name" >"$result_path"; then
+            echo "run $run_index of $case_name failed" >&2
+            mv "$result_path" "${result_path%.jsonl}.failed"
+            exit_status=1
+        fi
     done
 done
 "$WORK_DIRECTORY/python/bin/python" "$source_directory/summarize.py" "$output_directory"
+exit $exit_status

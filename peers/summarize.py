@@ -17,8 +17,9 @@ LATENCY_LIMIT_MS = 50
 SYSTEM_NAMES = {"ruvo": "Ruvo", "valkey": "Valkey", "postgres": "PostgreSQL", "nats": "NATS"}
 RATE = "Operations/s"
 EFFICIENCY = "Operations per CPU-second"
-DRAIN_TIME = "Milliseconds to receive 300,000 envelopes"
+DRAIN_TIME = "Milliseconds to receive and trim a backlog"
 MEASURES = (RATE, EFFICIENCY, DRAIN_TIME)
+DRAIN_KEY = "receive_and_trim_ms"
 
 Record = dict[str, Any]
 
@@ -34,7 +35,7 @@ class SystemResults:
 
     def add_ruvo_report(self, report: Record) -> None:
         """Adds the report of `ruvo bench`."""
-        self.values[DRAIN_TIME] += [1000 * backlog["max_drain_s"] for backlog in report["backlogs"]]
+        self.values[DRAIN_TIME] += [1000 * backlog["max_trim_s"] for backlog in report["backlogs"]]
         if capacity := report.get("capacity"):
             self.values[RATE].append(report["operations_per_s"])
             self.values[EFFICIENCY].append(report["operations_per_cpu_s"])
@@ -42,7 +43,7 @@ class SystemResults:
 
     def add_peer_records(self, records: list[Record]) -> None:
         """Adds one run of the peer driver. A run without a passing load step counts as 0."""
-        self.values[DRAIN_TIME] += [record["receive_ms"] for record in records if "receive_ms" in record]
+        self.values[DRAIN_TIME] += [record[DRAIN_KEY] for record in records if DRAIN_KEY in record]
         if steps := [record for record in records if "passed" in record]:
             passing_steps = [step for step in steps if step["passed"]]
             self.values[RATE].append(passing_steps[-1]["ops_per_second"] if passing_steps else 0)
@@ -108,6 +109,8 @@ def main() -> None:
         raise SystemExit(f"{directory} contains no results")
 
     table = format_table(systems)
+    if failed_names := sorted(path.stem for path in directory.glob("*.failed")):
+        table += f"\nFailed runs, which the table omits: {', '.join(failed_names)}\n"
     (directory / "comparison.md").write_text(table)
     print(table, end="")
     figure = Figure(figsize=(10, 7), layout="constrained")
