@@ -35,7 +35,7 @@ class SystemResults:
 
     def add_ruvo_report(self, report: Record) -> None:
         """Adds the report of `ruvo bench`."""
-        self.values[DRAIN_TIME] += [1000 * backlog["max_trim_s"] for backlog in report["backlogs"]]
+        self.values[DRAIN_TIME] += [1000 * backlog["max_drain_s"] for backlog in report["backlogs"]]
         if capacity := report.get("capacity"):
             self.values[RATE].append(report["operations_per_s"])
             self.values[EFFICIENCY].append(report["operations_per_cpu_s"])

@@ -30,8 +30,8 @@ pub struct Device {
     pub logged_in_us: u64,
     /// The start of a login that has not reached `CaughtUp`.
     pub login_started_us: Option<u64>,
-    /// Whether the device has returned to a backlog and has not caught up.
-    pub is_draining_backlog: bool,
+    /// When the device returned to a backlog that is not yet received and trimmed.
+    pub drain_started_us: Option<u64>,
     pub slow_reader: Option<SlowReader>,
     pub task: Option<Task>,
     /// The sends after `retired_sequence`. A completed one is `None` until all earlier ones have completed.
@@ -86,7 +86,7 @@ impl Device {
             awaited_from_us: None,
             logged_in_us: 0,
             login_started_us: None,
-            is_draining_backlog: false,
+            drain_started_us: None,
             slow_reader: None,
             task: None,
             pending_sends: VecDeque::new(),

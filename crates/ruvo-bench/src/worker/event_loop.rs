@@ -208,7 +208,7 @@ impl<'a> Worker<'a> {
         for index in ready_indexes.drain(..) {
             if matches!(self.devices[index].link, Link::Connecting(_)) {
                 self.handshake_indexes.push_back(index);
-            } else if self.devices[index].is_draining_backlog {
+            } else if self.devices[index].drain_started_us.is_some() {
                 self.backlog_indexes.push_back(index);
             } else {
                 self.read_frames(index)?;

@@ -102,7 +102,7 @@ impl Worker<'_> {
         for event_index in first_event_index..self.phase_events[phase_index].len() {
             self.dispatch_event(self.phase_events[phase_index][event_index], start_us, Instant::now())?;
         }
-        self.devices.iter_mut().for_each(|device| device.is_draining_backlog = false);
+        self.devices.iter_mut().for_each(|device| device.drain_started_us = None);
         self.phase.draining_device_count = 0;
         Ok(())
     }
@@ -179,9 +179,8 @@ impl Worker<'_> {
                 measurements.record_send(device.shard_index, send.scheduled_us, now_us, None);
                 measurements.unacknowledged_count += 1;
             }
-            if std::mem::take(&mut device.is_draining_backlog)
-                && let (Some(entry_index), Some(started_us)) =
-                    (self.population.find_backlog_index(device.number), device.login_started_us)
+            if let Some(started_us) = device.drain_started_us.take()
+                && let Some(entry_index) = self.population.find_backlog_index(device.number)
             {
                 measurements.record_drain(entry_index, now_us.saturating_sub(started_us));
             }
@@ -222,10 +221,11 @@ impl Worker<'_> {
             Action::Send(operation) => self.send_operation(index, operation, scheduled_us)?,
             Action::Connect => {
                 device.online_from_us = Some(scheduled_us);
-                device.is_draining_backlog = self.population.find_backlog_index(device.number).is_some()
+                let has_backlog = self.population.find_backlog_index(device.number).is_some()
                     && !self.ledger.drained_indexes.contains(&index);
-                self.phase.draining_device_count += usize::from(device.is_draining_backlog);
-                let is_timed = device.is_draining_backlog || scheduled_us >= self.resumed_us;
+                device.drain_started_us = has_backlog.then_some(scheduled_us);
+                self.phase.draining_device_count += usize::from(has_backlog);
+                let is_timed = has_backlog || scheduled_us >= self.resumed_us;
                 device.login_started_us = (is_timed && !device.session.is_established()).then_some(scheduled_us);
             }
             Action::Disconnect => (device.online_from_us, device.login_started_us) = (None, None),

@@ -6,7 +6,7 @@ use prost::Message;
 use ruvo_checker::payload::Stamp;
 use ruvo_checker::{DeviceNumber, ViolationKind};
 use ruvo_protocol::AccountId;
-use ruvo_protocol::wire::{Envelope, SendResult};
+use ruvo_protocol::wire::{Envelope, PutRecoveryRecord, SendResult, request};
 use ruvo_session::{DisconnectReason, Event, ProtocolViolation};
 
 use super::device::Task;
@@ -46,9 +46,12 @@ impl Worker<'_> {
                 device.logged_in_us = now_us;
                 self.continue_sign_up(index, welcome.device_list_version);
             }
-            Event::Response { result: Ok(_), .. } => self.continue_sign_up(index, 0),
+            Event::Response { result: Ok(_), .. } => match device.drain_started_us.take() {
+                Some(started_us) => self.complete_backlog_drain(index, now_us.saturating_sub(started_us)),
+                None => self.continue_sign_up(index, 0),
+            },
             Event::Response { result: Err(error), .. } => {
-                anyhow::bail!("the relay refused to link a device to the account of device {}: {error}", device.number)
+                anyhow::bail!("the relay refused a request of device {}: {error}", device.number)
             }
             Event::Disconnected(reason) => self.handle_disconnect(index, &reason, now_us),
             Event::Stopped(reason) => {
@@ -102,15 +105,10 @@ impl Worker<'_> {
     fn handle_caught_up(&mut self, index: usize, check_id: u64, now: Instant) {
         let (device, now_us) = (&mut self.devices[index], self.clock.convert_instant(now));
         if let Some(started_us) = device.login_started_us.take().filter(|_| device.slow_reader.is_none()) {
-            if std::mem::take(&mut device.is_draining_backlog)
-                && let Some(entry_index) = self.population.find_backlog_index(device.number)
-            {
-                self.phase.draining_device_count -= 1;
-                self.add_record(Record::BacklogDrained {
-                    index,
-                    entry_index,
-                    drain_us: now_us.saturating_sub(started_us),
-                });
+            if device.drain_started_us.is_some() {
+                // The request shares a frame and so a log entry with the last `Ack`, whose trim has no answer.
+                device.session.flush_ack(now);
+                device.session.send_request(request::Kind::PutRecoveryRecord(PutRecoveryRecord::default()));
             }
             self.add_record(Record::Login { started_us, now_us });
         }
@@ -119,6 +117,13 @@ impl Worker<'_> {
             device.session.flush_ack(now);
             self.complete_task(index);
         }
+    }
+
+    fn complete_backlog_drain(&mut self, index: usize, drain_us: u64) {
+        let entry_index = self.population.find_backlog_index(self.devices[index].number);
+        let entry_index = entry_index.expect("a draining device has a backlog");
+        self.phase.draining_device_count -= 1;
+        self.add_record(Record::BacklogDrained { index, entry_index, drain_us });
     }
 
     fn handle_disconnect(&mut self, index: usize, reason: &DisconnectReason, now_us: u64) {
