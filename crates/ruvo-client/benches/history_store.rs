@@ -20,7 +20,7 @@ use ruvo_history::{
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const SENDER_COUNT: usize = 200;
 const GROUP_COUNT: usize = 50;

@@ -1,6 +1,7 @@
 //! The `ruvo` command: arguments and output only.
 
 mod admin;
+mod allocator;
 mod bench;
 mod cluster;
 mod demo;
@@ -14,9 +15,6 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::output::{Failure, Output};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// End-to-end encrypted chat history on every device.
 #[derive(Parser)]

@@ -12,9 +12,6 @@ use crate::output::{Failure, Output};
 
 /// Applies unless the variable RUVO_LOG is set. The libraries' own information is only useful for debugging them.
 const DEFAULT_LOG_FILTER: &str = "warn,lsm_tree=error,ruvo=info";
-/// How long the allocator keeps free memory. Its default of 1 s is shorter than the interval between two checkpoints, so
-/// each one's memory was returned and then faulted in again, in pauses of several milliseconds.
-const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
 
 #[derive(clap::Args)]
 pub struct RelayArguments {
@@ -35,7 +32,6 @@ pub fn run_command(arguments: &RelayArguments, output: Output) -> Result<ExitCod
     // A failed write of the log, as on a full disk, must not end the node.
     let subscriber = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
     subscriber.with_env_filter(filter).with_ansi(std::io::stderr().is_terminal()).init();
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let config = RelayConfig::read(&arguments.config)?;
     let state = if arguments.check_config {
         ruvo_relay::check_config(&config).map(|()| "configured")

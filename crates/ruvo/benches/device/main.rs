@@ -1,6 +1,8 @@
 //! Measures a device on a real cluster, with real decryption and durable commits: catching up, sending meanwhile,
 //! resuming after a crash, linking, and local calls on the resulting store. `docs/device-performance.md` has the method.
 
+#[path = "../../src/allocator.rs"]
+mod allocator;
 mod measured;
 mod traffic;
 
@@ -13,9 +15,6 @@ use clap::Parser;
 use measured::{Measurement, Task};
 use ruvo_client::{Client, Conversation};
 use ruvo_cluster::{ClusterOptions, LocalCluster};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const TIMEOUT: Duration = Duration::from_secs(1_800);
 
