@@ -6,6 +6,8 @@ use ruvo_controller::ClusterMap;
 use ruvo_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::Routing;
+
 /// Everything that a node needs to know at start.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -45,6 +47,12 @@ pub struct NodeOptions {
     /// A node that shuts down redirects 1,000 devices per second, or more if that would take longer than this.
     #[serde(with = "humantime_serde")]
     pub max_drain_duration: Duration,
+    /// How the node reaches those with which it shares no shard.
+    pub routing: Routing,
+    /// How long messages to those nodes wait for others to share their packet. It saves packets only where a link carries
+    /// several messages in that time, and adds up to that time to each hop. See `journal/forwarding-at-scale.md`.
+    #[serde(with = "humantime_serde")]
+    pub peer_batch_delay: Duration,
     /// The `host:port` through which devices reach all nodes, if they cannot reach the nodes' own addresses.
     #[serde(skip)]
     pub load_balancer_address: Option<String>,
@@ -65,6 +73,8 @@ impl Default for NodeOptions {
             send_burst_count: 4_096,
             min_free_disk_bytes: 2 << 30,
             max_drain_duration: Duration::from_secs(30),
+            routing: Routing::Auto,
+            peer_batch_delay: Duration::ZERO,
             load_balancer_address: None,
             replication: ruvo_replication::Options::default(),
         }

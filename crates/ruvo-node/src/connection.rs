@@ -278,10 +278,9 @@ impl Node {
     /// Returns the shard's replicas in the order for one device to try. The leader is first. The others are shuffled, so
     /// that a failed node's devices spread over all of them.
     pub(crate) fn order_replicas(&mut self, key: RouteKey) -> Vec<NodeId> {
-        let mut replicas = self.router.list_replicas(key);
-        let leader_count = usize::from(self.router.get_leader(key).is_some());
-        replicas[leader_count..].shuffle(&mut self.rng);
-        replicas
+        let (leader, mut followers) = self.router.list_replicas(key, &self.cluster_map);
+        followers.shuffle(&mut self.rng);
+        leader.into_iter().chain(followers).collect()
     }
 
     pub(crate) fn list_device_addresses(&self, node_ids: &[NodeId]) -> Vec<String> {

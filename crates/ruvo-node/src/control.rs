@@ -196,8 +196,8 @@ impl Node {
 
     /// Starts the controller if this node leads it, proposes its changes, and sends the round's messages.
     pub(crate) fn flush_control(&mut self) {
-        for (node_id, message) in self.control.outbox.drain(..) {
-            self.output.send_to_peer(node_id, peer_message::Kind::Control(encode_json(&message).into()));
+        for (node_id, message) in std::mem::take(&mut self.control.outbox) {
+            self.send_to_node(node_id, peer_message::Kind::Control(encode_json(&message).into()));
         }
         let Some(replica) = &mut self.control.replica else { return };
         if let Role::Starting { term, start_at } = replica.role

@@ -14,7 +14,11 @@ use crate::node::Node;
 use crate::read_checks::ReadWaiter;
 
 /// How long a trim waits for other commands to share its entry. The device's own cursor decides where it resumes.
-const TRIM_DELAY: Duration = Duration::from_millis(50);
+/// A busy shard has such a command within milliseconds. On a quiet one, an entry per trim would be most of its packets.
+const TRIM_DELAY: Duration = Duration::from_secs(1);
+/// A trim of this many envelopes is worth an entry of its own.
+const MIN_URGENT_TRIM_COUNT: u64 = 256;
+const URGENT_TRIM_DELAY: Duration = Duration::from_millis(50);
 
 /// The delivery state of one connection.
 #[derive(Default)]
@@ -132,8 +136,9 @@ impl Node {
         let was_starved = delivery.credit_bytes <= 0;
         delivery.credit_bytes = delivery.credit_bytes.saturating_add_unsigned(ack.credit_bytes);
         if (delivery.acknowledged_sequence + 1..=delivery.delivered_sequence).contains(&ack.sequence) {
-            delivery.acknowledged_sequence = ack.sequence;
-            self.submit_trim(connection_id);
+            let trim_count = ack.sequence - std::mem::replace(&mut delivery.acknowledged_sequence, ack.sequence);
+            let delay = if trim_count >= MIN_URGENT_TRIM_COUNT { URGENT_TRIM_DELAY } else { TRIM_DELAY };
+            self.submit_trim(connection_id, delay);
         }
         if was_starved {
             self.connections.schedule_write(connection_id);
@@ -148,7 +153,7 @@ impl Node {
         let device =
             shard.load_account(session.device.account_id)?.and_then(|it| it.find_device(session.device.device_index));
         if device.is_some_and(|device| device.mailbox.trimmed_sequence() < session.delivery.acknowledged_sequence) {
-            self.submit_trim(connection_id);
+            self.submit_trim(connection_id, TRIM_DELAY);
         }
         Ok(())
     }
@@ -237,7 +242,7 @@ impl Node {
         Ok(())
     }
 
-    fn submit_trim(&mut self, connection_id: ConnectionId) {
+    fn submit_trim(&mut self, connection_id: ConnectionId, delay: Duration) {
         let Some(session) = self.connections.get_session(connection_id) else { return };
         let epoch = self.replicas[&session.shard_id].shard.epoch();
         let trim =
@@ -245,7 +250,7 @@ impl Node {
         self.submissions.submit(
             self.replicas[&session.shard_id].get_route_key(),
             command::Kind::Trim(trim),
-            self.now.instant + TRIM_DELAY,
+            self.now.instant + delay,
         );
     }
 }

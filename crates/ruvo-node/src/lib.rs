@@ -17,17 +17,20 @@ mod delivery;
 mod disk;
 mod effect;
 mod forwarding;
+mod grid;
 mod login;
 mod map_store;
 mod migration;
 mod node;
 mod output;
+mod paths;
 mod peers;
 mod read_checks;
 mod reconciliation;
 mod replicas;
 mod requests;
 mod router;
+mod routing;
 mod sends;
 mod shutdown;
 mod splits;
@@ -40,6 +43,7 @@ pub use effect::{ConnectionId, Effect, JobResult};
 pub use map_store::write_map;
 pub use node::{Node, NodeError};
 pub use output::MAX_PEER_FRAME_BYTES;
+pub use routing::Routing;
 pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};
 
 /// The messages between nodes. The simulator decodes them to aim its faults.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -19,6 +19,7 @@ use crate::control::Control;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
 use crate::map_store::MapStore;
 use crate::output::Output;
+use crate::paths::Paths;
 use crate::peer_wire::DiskLevel;
 use crate::reconciliation::build_configuration;
 use crate::replicas::Replica;
@@ -65,6 +66,12 @@ pub struct Node {
     /// The nodes whose disks are not at the normal level: this one and its replication peers.
     pub(crate) disk_levels: BTreeMap<NodeId, DiskLevel>,
     pub(crate) router: Router,
+    pub(crate) paths: Paths,
+    /// The first hash of each row of the map, shared by the replicas' outboxes.
+    pub(crate) first_hashes: Arc<[u64]>,
+    /// A moving average of the time in which other shards answer a batch.
+    pub(crate) forward_answer_time: Duration,
+    pub(crate) next_route_sweep_at: Instant,
     pub(crate) submissions: Submissions,
     pub(crate) requests: Requests,
 
@@ -138,7 +145,11 @@ impl Node {
             shard_events: Vec::new(),
             is_apply_paused: false,
             disk_levels: BTreeMap::new(),
-            router: Router::new(node_id),
+            router: Router::default(),
+            paths: Paths::new(node_id),
+            first_hashes: Arc::new([0]),
+            forward_answer_time: Duration::ZERO,
+            next_route_sweep_at: now.instant,
             submissions: Submissions::default(),
             requests: Requests::new(rng.random()),
             connections: Connections::default(),
@@ -210,7 +221,10 @@ impl Node {
             return self.now.instant;
         }
         let deadline = self.next_tick_at.min(self.replication.poll_timeout());
-        self.submissions.next_deadline().map_or(deadline, |submission_deadline| deadline.min(submission_deadline))
+        [self.submissions.next_deadline(), self.output.batch_deadline]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Instant::min)
     }
 
     /// Ends a round. After an error the process must exit, without running further effects.
@@ -229,7 +243,8 @@ impl Node {
         self.advance_checked_logins()?;
         self.handle_replication_events()?;
         self.repeat_lost_messages()?;
-        self.output.finish_peer_frames();
+        self.send_probes();
+        self.output.finish_peer_frames(now.instant);
         self.write_scheduled_connections()?;
         Ok(self.advance_catch_up()?)
     }
@@ -254,7 +269,7 @@ impl Node {
     /// Sends again whatever is unanswered by a shard whose leader changed or reconnected.
     fn repeat_lost_messages(&mut self) -> Result<(), StorageError> {
         while let Some(key) = self.router.pop_changed_shard() {
-            self.rewind_streams(key);
+            self.rewind_streams(|stream| stream.destination == key);
             self.retransmit_requests(key);
             let replica = self.replicas.values().find(|replica| replica.get_route_key() == key);
             for connection_id in replica.map(Replica::list_connections).unwrap_or_default() {

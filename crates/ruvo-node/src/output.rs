@@ -1,6 +1,7 @@
 //! Builds the frames for devices and peers, and queues the node's effects.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
 use prost::encoding::{self, WireType};
@@ -29,37 +30,55 @@ pub struct Output {
     pub effects: VecDeque<Effect>,
     /// Messages from this node to itself.
     pub local_messages: VecDeque<peer_message::Kind>,
-    peer_frames: BTreeMap<NodeId, Vec<u8>>,
+    peer_frames: BTreeMap<NodeId, PeerFrameBuffer>,
+    /// When the frames that wait for further messages are sent. They leave together, which saves rounds.
+    pub batch_deadline: Option<Instant>,
     /// The frame of the one connection that is being written.
     device_frame: BytesMut,
     /// The encoded envelopes of the `Deliver` that is being built.
     envelopes: Vec<u8>,
 }
 
+#[derive(Default)]
+struct PeerFrameBuffer {
+    bytes: Vec<u8>,
+    /// It has a message that must leave in this round.
+    is_urgent: bool,
+}
+
 impl Output {
     pub fn new(node_id: NodeId) -> Self {
-        let (effects, local_messages, peer_frames, device_frame, envelopes) = Default::default();
-        Self { node_id, effects, local_messages, peer_frames, device_frame, envelopes }
+        let (effects, local_messages, peer_frames, batch_deadline, device_frame, envelopes) = Default::default();
+        Self { node_id, effects, local_messages, peer_frames, batch_deadline, device_frame, envelopes }
     }
 
+    /// Sends a message on the link to `node_id`, at the end of this round.
     pub fn send_to_peer(&mut self, node_id: NodeId, kind: peer_message::Kind) {
+        self.send_to_peer_by(node_id, kind, None);
+    }
+
+    /// Like [`Self::send_to_peer`], but the message may wait until `deadline` for others to share its frame.
+    pub fn send_to_peer_by(&mut self, node_id: NodeId, kind: peer_message::Kind, deadline: Option<Instant>) {
         if node_id == self.node_id {
             return self.local_messages.push_back(kind);
         }
         let message = PeerMessage { kind: Some(kind) };
         let frame = self.peer_frames.entry(node_id).or_default();
-        frame.reserve(encoding::message::encoded_len(MESSAGES_TAG, &message));
-        encoding::message::encode(MESSAGES_TAG, &message, frame);
-        if frame.len() >= FRAME_BYTES {
+        frame.bytes.reserve(encoding::message::encoded_len(MESSAGES_TAG, &message));
+        encoding::message::encode(MESSAGES_TAG, &message, &mut frame.bytes);
+        frame.is_urgent |= deadline.is_none();
+        self.batch_deadline = self.batch_deadline.or(deadline);
+        if frame.bytes.len() >= FRAME_BYTES {
             let frame = self.peer_frames.remove(&node_id).unwrap_or_default();
-            self.effects.push_back(Effect::SendToPeer { node_id, frame: frame.into() });
+            self.effects.push_back(Effect::SendToPeer { node_id, frame: frame.bytes.into() });
         }
     }
 
-    /// Sends one frame per peer, ahead of the device frames of this round, since other nodes wait for it.
-    pub fn finish_peer_frames(&mut self) {
-        for (node_id, frame) in std::mem::take(&mut self.peer_frames) {
-            self.effects.push_back(Effect::SendToPeer { node_id, frame: frame.into() });
+    /// Sends the peers' frames that are due, ahead of the device frames of this round, since other nodes wait for them.
+    pub fn finish_peer_frames(&mut self, now: Instant) {
+        let is_batch_due = self.batch_deadline.take_if(|deadline| *deadline <= now).is_some();
+        for (node_id, frame) in self.peer_frames.extract_if(.., |_, frame| is_batch_due || frame.is_urgent) {
+            self.effects.push_back(Effect::SendToPeer { node_id, frame: frame.bytes.into() });
         }
     }
 

@@ -1,26 +1,23 @@
 //! Messages from other nodes, and from this node to itself.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{NodeId, Now};
-use ruvo_shard::format::{ForwardAck, command};
 
 use crate::node::Node;
 use crate::peer_wire::peer_message::Kind;
 use crate::peer_wire::{DiskLevel, LeaderHint, PeerFrame, Submit};
 use crate::read_checks::ReadWaiter;
 use crate::router::RouteKey;
-
-/// How long a source's progress waits for other commands to share its entry. It delays `SendAck`, not delivery.
-const PROGRESS_DELAY: Duration = Duration::from_millis(2);
+use crate::routing::is_routed;
 
 impl Node {
     /// Reports a new connection to a peer.
     pub fn handle_peer_connected(&mut self, node_id: NodeId, now: Now) {
         self.now = now;
         self.replication.handle_peer_connected(node_id, now);
+        self.paths.handle_link_up(node_id);
+        self.router.record_activity(node_id);
         if self.replication.list_peers().any(|peer| peer == node_id) {
             self.announce_map_version(node_id);
         }
@@ -30,7 +27,9 @@ impl Node {
     pub fn handle_peer_disconnected(&mut self, node_id: NodeId, now: Now) {
         self.now = now;
         self.replication.handle_peer_disconnected(node_id, now);
-        self.router.forget_node(node_id);
+        self.paths.handle_link_down(node_id, now.instant);
+        self.router.forget_node(node_id, &self.cluster_map, now.instant);
+        self.rewind_streams(|stream| stream.intermediate_node == Some(node_id));
         self.set_disk_level(node_id, DiskLevel::Normal);
     }
 
@@ -43,7 +42,10 @@ impl Node {
         match PeerFrame::decode(frame) {
             Ok(frame) => {
                 for kind in frame.messages.into_iter().filter_map(|message| message.kind) {
-                    self.handle_peer_message(node_id, kind);
+                    match is_routed(&kind) {
+                        true => self.handle_routed_message(node_id, node_id, kind),
+                        false => self.handle_peer_message(node_id, kind),
+                    }
                 }
             }
             Err(error) => tracing::warn!(%node_id, %error, "ignoring a malformed peer frame"),
@@ -72,6 +74,9 @@ impl Node {
                 self.router.handle_hint(RouteKey(hint.first_hash), source, hint.term, leader, self.now.instant);
             }
             Kind::Control(message) => self.handle_control_message(source, &message),
+            Kind::Relayed(relayed) => self.handle_relayed(source, relayed),
+            Kind::Unreachable(unreachable) => self.handle_unreachable(source, NodeId(unreachable.node_id)),
+            Kind::Probe(_) => {}
             Kind::DiskLevel(level) => self.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),
         }
     }
@@ -87,18 +92,11 @@ impl Node {
         }
     }
 
-    fn handle_forward_ack(&mut self, ack: ForwardAck) {
-        if let Some((source_range, _)) = ack.header.and_then(|header| header.parse_ranges()) {
-            let key = RouteKey(source_range.first);
-            self.submissions.submit(key, command::Kind::RecordProgress(ack), self.now.instant + PROGRESS_DELAY);
-        }
-    }
-
     fn send_leader_hint(&mut self, node_id: NodeId, key: RouteKey) {
         if let Some(replica) = self.find_local_shard(key.0).map(|shard_id| &self.replicas[&shard_id]) {
             let leader_node_id = replica.leader.map(|leader| leader.0);
             let hint = LeaderHint { first_hash: key.0, term: replica.term, leader_node_id };
-            self.output.send_to_peer(node_id, Kind::LeaderHint(hint));
+            self.send_to_node(node_id, Kind::LeaderHint(hint));
         }
     }
 }

@@ -70,7 +70,7 @@ impl Node {
                 ReadWaiter::Mailbox(connection_id) => self.complete_mailbox_check(connection_id)?,
                 ReadWaiter::Query(node_id, request) => {
                     let response = self.get_replica(shard_id).shard.answer_query(*request)?;
-                    self.output.send_to_peer(node_id, peer_message::Kind::Response(response));
+                    self.send_to_node(node_id, peer_message::Kind::Response(response));
                 }
             }
         }

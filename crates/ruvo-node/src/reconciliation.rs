@@ -15,20 +15,11 @@ impl Node {
             self.reconciled_version = Some(self.cluster_map.version);
             self.needs_reconciliation = true;
             self.publish_map();
-            self.update_routes();
+            self.update_routing();
             self.output.effects.push_back(Effect::UpdatePeers);
         }
         if std::mem::take(&mut self.needs_reconciliation) {
             self.reconcile_replicas();
-        }
-    }
-
-    fn update_routes(&mut self) {
-        if self.router.update_routes(&self.cluster_map.shards, self.now.instant) {
-            for shard_id in self.replicas.keys().copied().collect::<Vec<_>>() {
-                self.align_outbox(shard_id);
-                self.update_replica_status(shard_id);
-            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! The node's replicas: applies what replication commits, and passes the consequences to connections and peers.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
@@ -173,7 +174,8 @@ impl Node {
         let previous = self.replicas.insert(shard_id, replica);
         self.replication.set_apply_paused(shard_id, self.is_apply_paused);
         self.divide_account_cache();
-        self.align_outbox(shard_id);
+        let first_hashes = Arc::clone(&self.first_hashes);
+        self.get_replica(shard_id).shard.outbox_mut().set_destinations(first_hashes);
         self.update_replica_nodes(shard_id);
         match previous.filter(|_| continues_split) {
             Some(previous) => self.divide_connections(shard_id, previous.split),
@@ -195,18 +197,9 @@ impl Node {
         self.replicas.values_mut().for_each(|replica| replica.shard.set_account_cache_capacity(capacity));
     }
 
-    /// Gives the shard's outbox one queue for each row of the map.
-    pub(crate) fn align_outbox(&mut self, shard_id: ShardId) {
-        let outbox = self.replicas.get_mut(&shard_id).expect("the shard is local").shard.outbox_mut();
-        for destination in &self.cluster_map.shards {
-            outbox.align_queues(self.cluster_map.find_range(destination.first_hash));
-        }
-    }
-
     fn update_replica_nodes(&mut self, shard_id: ShardId) {
         let replica = self.replicas.get_mut(&shard_id).expect("the shard is local");
         replica.nodes = self.replication.configuration(shard_id).list_voters().collect();
-        self.router.add_route(replica.get_route_key(), replica.nodes.clone(), self.now.instant);
     }
 
     pub(crate) fn update_replica_status(&mut self, shard_id: ShardId) {
@@ -225,6 +218,7 @@ impl Node {
         let (range, map) = (replica.shard.range(), &self.cluster_map);
         let later_rows = &map.shards[map.find_shard_index(range.first) + 1..map.find_shard_index(range.last) + 1];
         for first_hash in later_rows.iter().map(|row| row.first_hash).chain([range.first]) {
+            self.router.select_leader(RouteKey(first_hash), map, now);
             self.router.handle_hint(RouteKey(first_hash), self.node_id, status.term, status.leader, now);
         }
         self.reset_streams(shard_id);
@@ -263,10 +257,10 @@ impl Node {
                 ShardEvent::SendDeferred { device, reason } => self.handle_send_deferred(shard_id, device, reason),
                 ShardEvent::ForwardApplied(ack) if is_leader => {
                     let node_id = NodeId(ack.header.map_or(0, |header| header.source_node_id));
-                    self.output.send_to_peer(node_id, peer_message::Kind::ForwardAck(ack));
+                    self.send_to_node(node_id, peer_message::Kind::ForwardAck(ack));
                 }
                 ShardEvent::RequestCompleted { node_id, response } if is_leader => {
-                    self.output.send_to_peer(node_id, peer_message::Kind::Response(response));
+                    self.send_to_node(node_id, peer_message::Kind::Response(response));
                 }
                 ShardEvent::ForwardApplied(_) | ShardEvent::RequestCompleted { .. } => {}
             }

@@ -18,7 +18,6 @@ use crate::effect::ConnectionId;
 use crate::node::Node;
 use crate::peer_wire::peer_message;
 use crate::router::RouteKey;
-use crate::timers::STALL_TIMEOUT;
 
 /// A request without a response fails with `UNAVAILABLE` after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -113,13 +112,13 @@ impl Node {
     /// Searches for the leaders of stalled requests, and fails those that timed out.
     pub(crate) fn check_requests(&mut self) {
         let now = self.now.instant;
-        let mut timed_out = Vec::new();
+        let (mut stalled_keys, mut timed_out) = (Vec::new(), Vec::new());
         for (&request_id, pending) in &self.requests.pending {
-            if now < pending.started_at + STALL_TIMEOUT {
+            if now < pending.started_at + self.compute_stall_timeout() {
                 break;
             }
             let hash = pending.request.shard_hash();
-            self.router.search_leader(self.find_route_key(hash), now, &mut self.output);
+            stalled_keys.push(self.find_route_key(hash));
             if now >= pending.started_at + REQUEST_TIMEOUT {
                 let error = Error::new(
                     ErrorCode::Unavailable,
@@ -128,13 +127,14 @@ impl Node {
                 timed_out.push(Response { request_id, kind: Some(response::Kind::Error(error)) });
             }
         }
+        stalled_keys.into_iter().for_each(|key| self.search_leader(key));
         timed_out.into_iter().for_each(|response| self.handle_shard_response(response));
     }
 
     fn transmit_request(&mut self, request: ShardRequest) {
         let key = self.find_route_key(request.shard_hash());
         if request.is_query() {
-            self.router.send_to_leader(key, peer_message::Kind::Query(request), self.now.instant, &mut self.output);
+            self.send_to_leader(key, peer_message::Kind::Query(request));
         } else {
             self.submissions.submit(key, command::Kind::Request(request), self.now.instant);
         }

@@ -1,18 +1,26 @@
-//! Which node leads each shard, as far as this node knows.
+//! Which node leads each shard, as far as this node knows. It keeps routes only for the shards in recent use.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use ruvo_controller::ShardInfo;
+use ruvo_controller::ClusterMap;
 use ruvo_protocol::NodeId;
 
-use crate::output::Output;
+use crate::node::Node;
 use crate::peer_wire::{FindLeader, peer_message};
 
-/// The least time between two searches for one shard's leader.
-const SEARCH_INTERVAL: Duration = Duration::from_millis(40);
+/// The time between two searches for one shard's leader doubles from this.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(40);
+/// How often it doubles, while the leader is unknown and while it is only silent.
+const MAX_DOUBLING_COUNTS: [u32; 2] = [2, 3];
+/// A search that starts this long after it was permitted begins a new series.
+const SEARCH_SERIES_GAP: Duration = Duration::from_secs(1);
 /// After this long without confirmation, a leader of any term is believed, since a recovery can lower the term.
-const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
+/// How long an unused route is kept if the map leads to the same leader.
+const PREFERRED_ROUTE_LIFETIME: Duration = Duration::from_secs(10);
+/// How long any other unused route is kept, and the failure of a node.
+const EXCEPTION_LIFETIME: Duration = Duration::from_secs(600);
 
 /// The first hash of a shard, by which nodes address it. Its receiver uses the replica that owns the hash, which is the
 /// parent of a shard that the map has before it exists.
@@ -20,70 +28,51 @@ const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
 pub struct RouteKey(pub u64);
 
 /// A wrong route costs only time: the wrong node answers with a hint, or the sender stalls and searches.
+#[derive(Default)]
 pub struct Router {
-    node_id: NodeId,
     routes: BTreeMap<RouteKey, Route>,
+    /// The nodes that could not be reached and have been silent since, with the time of the failure.
+    failed_nodes: BTreeMap<NodeId, Instant>,
     /// Shards with a new leader or a new connection to it. What was sent to them may be lost.
     changed_shards: BTreeSet<RouteKey>,
 }
 
 struct Route {
-    replicas: Vec<NodeId>,
     leader: Option<NodeId>,
+    /// 0 while `leader` is a guess.
     term: u64,
     confirmed_at: Instant,
+    used_at: Instant,
     next_search_at: Instant,
+    search_count: u32,
 }
 
 impl Router {
-    pub fn new(node_id: NodeId) -> Self {
-        Self { node_id, routes: BTreeMap::new(), changed_shards: BTreeSet::new() }
+    /// Returns the shard's leader, and starts to follow it.
+    pub fn select_leader(&mut self, key: RouteKey, map: &ClusterMap, now: Instant) -> Option<NodeId> {
+        self.ensure_route(key, map, now).leader
     }
 
-    /// Takes the replicas from the rows of the map, and returns whether there are new rows.
-    pub fn update_routes(&mut self, shards: &[ShardInfo], now: Instant) -> bool {
-        let route_count = self.routes.len();
-        for shard in shards {
-            let route = self.ensure_route(RouteKey(shard.first_hash), shard.list_nodes().collect(), now);
-            if !shard.list_nodes().eq(route.replicas.iter().copied()) {
-                route.replicas = shard.list_nodes().collect();
-                route.leader = route.leader.filter(|leader| route.replicas.contains(leader));
-            }
+    /// Returns the shard's leader if one is known, and its other replicas.
+    pub fn list_replicas(&self, key: RouteKey, map: &ClusterMap) -> (Option<NodeId>, Vec<NodeId>) {
+        let leader = self.routes.get(&key).map_or_else(|| self.guess_leader(key, map), |route| route.leader);
+        (leader, map.find_shard(key.0).list_nodes().filter(|&node_id| Some(node_id) != leader).collect())
+    }
+
+    /// Returns the nodes to ask for the shard's leader now. While it has one, they are one follower at a time: the
+    /// leader may only be slow, and the questions of all other nodes would make it slower.
+    fn start_search(&mut self, key: RouteKey, map: &ClusterMap, now: Instant) -> Vec<NodeId> {
+        let route = self.ensure_route(key, map, now);
+        if now < route.next_search_at {
+            return Vec::new();
         }
-        self.routes.len() != route_count
-    }
-
-    /// Adds a route for a local replica that the map may not have yet.
-    pub fn add_route(&mut self, key: RouteKey, replicas: Vec<NodeId>, now: Instant) {
-        self.ensure_route(key, replicas, now);
-    }
-
-    pub fn get_leader(&self, key: RouteKey) -> Option<NodeId> {
-        self.routes.get(&key)?.leader
-    }
-
-    /// Returns the shard's replicas, with the leader first.
-    pub fn list_replicas(&self, key: RouteKey) -> Vec<NodeId> {
-        let route = &self.routes[&key];
-        let followers = route.replicas.iter().copied().filter(|&node_id| Some(node_id) != route.leader);
-        route.leader.into_iter().chain(followers).collect()
-    }
-
-    /// Sends `message` to the shard's leader. Without one, it is dropped, and the route changes once one is found.
-    pub fn send_to_leader(&mut self, key: RouteKey, message: peer_message::Kind, now: Instant, output: &mut Output) {
-        match self.get_leader(key) {
-            Some(leader) => output.send_to_peer(leader, message),
-            None => self.search_leader(key, now, output),
-        }
-    }
-
-    /// Asks the shard's replicas for their leader.
-    pub fn search_leader(&mut self, key: RouteKey, now: Instant, output: &mut Output) {
-        if let Some(route) = self.routes.get_mut(&key).filter(|route| now >= route.next_search_at) {
-            route.next_search_at = now + SEARCH_INTERVAL;
-            for &node_id in &route.replicas {
-                output.send_to_peer(node_id, peer_message::Kind::FindLeader(FindLeader { first_hash: key.0 }));
-            }
+        let search_index = if now >= route.next_search_at + SEARCH_SERIES_GAP { 0 } else { route.search_count };
+        let doubling_count = search_index.min(MAX_DOUBLING_COUNTS[usize::from(route.leader.is_some())]);
+        route.next_search_at = now + MIN_SEARCH_INTERVAL * (1 << doubling_count);
+        route.search_count = search_index.saturating_add(1);
+        match self.list_replicas(key, map) {
+            (Some(_), followers) if !followers.is_empty() => vec![followers[search_index as usize % followers.len()]],
+            (leader, followers) => leader.into_iter().chain(followers).collect(),
         }
     }
 
@@ -91,26 +80,40 @@ impl Router {
     pub fn handle_hint(&mut self, key: RouteKey, source: NodeId, term: u64, leader: Option<NodeId>, now: Instant) {
         let Some(route) = self.routes.get_mut(&key) else { return };
         let is_believed = match leader {
-            Some(leader) if leader == source => term >= route.term || now >= route.confirmed_at + ROUTE_LIFETIME,
+            Some(leader) if leader == source => term >= route.term || now >= route.confirmed_at + CONFIRMATION_LIFETIME,
             Some(_) if term > route.term => true,
             _ => route.leader == Some(source) && term >= route.term,
         };
         if !is_believed {
             return;
         }
-        if leader.is_some() && (leader, term) != (route.leader, route.term) {
+        let confirms_guess = route.term == 0 && leader == route.leader;
+        if leader.is_some() && (leader, term) != (route.leader, route.term) && !confirms_guess {
             self.changed_shards.insert(key);
+        }
+        if leader != route.leader {
+            (route.next_search_at, route.search_count) = (route.next_search_at.min(now + MIN_SEARCH_INTERVAL), 0);
         }
         // A term without a leader may come from a candidate that never wins.
         route.term = if leader.is_some() { term } else { route.term };
         (route.leader, route.confirmed_at) = (leader, now);
     }
 
-    /// Forgets the leaders on a node whose connection broke.
-    pub fn forget_node(&mut self, node_id: NodeId) {
-        for route in self.routes.values_mut().filter(|route| route.leader == Some(node_id)) {
-            route.leader = None;
+    /// Forgets the leaders on a node that cannot be reached. Where it was only a guess, the next replica is tried.
+    pub fn forget_node(&mut self, node_id: NodeId, map: &ClusterMap, now: Instant) {
+        self.failed_nodes.insert(node_id, now);
+        let mut routes = std::mem::take(&mut self.routes);
+        for (&key, route) in routes.iter_mut().filter(|(_, route)| route.leader == Some(node_id)) {
+            route.leader = self.guess_leader(key, map).filter(|_| route.term == 0);
+            (route.next_search_at, route.search_count) = (now, 0);
+            self.changed_shards.extend(route.leader.map(|_| key));
         }
+        self.routes = routes;
+    }
+
+    /// Records a message from `node_id`.
+    pub fn record_activity(&mut self, node_id: NodeId) {
+        self.failed_nodes.remove(&node_id);
     }
 
     /// Returns a shard to which everything unanswered must be sent again.
@@ -118,14 +121,102 @@ impl Router {
         self.changed_shards.pop_first()
     }
 
-    /// A new route assumes that a shard without a replica on this node has its preferred leader.
-    fn ensure_route(&mut self, key: RouteKey, replicas: Vec<NodeId>, now: Instant) -> &mut Route {
-        self.routes.entry(key).or_insert_with(|| Route {
-            leader: replicas.first().copied().filter(|_| !replicas.contains(&self.node_id)),
-            replicas,
-            term: 0,
-            confirmed_at: now,
-            next_search_at: now,
+    /// Drops the routes that are neither in use nor local.
+    pub fn remove_expired(&mut self, map: &ClusterMap, now: Instant, is_local: impl Fn(RouteKey) -> bool) {
+        self.failed_nodes.retain(|_, &mut failed_at| now < failed_at + EXCEPTION_LIFETIME);
+        let mut routes = std::mem::take(&mut self.routes);
+        routes.retain(|&key, route| {
+            now < route.used_at + PREFERRED_ROUTE_LIFETIME
+                || is_local(key)
+                || (now < route.used_at + EXCEPTION_LIFETIME
+                    && route.leader.is_some_and(|leader| Some(leader) != self.guess_leader(key, map)))
+        });
+        self.routes = routes;
+    }
+
+    fn ensure_route(&mut self, key: RouteKey, map: &ClusterMap, now: Instant) -> &mut Route {
+        if !self.routes.contains_key(&key) {
+            let leader = self.guess_leader(key, map);
+            let route =
+                Route { leader, term: 0, confirmed_at: now, used_at: now, next_search_at: now, search_count: 0 };
+            self.routes.insert(key, route);
+        }
+        let route = self.routes.get_mut(&key).expect("the route was just inserted");
+        route.used_at = now;
+        route
+    }
+
+    /// Returns the most preferred replica that is not known to have failed. That one campaigns first.
+    fn guess_leader(&self, key: RouteKey, map: &ClusterMap) -> Option<NodeId> {
+        map.find_shard(key.0).list_nodes().find(|node_id| {
+            !self.failed_nodes.contains_key(node_id) && map.find_node(*node_id).is_some_and(|node| !node.is_dead)
         })
+    }
+}
+
+impl Node {
+    /// Sends `message` to the shard's leader. Without one, it is dropped, and the route changes once one is found.
+    pub(crate) fn send_to_leader(&mut self, key: RouteKey, message: peer_message::Kind) {
+        match self.router.select_leader(key, &self.cluster_map, self.now.instant) {
+            Some(leader) => self.send_to_node(leader, message),
+            None => self.search_leader(key),
+        }
+    }
+
+    /// Asks the shard's replicas for their leader, unless it has just done so.
+    pub(crate) fn search_leader(&mut self, key: RouteKey) {
+        for node_id in self.router.start_search(key, &self.cluster_map, self.now.instant) {
+            self.send_to_node(node_id, peer_message::Kind::FindLeader(FindLeader { first_hash: key.0 }));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_controller::Policy;
+    use ruvo_protocol::ClusterId;
+
+    use super::*;
+    use crate::grid::tests::build_nodes;
+
+    const KEY: RouteKey = RouteKey(0);
+
+    fn build_map() -> (ClusterMap, [NodeId; 3]) {
+        let nodes = build_nodes(9, |index| index % 3);
+        let map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
+        let replicas = map.shards[0].replicas.clone();
+        (map, replicas.try_into().unwrap())
+    }
+
+    #[test]
+    fn slow_leader_is_asked_nothing_and_gets_no_duplicates() {
+        let ((map, [leader, first, second]), mut router, start) = (build_map(), Router::default(), Instant::now());
+        let search = |router: &mut Router, ms| router.start_search(KEY, &map, start + Duration::from_millis(ms));
+        let asked: Vec<_> = (0..20).flat_map(|tick| search(&mut router, tick * 50)).collect();
+        assert_eq!(asked, [first, second, first, second, first]);
+        router.handle_hint(KEY, first, 5, Some(leader), start);
+        assert_eq!(router.pop_changed_shard(), None);
+        router.forget_node(leader, &map, start);
+        assert_eq!(search(&mut router, 1_000), [leader, first, second]);
+    }
+
+    #[test]
+    fn failed_guess_moves_to_the_next_replica_without_a_search() {
+        let ((map, [leader, first, _]), mut router, now) = (build_map(), Router::default(), Instant::now());
+        assert_eq!(router.select_leader(KEY, &map, now), Some(leader));
+        router.forget_node(leader, &map, now);
+        assert_eq!((router.pop_changed_shard(), router.select_leader(KEY, &map, now)), (Some(KEY), Some(first)));
+    }
+
+    #[test]
+    fn idle_router_keeps_only_local_routes() {
+        let ((map, [leader, first, _]), mut router, now) = (build_map(), Router::default(), Instant::now());
+        map.shards.iter().for_each(|shard| _ = router.select_leader(RouteKey(shard.first_hash), &map, now));
+        router.handle_hint(KEY, leader, 5, Some(first), now);
+        let is_local = |key| key == RouteKey(map.shards[1].first_hash);
+        router.remove_expired(&map, now + PREFERRED_ROUTE_LIFETIME, is_local);
+        assert_eq!(router.routes.len(), 2);
+        router.remove_expired(&map, now + EXCEPTION_LIFETIME, is_local);
+        assert_eq!(router.routes.len(), 1);
     }
 }

@@ -198,7 +198,7 @@ impl Node {
             } else if stall >= RETRANSMIT_TIMEOUT {
                 self.abandon_unaccepted_sends(connection_id, None);
             } else if stall >= STALL_TIMEOUT {
-                self.router.search_leader(self.replicas[&shard_id].get_route_key(), now, &mut self.output);
+                self.search_leader(self.replicas[&shard_id].get_route_key());
             }
             true
         });

@@ -39,6 +39,8 @@ pub struct Counters {
     pub login_count: u64,
     /// Connections that a follower redirected to a leader that had returned.
     pub migrated_connection_count: u64,
+    /// Messages that the node passed on between two others.
+    pub relayed_message_count: u64,
     /// Sends that consumed their sequence.
     pub accepted_send_count: u64,
     /// Retryable refusals of sends.

@@ -108,7 +108,7 @@ impl Node {
         while let Some(commands) = queue.pop_batch() {
             let Some(shard_id) = led_shard else {
                 let submit = peer_message::Kind::Submit(Submit { first_hash: key.0, commands });
-                self.router.send_to_leader(key, submit, self.now.instant, &mut self.output);
+                self.send_to_leader(key, submit);
                 continue;
             };
             let Some(commands) = self.remove_unstorable_commands(shard_id, commands) else { continue };

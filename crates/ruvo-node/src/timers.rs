@@ -14,6 +14,7 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 pub const STALL_TIMEOUT: Duration = Duration::from_millis(150);
 pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 pub const IDLE_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+const ROUTE_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// All devices are redirected from a replica that has been unavailable for this long. An election takes less.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -29,6 +30,10 @@ impl Node {
             replica.send_load.update_window(replica.shard.outbox(), self.now.instant);
         }
         self.check_sending_connections();
+        if self.now.instant >= self.next_route_sweep_at {
+            self.next_route_sweep_at = self.now.instant + ROUTE_SWEEP_INTERVAL;
+            self.remove_expired_routes();
+        }
         self.check_streams();
         self.check_requests();
         self.redirect_from_unavailable_replicas();

@@ -2,7 +2,7 @@
 
 use prost::Message;
 use ruvo_protocol::wire::RecipientResult;
-use ruvo_protocol::{DeviceAddress, DeviceIndex, NodeId};
+use ruvo_protocol::{DeviceAddress, DeviceIndex, HashRange, NodeId};
 use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
@@ -19,15 +19,15 @@ impl Shard {
     /// Builds the batch that follows `sent_position` in the queue that starts at `first_hash`, if it has more items.
     /// The batch ends with the item that reaches `max_bytes`. Its `ForwardAck` goes to `source_node_id`.
     pub fn build_forward_batch(
-        &mut self,
+        &self,
         first_hash: u64,
         sent_position: u64,
         max_bytes: usize,
         source_node_id: NodeId,
     ) -> Option<ForwardBatch> {
-        let (progress, _) = self.outbox.get_progress(first_hash);
+        let progress = self.outbox.find_progress(first_hash)?;
         let previous_position = sent_position.max(progress);
-        let (destination_range, queued_items) = self.outbox.iterate_queue(first_hash, previous_position);
+        let (destination_range, queued_items) = self.outbox.iterate_queue(first_hash, previous_position)?;
         let mut items = Vec::new();
         let mut batch_bytes = 0;
         for item in queued_items {
@@ -79,12 +79,15 @@ impl Shard {
         if !source_range.contains_range(self.range) || header.last_position > self.outbox.last_position() {
             return Ok(());
         }
-        for result in &ack.results {
-            self.record_results(result, header.previous_position)?;
+        // Without the answer to an earlier batch, that batch's results would be missing.
+        if self.outbox.has_pending_through(destination_range, header.previous_position) {
+            return Ok(());
+        }
+        for result in ack.results.iter().filter(|result| result.position <= header.last_position) {
+            self.record_results(result, destination_range)?;
         }
         let mut completed = Vec::new();
-        let positions = (header.previous_position, header.last_position);
-        self.outbox.advance_progress(destination_range, positions, &mut completed);
+        self.outbox.advance_progress(destination_range, header.last_position, &mut completed);
         let senders = completed.iter().map(parse_sender).map(|device| (device.account_id, Some(device.device_index)));
         self.accounts.prefetch(&senders.collect::<SmallVec<[_; 32]>>());
         completed.iter().try_for_each(|operation| self.complete_send(operation))
@@ -115,15 +118,15 @@ impl Shard {
         Ok(results)
     }
 
-    /// Stores the results of the recipients whose progress the batch after `previous_position` is about to advance.
-    fn record_results(&mut self, result: &ItemResult, previous_position: u64) -> Result<(), StorageError> {
+    /// Stores the results of the recipients in `range` for which the operation is still pending.
+    fn record_results(&mut self, result: &ItemResult, range: HashRange) -> Result<(), StorageError> {
         let Some(operation) = self.outbox.find_operation(result.position) else { return Ok(()) };
         let device = parse_sender(operation);
         let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
         let Some(sends) = find_sends(account, device, operation.incarnation) else { return Ok(()) };
         for recipient in &result.recipients {
-            let (progress, _) = self.outbox.get_progress(parse_shard_hash(&recipient.account_id));
-            if (previous_position..result.position).contains(&progress) {
+            let hash = parse_shard_hash(&recipient.account_id);
+            if range.contains(hash) && self.outbox.is_pending(result.position, hash) {
                 sends.ensure_result(operation.send_sequence).recipients.push(copy_recipient_result(recipient));
             }
         }

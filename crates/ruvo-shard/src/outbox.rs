@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
@@ -10,23 +11,26 @@ use ruvo_storage::StorageError;
 
 use crate::format::{ForwardItem, OutboxRecord, ProgressRecord};
 use crate::keys::Table;
-use crate::partition::{Partition, parse_shard_hash};
+use crate::partition::{get_range, parse_shard_hash};
 use crate::recipients::{RecipientView, Recipients};
 use crate::record_overlay::RecordChanges;
 
-/// Operations by position, with one queue per destination range.
+/// Operations by position, with one queue for each destination range that has any. It keeps nothing for the others.
 ///
-/// The replicated state is the operations and the progress of each hash. How the hash space is divided into queues is
-/// local to the replica, and follows the ranges that it is asked about.
+/// The replicated state is the operations and the recipients for which each is pending. How those are divided into
+/// queues is local to the replica, and follows its node's map and the ranges of the acknowledgements.
 pub struct Outbox {
     last_position: u64,
     operations: BTreeMap<u64, PendingOperation>,
-    queues: Partition<Queue>,
+    /// By first hash. Their ranges are disjoint, and none is empty of items.
+    queues: BTreeMap<u64, Queue>,
+    /// The first hash of each shard, ascending from 0.
+    destinations: Arc<[u64]>,
     total_bytes: u64,
     /// The store has, or the checkpoint in progress writes, the operations through this position.
     stored_position: u64,
     completed_stored_positions: Vec<u64>,
-    /// The first hash of each queue that received an operation since `take_extended_queues`.
+    /// The first hash of each queue that was created or received an operation since `take_extended_queues`.
     extended_queues: Vec<u64>,
 }
 
@@ -38,10 +42,9 @@ pub struct PendingOperation {
     queue_count: usize,
 }
 
-#[derive(Default)]
 struct Queue {
-    progress: u64,
-    /// The operations above `progress` that have a recipient in the range.
+    last_hash: u64,
+    /// From the first one on, all operations that have a recipient in the range.
     items: VecDeque<QueueItem>,
     /// The sum of their operations' sizes.
     bytes: u64,
@@ -67,11 +70,15 @@ impl Outbox {
         progress: &[ProgressRecord],
         records: Vec<OutboxRecord>,
     ) -> Result<Self, StorageError> {
-        let build_queue = |record: &ProgressRecord| Queue { progress: record.position, ..Queue::default() };
+        let is_disjoint = progress.is_sorted_by(|left, right| left.last_hash < right.first_hash);
+        if !is_disjoint || progress.iter().any(|record| record.first_hash > record.last_hash) {
+            return Err(StorageError::corrupt("the outbox's ranges are not in ascending order of first_hash"));
+        }
         let mut outbox = Self {
             last_position,
             operations: BTreeMap::new(),
-            queues: Partition::new(progress.iter().map(|record| (record.first_hash, build_queue(record)))),
+            queues: BTreeMap::new(),
+            destinations: Arc::new([0]),
             total_bytes: 0,
             stored_position: last_position,
             completed_stored_positions: Vec::new(),
@@ -80,17 +87,21 @@ impl Outbox {
         for record in records {
             let item = record.item.unwrap_or_default();
             let position = item.position;
-            let is_pending =
-                |recipient: RecipientView<'_>| outbox.get_progress(recipient.account_id.shard_hash()).0 < position;
-            if outbox.operations.range(position..).next().is_some() {
+            if position == 0 || outbox.operations.range(position..).next().is_some() {
                 return Err(StorageError::corrupt(format!("the operation at position {position} is out of order")));
             }
-            if !Recipients::new(&item.recipients).is_valid() || !Recipients::new(&item.recipients).any(is_pending) {
+            let find_pending_range = |_: &Self, hash| {
+                let stored = progress.get(progress.partition_point(|stored| stored.last_hash < hash))?;
+                let range = HashRange { first: stored.first_hash, last: stored.last_hash };
+                (range.contains(hash) && stored.position < position).then_some(range)
+            };
+            if !Recipients::new(&item.recipients).is_valid()
+                || outbox.insert(item, (record.incarnation, record.send_sequence), find_pending_range).is_none()
+            {
                 return Err(StorageError::corrupt(format!(
                     "the operation at position {position} has no pending destination"
                 )));
             }
-            outbox.insert(item, record.incarnation, record.send_sequence);
         }
         Ok(outbox)
     }
@@ -117,56 +128,47 @@ impl Outbox {
 
     /// Returns the size of the operations that wait for the shard of `account_id`.
     pub fn get_queued_bytes(&self, account_id: AccountId) -> u64 {
-        self.queues.get(account_id.shard_hash()).bytes
+        self.find_queue(account_id.shard_hash()).map_or(0, |(_, queue)| queue.bytes)
     }
 
-    /// Returns the highest position that is durable in the destination of `hash`, and whether later ones are queued.
-    pub fn get_progress(&self, hash: u64) -> (u64, bool) {
-        let queue = self.queues.get(hash);
-        (queue.progress, !queue.items.is_empty())
+    /// Returns the position before the first item of the queue that starts at `first_hash`, if there is such a queue.
+    /// Its range has committed everything for it through that position.
+    pub fn find_progress(&self, first_hash: u64) -> Option<u64> {
+        self.queues.get(&first_hash).map(Queue::get_progress)
     }
 
-    /// Returns the first hash of every queue that is not empty.
+    /// Returns the first hash of every queue.
     pub fn list_waiting_queues(&self) -> Vec<u64> {
-        self.queues.iter().filter(|(_, queue)| !queue.items.is_empty()).map(|(range, _)| range.first).collect()
+        self.queues.keys().copied().collect()
     }
 
-    /// Appends the first hash of each queue that received an operation since the last call.
+    /// Appends the first hash of each queue that was created or received an operation since the last call.
     pub fn take_extended_queues(&mut self, first_hashes: &mut Vec<u64>) {
-        for &hash in &self.extended_queues {
-            self.queues.get_mut(hash).1.is_extended = false;
+        for hash in self.extended_queues.drain(..) {
+            if self.queues.get_mut(&hash).is_some_and(|queue| std::mem::take(&mut queue.is_extended)) {
+                first_hashes.push(hash);
+            }
         }
-        first_hashes.append(&mut self.extended_queues);
     }
 
-    /// Makes `range` consist of whole queues.
-    pub fn align_queues(&mut self, range: HashRange) -> std::ops::RangeInclusive<usize> {
-        self.queues.align(range, |lower_queue, lower_range, upper_range| {
-            let mut upper_queue = Queue { progress: lower_queue.progress, ..Queue::default() };
-            lower_queue.bytes = 0;
-            for QueueItem { position, .. } in std::mem::take(&mut lower_queue.items) {
-                let operation = self.operations.get_mut(&position).expect("a queued operation exists");
-                operation.queue_count -= 1;
-                for (queue, range) in [(&mut *lower_queue, lower_range), (&mut upper_queue, upper_range)] {
-                    let span = Recipients::new(&operation.item.recipients).find_span(range);
-                    if !span.is_empty() {
-                        queue.items.push_back(QueueItem { position, span });
-                        queue.bytes += operation.size;
-                        operation.queue_count += 1;
-                    }
-                }
-            }
-            upper_queue
-        })
+    /// Sets the first hashes of the cluster's shards, ascending from 0, and divides the queues that span several.
+    pub fn set_destinations(&mut self, destinations: Arc<[u64]>) {
+        assert_eq!(destinations.first(), Some(&0), "destinations must start at hash 0");
+        for first_hash in self.list_waiting_queues() {
+            let last_hash = self.queues[&first_hash].last_hash;
+            let later_hashes = &destinations[destinations.partition_point(|&hash| hash <= first_hash)..];
+            later_hashes.iter().take_while(|&&hash| hash <= last_hash).for_each(|&hash| self.divide_queue(hash));
+        }
+        self.destinations = destinations;
     }
 
     /// Returns the range of the queue that starts at `first_hash`, and its items after `position`.
     pub(crate) fn iterate_queue(
-        &mut self,
+        &self,
         first_hash: u64,
         position: u64,
-    ) -> (HashRange, impl Iterator<Item = ForwardItem>) {
-        let (range, queue) = self.queues.get_mut(first_hash);
+    ) -> Option<(HashRange, impl Iterator<Item = ForwardItem>)> {
+        let queue = self.queues.get(&first_hash)?;
         let queued_items = queue.items.range(queue.items.partition_point(|queued| queued.position <= position)..);
         let operations = &self.operations;
         let items = queued_items.map(move |QueueItem { position, span }| {
@@ -178,7 +180,7 @@ impl Outbox {
                 ..*item
             }
         });
-        (range, items)
+        Some((HashRange { first: first_hash, last: queue.last_hash }, items))
     }
 
     /// The position of the last accepted operation that had a recipient in another shard.
@@ -193,21 +195,32 @@ impl Outbox {
     /// Adds an operation at the next position, and returns its size.
     pub(crate) fn push(&mut self, item: ForwardItem, incarnation: u64, send_sequence: u64) -> u64 {
         self.last_position += 1;
-        self.insert(ForwardItem { position: self.last_position, ..item }, incarnation, send_sequence)
+        let item = ForwardItem { position: self.last_position, ..item };
+        self.insert(item, (incarnation, send_sequence), |outbox, hash| Some(outbox.find_queue_range(hash)))
+            .expect("an operation in the outbox has a recipient")
     }
 
-    /// Records that `range` committed the positions above `previous_position` through `last_position`, and appends the
-    /// operations that this completes. A queue ignores it if the answer to an earlier batch, and so its results, is
-    /// missing.
+    /// Whether the operation at `position`, which has a recipient with `hash`, is pending for it.
+    pub(crate) fn is_pending(&self, position: u64, hash: u64) -> bool {
+        self.find_queue(hash).is_some_and(|(_, queue)| queue.get_progress() < position)
+    }
+
+    /// Whether an operation at or below `position` is pending for a recipient in `range`.
+    pub(crate) fn has_pending_through(&mut self, range: HashRange, position: u64) -> bool {
+        self.align_queues(range);
+        self.queues.range(range.first..=range.last).any(|(_, queue)| queue.get_progress() < position)
+    }
+
+    /// Records that `range` committed the positions through `last_position`, and appends the operations that this
+    /// completes, in order of position.
     pub(crate) fn advance_progress(
         &mut self,
         range: HashRange,
-        (previous_position, last_position): (u64, u64),
+        last_position: u64,
         completed: &mut Vec<PendingOperation>,
     ) {
-        let indexes = self.align_queues(range);
-        for queue in self.queues.values_mut()[indexes].iter_mut().filter(|queue| previous_position <= queue.progress) {
-            queue.progress = queue.progress.max(last_position);
+        self.align_queues(range);
+        let advance_queue = |_: &u64, queue: &mut Queue| {
             while let Some(QueueItem { position, .. }) = queue.items.pop_front_if(|item| item.position <= last_position)
             {
                 let operation = self.operations.get_mut(&position).expect("a queued operation exists");
@@ -221,7 +234,10 @@ impl Outbox {
                     }
                 }
             }
-        }
+            queue.items.is_empty()
+        };
+        self.queues.extract_if(range.first..=range.last, advance_queue).for_each(drop);
+        completed.sort_unstable_by_key(|operation| operation.item.position);
     }
 
     /// Returns the progress and the changed keys since the last checkpoint.
@@ -237,10 +253,11 @@ impl Outbox {
             changes.insert(Table::Outbox.build_number_key(shard, position), Some(value));
         }
         self.stored_position = self.last_position;
-        let progress = self
-            .queues
-            .iter()
-            .map(|(range, queue)| ProgressRecord { first_hash: range.first, position: queue.progress });
+        let progress = self.queues.iter().map(|(&first_hash, queue)| ProgressRecord {
+            first_hash,
+            last_hash: queue.last_hash,
+            position: queue.get_progress(),
+        });
         (progress.collect(), changes)
     }
 
@@ -251,25 +268,88 @@ impl Outbox {
         selected.map(|(&position, operation)| (position, operation.encode_record()))
     }
 
-    fn insert(&mut self, item: ForwardItem, incarnation: u64, send_sequence: u64) -> u64 {
+    /// Queues `item` for each recipient for whose hash `find_range` returns a range. Returns its size if there is one.
+    fn insert(
+        &mut self,
+        item: ForwardItem,
+        (incarnation, send_sequence): (u64, u64),
+        find_range: impl Fn(&Self, u64) -> Option<HashRange>,
+    ) -> Option<u64> {
         let (position, size) = (item.position, item.encoded_len() as u64);
         let mut queue_count = 0;
-        for RecipientView { account_id, span, .. } in Recipients::new(&item.recipients) {
-            let (range, queue) = self.queues.get_mut(account_id.shard_hash());
-            if let Some(queued) = queue.items.back_mut().filter(|queued| queued.position == position) {
-                queued.span.end = span.end;
-            } else if queue.progress < position {
-                queue.items.push_back(QueueItem { position, span });
-                queue.bytes += size;
-                queue_count += 1;
-                if !std::mem::replace(&mut queue.is_extended, true) {
-                    self.extended_queues.push(range.first);
-                }
+        let mut recipients = Recipients::new(&item.recipients).peekable();
+        while let Some(RecipientView { account_id, mut span, .. }) = recipients.next() {
+            let Some(range) = find_range(self, account_id.shard_hash()) else { continue };
+            while let Some(next) = recipients.next_if(|next| next.account_id.shard_hash() <= range.last) {
+                span.end = next.span.end;
             }
+            self.push_item(range, QueueItem { position, span }, size);
+            queue_count += 1;
         }
-        assert!(queue_count > 0, "the operation at position {position} has no pending destination");
+        if queue_count == 0 {
+            return None;
+        }
         self.total_bytes += size;
         self.operations.insert(position, PendingOperation { item, incarnation, send_sequence, size, queue_count });
-        size
+        Some(size)
+    }
+
+    fn push_item(&mut self, range: HashRange, item: QueueItem, size: u64) {
+        let queue = self.queues.entry(range.first).or_insert_with(|| Queue {
+            last_hash: range.last,
+            items: VecDeque::new(),
+            bytes: 0,
+            is_extended: false,
+        });
+        queue.items.push_back(item);
+        queue.bytes += size;
+        if !std::mem::replace(&mut queue.is_extended, true) {
+            self.extended_queues.push(range.first);
+        }
+    }
+
+    fn find_queue(&self, hash: u64) -> Option<(u64, &Queue)> {
+        let (&first_hash, queue) = self.queues.range(..=hash).next_back()?;
+        (hash <= queue.last_hash).then_some((first_hash, queue))
+    }
+
+    /// Returns the range of the queue that has `hash`, or else the part of its shard around it that has no queue.
+    fn find_queue_range(&self, hash: u64) -> HashRange {
+        let free_first = match self.queues.range(..=hash).next_back() {
+            Some((&first, queue)) if hash <= queue.last_hash => return HashRange { first, last: queue.last_hash },
+            previous => previous.map_or(0, |(_, queue)| queue.last_hash + 1),
+        };
+        let free_last = self.queues.range(hash..).next().map_or(u64::MAX, |(first_hash, _)| first_hash - 1);
+        let shard = get_range(&self.destinations, self.destinations.partition_point(|&first| first <= hash) - 1);
+        HashRange { first: shard.first.max(free_first), last: shard.last.min(free_last) }
+    }
+
+    /// Divides the queues that are partly in `range`.
+    fn align_queues(&mut self, range: HashRange) {
+        [Some(range.first), range.last.checked_add(1)].into_iter().flatten().for_each(|hash| self.divide_queue(hash));
+    }
+
+    /// Divides the queue that has both `boundary` and the hash before it, if there is one.
+    fn divide_queue(&mut self, boundary: u64) {
+        let Some((first, _)) = self.find_queue(boundary).filter(|&(first, _)| first < boundary) else { return };
+        let Queue { last_hash: last, items, .. } = self.queues.remove(&first).expect("the queue was just found");
+        for QueueItem { position, .. } in items {
+            let mut operation = self.operations.remove(&position).expect("a queued operation exists");
+            operation.queue_count -= 1;
+            for range in [HashRange { first, last: boundary - 1 }, HashRange { first: boundary, last }] {
+                let span = Recipients::new(&operation.item.recipients).find_span(range);
+                if !span.is_empty() {
+                    self.push_item(range, QueueItem { position, span }, operation.size);
+                    operation.queue_count += 1;
+                }
+            }
+            self.operations.insert(position, operation);
+        }
+    }
+}
+
+impl Queue {
+    fn get_progress(&self) -> u64 {
+        self.items[0].position - 1
     }
 }

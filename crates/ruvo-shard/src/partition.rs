@@ -12,7 +12,7 @@ pub struct Partition<T> {
     values: Vec<T>,
 }
 
-impl<T: Default> Partition<T> {
+impl<T: Clone + Default> Partition<T> {
     /// Creates a partition from `(first_hash, value)` pairs in ascending order, or with one range if there are none.
     pub fn new(ranges: impl IntoIterator<Item = (u64, T)>) -> Self {
         let (mut first_hashes, mut values): (Vec<_>, Vec<_>) = ranges.into_iter().unzip();
@@ -27,47 +27,31 @@ impl<T: Default> Partition<T> {
         &self.values[self.find_index(hash)]
     }
 
-    pub fn get_mut(&mut self, hash: u64) -> (HashRange, &mut T) {
-        let index = self.find_index(hash);
-        (self.get_range(index), &mut self.values[index])
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (HashRange, &T)> {
-        self.values.iter().enumerate().map(|(index, value)| (self.get_range(index), value))
+        self.values.iter().enumerate().map(|(index, value)| (get_range(&self.first_hashes, index), value))
     }
 
-    /// Divides ranges until `range` is a union of whole ones, and returns their indexes. `split_value` gets a value and
-    /// its two new ranges, changes it to the lower one's value, and returns the upper one's.
-    pub fn align(
-        &mut self,
-        range: HashRange,
-        mut split_value: impl FnMut(&mut T, HashRange, HashRange) -> T,
-    ) -> std::ops::RangeInclusive<usize> {
+    /// Divides ranges, copying their values, until `range` is a union of whole ones. Returns their values.
+    pub fn align(&mut self, range: HashRange) -> &mut [T] {
         for boundary in [Some(range.first), range.last.checked_add(1)].into_iter().flatten() {
             let index = self.find_index(boundary);
-            let HashRange { first, last } = self.get_range(index);
-            if first != boundary {
-                let (lower, upper) = (HashRange { first, last: boundary - 1 }, HashRange { first: boundary, last });
-                let upper_value = split_value(&mut self.values[index], lower, upper);
+            if self.first_hashes[index] != boundary {
                 self.first_hashes.insert(index + 1, boundary);
-                self.values.insert(index + 1, upper_value);
+                self.values.insert(index + 1, self.values[index].clone());
             }
         }
-        self.find_index(range.first)..=self.find_index(range.last)
-    }
-
-    pub fn values_mut(&mut self) -> &mut [T] {
-        &mut self.values
-    }
-
-    pub fn get_range(&self, index: usize) -> HashRange {
-        let last = self.first_hashes.get(index + 1).map_or(u64::MAX, |next_hash| next_hash - 1);
-        HashRange { first: self.first_hashes[index], last }
+        let indexes = self.find_index(range.first)..=self.find_index(range.last);
+        &mut self.values[indexes]
     }
 
     fn find_index(&self, hash: u64) -> usize {
         self.first_hashes.partition_point(|&first_hash| first_hash <= hash) - 1
     }
+}
+
+/// Returns the range at `index` of the ascending `first_hashes`.
+pub fn get_range(first_hashes: &[u64], index: usize) -> HashRange {
+    HashRange { first: first_hashes[index], last: first_hashes.get(index + 1).map_or(u64::MAX, |next| next - 1) }
 }
 
 impl From<HashRange> for Range {

@@ -90,9 +90,6 @@ impl Shard {
                 supported_version: FORMAT_VERSION,
             });
         }
-        if !record.progress.is_sorted_by(|left, right| left.first_hash < right.first_hash) {
-            return Err(StorageError::corrupt("the shard's ranges are not in ascending order of first_hash"));
-        }
         let mut outbox_values = Vec::new();
         state.scan(
             &Table::Outbox.build_number_key(range, 0),

@@ -30,7 +30,7 @@ impl Fixture {
 
     /// Builds a batch with the one item after `sent_position`.
     fn build_batch(&mut self, sent_position: u64) -> ForwardBatch {
-        self.source.shard.outbox_mut().align_queues(DESTINATION_RANGE);
+        self.source.shard.outbox_mut().set_destinations([0, DESTINATION_RANGE.first].into());
         self.source.shard.build_forward_batch(DESTINATION_RANGE.first, sent_position, 1, NodeId(0)).unwrap()
     }
 
@@ -86,7 +86,7 @@ fn a_send_completes_after_every_destination_and_reports_unknown_accounts_once() 
     fixture.source.apply(fixture.sender.build_send(1, &[&recipients[1], &recipients[0]], "message"));
 
     for (range, expected_pending) in ranges.into_iter().zip([vec![1], vec![]]) {
-        fixture.source.shard.outbox_mut().align_queues(range);
+        fixture.source.shard.outbox_mut().set_destinations([0, ranges[0].first, ranges[1].first].into());
         let batch = fixture.source.shard.build_forward_batch(range.first, 0, 1, NodeId(0)).unwrap();
         assert_eq!(crate::Recipients::new(&batch.items[0].recipients).count(), 1);
         fixture.destination = TestShard::new(range, &[]);
@@ -97,6 +97,56 @@ fn a_send_completes_after_every_destination_and_reports_unknown_accounts_once() 
     let expected =
         recipients.map(|account| RecipientResult { account_id: account.id().to_bytes(), device_list_version: 0 });
     assert_eq!(fixture.source.build_ack(&fixture.sender).results[0].recipients, expected);
+}
+
+/// Accepts a send to the upper half of the destination, one to the lower half and one to both.
+fn build_split_fixture() -> (Fixture, [HashRange; 2], [TestAccount; 2]) {
+    let lower_range = HashRange { last: u64::MAX / 4 * 3, ..DESTINATION_RANGE };
+    let ranges = [lower_range, HashRange { first: lower_range.last + 1, ..DESTINATION_RANGE }];
+    let [lower, upper] = ranges.map(|range| TestAccount::find_in_range(range, 0));
+    let mut fixture = Fixture::new(&[]);
+    fixture.destination = TestShard::new(DESTINATION_RANGE, &[&lower, &upper]);
+    fixture.source.shard.outbox_mut().set_destinations([0, DESTINATION_RANGE.first].into());
+    fixture.source.apply(fixture.sender.build_send(1, &[&upper], "upper"));
+    fixture.source.apply(fixture.sender.build_send(2, &[&lower], "lower"));
+    fixture.source.apply(fixture.sender.build_send(3, &[&lower, &upper], "both"));
+    (fixture, ranges, [lower, upper])
+}
+
+#[test]
+fn batches_for_the_children_of_a_pending_split_mix_with_one_for_the_parent() {
+    let (mut fixture, ranges, [lower, upper]) = build_split_fixture();
+    let build_batch = |fixture: &Fixture, range: HashRange| {
+        fixture.source.shard.build_forward_batch(range.first, 0, usize::MAX, NodeId(0)).unwrap()
+    };
+    let parent_batch = build_batch(&fixture, DESTINATION_RANGE);
+    fixture.source.shard.outbox_mut().set_destinations([0, ranges[0].first, ranges[1].first].into());
+    let child_batches = ranges.map(|range| build_batch(&fixture, range));
+
+    for batch in [&child_batches[0], &parent_batch, &child_batches[1]] {
+        fixture.apply_batch(batch).unwrap();
+        fixture.destination.write_checkpoint();
+        fixture.destination.restart();
+    }
+    assert_eq!(fixture.destination.read_bodies(&lower, 0).unwrap(), ["lower", "both"]);
+    assert_eq!(fixture.destination.read_bodies(&upper, 0).unwrap(), ["upper", "both"]);
+}
+
+#[test]
+fn replica_with_an_older_map_records_the_progress_of_a_child() {
+    let (mut leader, ranges, _) = build_split_fixture();
+    let (mut follower, ..) = build_split_fixture();
+    leader.source.shard.outbox_mut().set_destinations([0, ranges[0].first, ranges[1].first].into());
+    for (range, expected_pending) in ranges.into_iter().zip([vec![1, 3], vec![]]) {
+        let batch = leader.source.shard.build_forward_batch(range.first, 0, usize::MAX, NodeId(0)).unwrap();
+        let ack = leader.apply_batch(&batch);
+        for fixture in [&mut leader, &mut follower] {
+            assert_eq!(fixture.record_progress(ack.clone()), expected_pending);
+            fixture.source.write_checkpoint();
+            fixture.source.restart();
+        }
+    }
+    assert_eq!(follower.source.shard.outbox().list_waiting_queues(), []);
 }
 
 #[test]
@@ -141,7 +191,7 @@ fn send_with_unsorted_recipients_is_ignored() {
     let (first, second) = command.recipients.split_at(command.recipients.len() / 2);
     command.recipients = [second, first].concat().into();
     let events = source.apply(command::Kind::AcceptSend(command));
-    source.shard.outbox_mut().align_queues(DESTINATION_RANGE);
+    source.shard.outbox_mut().set_destinations([0, DESTINATION_RANGE.first].into());
     source.write_checkpoint();
     source.restart();
     assert_eq!((events, source.shard.outbox().operation_count()), (vec![], 0));

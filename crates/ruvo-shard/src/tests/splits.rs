@@ -23,7 +23,9 @@ impl TestShard {
     }
 
     fn build_batch(&mut self, destination: HashRange) -> ForwardBatch {
-        self.shard.outbox_mut().align_queues(destination);
+        let boundaries = [Some(0), Some(destination.first), destination.last.checked_add(1)];
+        let first_hashes: std::collections::BTreeSet<u64> = boundaries.into_iter().flatten().collect();
+        self.shard.outbox_mut().set_destinations(first_hashes.into_iter().collect());
         self.shard.build_forward_batch(destination.first, 0, usize::MAX, NodeId(0)).unwrap()
     }
 

@@ -53,6 +53,16 @@ fn repeated_outbox_position_is_an_error() {
     let recipients = encode_recipients(&[Recipient { account_id: vec![0; 16].into(), ..Recipient::default() }]);
     let item = ForwardItem { position: 1, recipients, ..ForwardItem::default() };
     let record = OutboxRecord { item: Some(item), ..OutboxRecord::default() };
-    assert!(crate::Outbox::load(1, &[], vec![record.clone()]).is_ok());
-    assert!(crate::Outbox::load(1, &[], vec![record; 2]).is_err());
+    assert!(
+        crate::Outbox::load(
+            1,
+            &[ProgressRecord { last_hash: u64::MAX, ..ProgressRecord::default() }],
+            vec![record.clone()]
+        )
+        .is_ok()
+    );
+    assert!(
+        crate::Outbox::load(1, &[ProgressRecord { last_hash: u64::MAX, ..ProgressRecord::default() }], vec![record; 2])
+            .is_err()
+    );
 }
