@@ -1,6 +1,7 @@
 //! What the replicas of one node share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Instant;
 
 use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{NodeId, ShardId};
@@ -20,6 +21,10 @@ pub(crate) struct Context {
     pub storage: Storage,
     pub random: ChaCha8Rng,
     pub wall_time_ms: u64,
+    /// The time of the last flush.
+    pub instant: Instant,
+    /// When each leader that has deferred messages sends them, unless its quorum answers first.
+    pub quorum_deadlines: BTreeMap<ShardId, Instant>,
     pub is_shutting_down: bool,
     pub peers: Peers,
     pub wal_writer: WalWriter,

@@ -13,8 +13,11 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + (1 << 20);
 /// The settings of one node. The defaults suit production; simulations shrink the limits to reach them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// The interval between heartbeats. Every timeout is a multiple of it; an election starts after 11 to 13 ticks.
+    /// Every timeout is a multiple of it. Heartbeats are at most 3 ticks apart; an election starts after 11 to 13.
     pub tick_interval: Duration,
+    /// While a shard has fewer proposals and reads than this in a tick, only a quorum gets each at once, which halves
+    /// its packets. With 0, every follower does, and the faster one decides the latency.
+    pub max_deferring_requests_per_tick: u32,
     /// The memory for committed entries of all shards. Entries beyond it are read from the WAL.
     pub max_cached_bytes: u64,
     /// The entries of one shard that a leader holds without a quorum, before it refuses proposals.
@@ -43,6 +46,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             tick_interval: Duration::from_millis(100),
+            max_deferring_requests_per_tick: 20,
             max_cached_bytes: 32 * MIB,
             max_uncommitted_bytes: 8 * MIB,
             max_unwritten_bytes: 24 * MIB,

@@ -10,6 +10,8 @@ use crate::message::{Body, PeerMessage, ShardMessage};
 use crate::replica::LEASE_TICKS;
 use crate::{Event, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES};
 
+/// A message that can wait is sent with the next one that cannot, or once the peer has got nothing for this long.
+pub(crate) const HEARTBEAT_TICKS: u32 = 3;
 /// Messages are combined up to this size. A larger one travels alone.
 const MAX_COMBINED_BYTES: usize = MAX_PEER_MESSAGE_BYTES - MAX_ENTRY_BYTES;
 
@@ -22,9 +24,11 @@ pub(crate) struct Peers {
 
 #[derive(Default)]
 struct Peer {
-    /// Emptied at least once a tick.
+    /// Emptied at least every [`HEARTBEAT_TICKS`].
     messages: Vec<ShardMessage>,
     is_due: bool,
+    /// The ticks since it was last sent a message.
+    idle_ticks: u32,
     /// Whether it shares a shard with this node. Any other peer is forgotten once its messages are sent.
     is_member: bool,
     /// The ticks since this node last sent it a heartbeat, up to [`LEASE_TICKS`].
@@ -51,18 +55,35 @@ impl Peers {
         true
     }
 
-    /// Queues `message` for the next flush. A heartbeat response that confirms no read waits for other traffic or
-    /// the next tick instead, so that idle nodes exchange one packet a tick.
+    /// Queues `message` for the next flush.
     pub fn send_message(&mut self, node: NodeId, message: ShardMessage) {
-        let can_wait =
-            matches!(&message.body, Some(Body::HeartbeatResponse(response)) if response.read_context.is_empty());
+        self.defer_message(node, message);
+        self.mark_due(node);
+    }
+
+    /// Queues `message` until there is other traffic for `node`, for at most [`HEARTBEAT_TICKS`].
+    pub fn defer_message(&mut self, node: NodeId, message: ShardMessage) {
         let peer = self.peers.entry(node).or_default();
         if matches!(message.body, Some(Body::Heartbeat(_))) {
             peer.heartbeat_age_ticks = Some(0);
         }
         peer.messages.push(message);
-        if !can_wait || !peer.is_member {
+        if !peer.is_member || peer.idle_ticks >= HEARTBEAT_TICKS {
             self.mark_due(node);
+        }
+    }
+
+    pub fn mark_due_if_waiting(&mut self, node: NodeId) {
+        if self.peers.get(&node).is_some_and(|peer| !peer.messages.is_empty()) {
+            self.mark_due(node);
+        }
+    }
+
+    /// Sends what would be due at the next tick as the answer to a message from `node`. It then carries the TCP
+    /// acknowledgement, which would otherwise be a packet of its own.
+    pub fn answer_if_due_soon(&mut self, node: NodeId) {
+        if self.peers.get(&node).is_some_and(|peer| peer.idle_ticks + 1 >= HEARTBEAT_TICKS) {
+            self.mark_due_if_waiting(node);
         }
     }
 
@@ -74,10 +95,14 @@ impl Peers {
         }
     }
 
-    /// Makes the next flush send the messages that have waited. Two followers of one leader exchange none.
+    /// Makes the next flush send the messages that have waited long enough. Two followers of one leader exchange none.
     pub fn tick(&mut self) {
         for (&node, peer) in &mut self.peers {
-            if !peer.messages.is_empty() && !std::mem::replace(&mut peer.is_due, true) {
+            // Each leader is about to queue a newer one.
+            peer.messages.retain(|message| peer.is_due || !matches!(message.body, Some(Body::Heartbeat(_))));
+            peer.idle_ticks = peer.idle_ticks.saturating_add(1);
+            let is_due = peer.idle_ticks >= HEARTBEAT_TICKS && !peer.messages.is_empty();
+            if is_due && !std::mem::replace(&mut peer.is_due, true) {
                 self.due_nodes.push(node);
             }
             peer.unanswered_ticks = peer.heartbeat_age_ticks.map_or(0, |_| peer.unanswered_ticks.saturating_add(1));
@@ -95,7 +120,7 @@ impl Peers {
     pub fn flush(&mut self, wall_time_ms: u64, mut emit: impl FnMut(Event)) {
         for node in self.due_nodes.drain(..) {
             let peer = self.peers.get_mut(&node).expect("due_nodes lists only peers");
-            peer.is_due = false;
+            (peer.is_due, peer.idle_ticks) = (false, 0);
             let mut combined = PeerMessage { wall_time_ms, messages: Vec::with_capacity(peer.messages.len()) };
             let mut combined_bytes = 0;
             for message in peer.messages.drain(..) {

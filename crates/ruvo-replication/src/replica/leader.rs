@@ -8,11 +8,13 @@ use raft::eraftpb::{Message, MessageType};
 use rand::RngExt;
 use ruvo_protocol::NodeId;
 
+use super::deferral::Deferral;
 use super::raft_adapter::{build_raft_message, to_raft_id};
 use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
 use super::{EntryReader, LEASE_TICKS, Replica};
 use crate::context::Context;
 use crate::message::{Append, AppendResponse, Body, Control, HeartbeatResponse, LogEntry};
+use crate::peers::HEARTBEAT_TICKS;
 use crate::{LogPosition, ProposeError};
 
 /// How long a preferred replica must keep up before it gets the leadership back.
@@ -20,7 +22,7 @@ const STABLE_TICKS: u32 = 20;
 /// How long a transfer may block proposals.
 const TRANSFER_TIMEOUT_TICKS: u32 = 3;
 /// A follower that has been silent for longer gets no WAL reads, snapshots or leadership.
-const MAX_SILENT_TICKS: u32 = 5;
+const MAX_SILENT_TICKS: u32 = 2 * HEARTBEAT_TICKS;
 /// Appends from the WAL are large, so few of them are in flight.
 const MAX_INFLIGHT_WAL_APPENDS: usize = 2;
 
@@ -29,10 +31,9 @@ const MAX_INFLIGHT_WAL_APPENDS: usize = 2;
 pub(super) struct Leadership {
     pub followers: BTreeMap<NodeId, Follower>,
     pub last_snapshot_id: u64,
-    /// The commit index at the previous tick.
-    previous_commit_index: u64,
+    pub deferral: Deferral,
     transfer_ticks: u32,
-    /// The consecutive ticks in which no quorum answered.
+    /// The consecutive ticks in which no quorum had answered its last heartbeat.
     isolated_ticks: usize,
     /// The consecutive ticks in which this node's WAL was overloaded.
     overloaded_ticks: u32,
@@ -46,13 +47,19 @@ pub(super) struct Follower {
     pub snapshot: Option<OutgoingSnapshot>,
     /// It was offered a snapshot, and has neither caught up nor fallen silent since.
     pub is_rebuilding: bool,
-    silent_ticks: u32,
+    pub silent_ticks: u32,
+    /// Whether the messages of the last proposal or read waited for other traffic.
+    pub is_deferred: bool,
+    /// How often a quorum was late without its answer.
+    pub timeout_count: u32,
+    /// The last entry that is known to have been sent, and not only queued.
+    pub requested_index: u64,
+    /// What it must have at the next tick to count as keeping up.
+    required_index: u64,
     /// The consecutive ticks in which it could lead and kept up.
     stable_ticks: u32,
     can_lead: bool,
-    needs_commit_notification: bool,
-    /// The end of the log when it became a follower. What it says before it has that may be from an earlier replica.
-    initial_last_index: u64,
+    pub needs_commit_notification: bool,
     sent_commit_index: u64,
     is_wal_read_running: bool,
 }
@@ -60,6 +67,10 @@ pub(super) struct Follower {
 impl Follower {
     pub fn is_responsive(&self) -> bool {
         self.silent_ticks <= MAX_SILENT_TICKS
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.stable_ticks == 0 && self.is_responsive()
     }
 }
 
@@ -74,8 +85,10 @@ impl Replica {
         {
             return Err(ProposeError::Overloaded);
         }
-        self.append_entry(LogEntry { data, ..LogEntry::default() }, context);
-        self.collect_raft_output(context);
+        self.request_quorum(context, |replica, context| {
+            replica.append_entry(LogEntry { data, ..LogEntry::default() }, context);
+            replica.collect_raft_output(context);
+        });
         Ok(())
     }
 
@@ -104,11 +117,13 @@ impl Replica {
 
     pub(super) fn transfer_leadership(&mut self, successor: NodeId, context: &mut Context) {
         self.step_raft(build_raft_message(MessageType::MsgTransferLeader, successor, 0), context);
+        context.peers.mark_due_if_waiting(successor);
     }
 
     /// Creates or drops the leader's state after the term or the leader has changed.
     pub(super) fn update_leadership(&mut self, context: &mut Context) {
         self.leadership = None;
+        context.quorum_deadlines.remove(&self.shard);
         if !self.is_leader() {
             return;
         }
@@ -125,9 +140,10 @@ impl Replica {
         let Some(mut leadership) = self.leadership.take() else { return };
         leadership.followers.retain(|&node, _| self.has_member(node));
         for node in self.list_other_members() {
-            let initial_last_index = self.log().last_index();
+            // What it says before it has the present log may be from an earlier replica.
+            let required_index = self.log().last_index();
             let create_follower =
-                || Follower { needs_commit_notification: true, initial_last_index, ..Follower::default() };
+                || Follower { needs_commit_notification: true, required_index, ..Follower::default() };
             leadership.followers.entry(node).or_insert_with(create_follower);
         }
         self.leadership = Some(leadership);
@@ -149,12 +165,13 @@ impl Replica {
         for (&node, follower) in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
             let matched_index = self.raft.prs().get(to_raft_id(node)).map_or(0, |progress| progress.matched);
-            let required_index = leadership.previous_commit_index.max(follower.initial_last_index);
-            let is_stable = follower.can_lead && follower.is_responsive() && matched_index >= required_index;
+            let is_stable = follower.can_lead && follower.is_responsive() && matched_index >= follower.required_index;
+            let sent_index = if follower.is_deferred { follower.requested_index.max(matched_index) } else { u64::MAX };
+            follower.required_index = follower.required_index.max(commit_index.min(sent_index));
             follower.is_rebuilding &= !is_stable && follower.silent_ticks < IDLE_TIMEOUT_TICKS;
             follower.stable_ticks = if is_stable { follower.stable_ticks.saturating_add(1) } else { 0 };
         }
-        leadership.previous_commit_index = commit_index;
+        leadership.deferral.tick();
         leadership.overloaded_ticks = if context.is_wal_overloaded() { leadership.overloaded_ticks + 1 } else { 0 };
         leadership.transfer_ticks = if self.raft.lead_transferee.is_some() { leadership.transfer_ticks + 1 } else { 0 };
         if leadership.transfer_ticks >= TRANSFER_TIMEOUT_TICKS {
@@ -164,11 +181,12 @@ impl Replica {
         }
         let active = &self.membership.active;
         leadership.joint_ticks = if active.is_joint() { leadership.joint_ticks.saturating_add(1) } else { 0 };
-        let has_quorum =
-            active.is_quorum(|node| leadership.followers.get(&node).is_none_or(|follower| follower.silent_ticks <= 1));
+        let has_quorum = active.is_quorum(|node| {
+            leadership.followers.get(&node).is_none_or(|follower| follower.silent_ticks <= HEARTBEAT_TICKS + 1)
+        });
         leadership.isolated_ticks = if has_quorum { 0 } else { leadership.isolated_ticks + 1 };
         // raft-rs checks once per lease, so it takes up to two to notice. Devices wait on this node until then.
-        if leadership.isolated_ticks >= LEASE_TICKS {
+        if leadership.isolated_ticks + HEARTBEAT_TICKS as usize >= LEASE_TICKS {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             return self.collect_raft_output(context);
         }

@@ -1,6 +1,7 @@
 //! One replica of one shard. raft-rs decides elections and commits; the submodules do everything around it.
 
 mod apply;
+mod deferral;
 mod election;
 mod follower;
 mod leader;
@@ -73,6 +74,8 @@ pub(crate) struct Replica {
     election_timer: ElectionTimer,
     leadership: Option<Leadership>,
     needs_commit_notification: bool,
+    /// The term and `can_lead` of the last heartbeat response.
+    reported_can_lead: (u64, bool),
     reads: ReadQueue,
     recovery: Recovery,
     snapshot_receiver: SnapshotReceiver,
@@ -114,6 +117,7 @@ impl Replica {
             election_timer: ElectionTimer::default(),
             leadership: None,
             needs_commit_notification: false,
+            reported_can_lead: (0, false),
             reads: ReadQueue::default(),
             recovery: Recovery::new(hard_state.condition(), hard_state.fences),
             snapshot_receiver: SnapshotReceiver::default(),
@@ -287,6 +291,7 @@ impl Replica {
         self.advance_membership(context);
         self.start_read_batch(context);
         self.serve_followers(context);
+        self.update_quorum_deadline(context);
         let is_finished = self.apply_committed_entries(context);
         self.complete_reads(context);
         self.evict_entries(context);

@@ -160,11 +160,38 @@ impl Replica {
         // A leader's term is durable, and it counts its own entries only after its sync. A heartbeat response only
         // says that no later term was seen, so a slow disk does not look like a dead follower.
         let needs_durability = matches!(body, Body::AppendResponse(_) | Body::VoteRequest(_) | Body::VoteResponse(_));
+        let can_wait = self.can_message_wait(to, &body);
         let message = ShardMessage { shard: self.shard.0, term: message.term, body: Some(body) };
         if needs_durability {
             self.hold_until_durable(to, message, context);
+        } else if can_wait {
+            context.peers.defer_message(to, message);
         } else {
             context.peers.send_message(to, message);
+        }
+    }
+
+    /// Whether `body` may wait for other traffic to `to`. Records what the other messages tell it.
+    fn can_message_wait(&mut self, to: NodeId, body: &Body) -> bool {
+        if let Body::HeartbeatResponse(response) = body {
+            let can_lead = (self.raft.term, response.can_lead);
+            return mem::replace(&mut self.reported_can_lead, can_lead) == can_lead && response.read_context.is_empty();
+        }
+        let is_deferred = self.leadership.as_ref().is_some_and(|leadership| leadership.deferral.contains(to));
+        let is_transferring = self.raft.lead_transferee.is_some();
+        let Some(follower) = self.find_follower(to) else { return false };
+        match body {
+            Body::Heartbeat(heartbeat) if heartbeat.read_context.is_empty() => !follower.is_catching_up(),
+            Body::Heartbeat(_) => is_deferred,
+            // raft-rs sends an empty append to a follower whose heartbeat response precedes its acknowledgement.
+            Body::Append(append) if append.entries.is_empty() && follower.is_deferred && !is_transferring => true,
+            Body::Append(append) if !is_deferred => {
+                follower.requested_index =
+                    follower.requested_index.max(append.previous.index + append.entries.len() as u64);
+                false
+            }
+            Body::Append(_) => true,
+            _ => false,
         }
     }
 }

@@ -49,6 +49,10 @@ impl ReadQueue {
         (self.is_state_verified, self.waiting.verifies_state) = (false, true);
     }
 
+    pub fn running_batch_id(&self) -> Option<u64> {
+        self.running.as_ref().map(|batch| batch.batch_id)
+    }
+
     /// Repeats all reads with the next leader. Confirmed ones too, since an epoch change may remove their index.
     pub fn restart(&mut self) {
         let confirmed = self.confirmed.drain(..).map(|(_, reads)| reads);
@@ -93,7 +97,9 @@ impl Replica {
         if self.is_leader() {
             let entry = Entry { data: Bytes::copy_from_slice(&batch_id.to_le_bytes()), ..Entry::default() };
             let message = build_raft_message(MessageType::MsgReadIndex, leader, 0);
-            self.step_raft(Message { entries: vec![entry].into(), ..message }, context);
+            self.request_quorum(context, |replica, context| {
+                replica.step_raft(Message { entries: vec![entry].into(), ..message }, context);
+            });
         } else {
             self.send_now(leader, Body::ReadIndexRequest(batch_id), context);
         }

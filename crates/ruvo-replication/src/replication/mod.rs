@@ -14,7 +14,7 @@ use ruvo_storage::Storage;
 
 use crate::context::{Budgets, Context, Output, ShardClaim};
 use crate::event::Completion;
-use crate::message::PeerMessage;
+use crate::message::{Body, PeerMessage};
 use crate::peers::Peers;
 use crate::replica::{LEASE_TICKS, Replica};
 use crate::wal_writer::WalWriter;
@@ -69,6 +69,8 @@ impl Replication {
             options,
             random: ChaCha8Rng::from_seed(seed),
             wall_time_ms: now.wall_time_ms,
+            instant: now.instant,
+            quorum_deadlines: BTreeMap::new(),
             is_shutting_down: false,
             peers: Peers::default(),
             wal_writer: WalWriter::new(storage.wal.clone()),
@@ -101,11 +103,14 @@ impl Replication {
     /// Handles the `message` of an [`Event::SendToPeer`] on the authenticated node `from`.
     pub fn handle_peer_message(&mut self, from: NodeId, message: Bytes, now: Now) -> Result<(), PeerMessageError> {
         self.context.wall_time_ms = now.wall_time_ms;
-        let PeerMessage { wall_time_ms, messages } = PeerMessage::decode(message)?;
+        let PeerMessage { wall_time_ms, mut messages } = PeerMessage::decode(message)?;
         if from == self.context.node_id {
             return Err(PeerMessageError::OwnMessage { node: from });
         }
         self.context.peers.record_contact(from, wall_time_ms, now);
+        // raft-rs probes a follower with an empty append if its heartbeat response precedes its acknowledgement.
+        messages.sort_by_key(|message| matches!(message.body, Some(Body::HeartbeatResponse(_))));
+        let has_append = messages.iter().any(|message| matches!(message.body, Some(Body::Append(_))));
         for message in messages {
             let (shard, term, Some(body)) = (ShardId(message.shard), message.term, message.body) else { continue };
             body.validate(term).map_err(|reason| PeerMessageError::Invalid { shard, reason })?;
@@ -114,6 +119,9 @@ impl Replication {
             } else {
                 self.handle_message_without_replica(shard, from, term, body);
             }
+        }
+        if !has_append {
+            self.context.peers.answer_if_due_soon(from);
         }
         Ok(())
     }
@@ -183,7 +191,11 @@ impl Replication {
 
     /// When to call [`Self::handle_timeout`] and [`Self::flush`]. It is in the past while entries wait to be applied.
     pub fn poll_timeout(&self) -> Instant {
-        self.unfinished_flush.unwrap_or(self.next_tick)
+        self.context
+            .quorum_deadlines
+            .values()
+            .copied()
+            .fold(self.unfinished_flush.unwrap_or(self.next_tick), Instant::min)
     }
 
     /// Appends `data` to the log of `shard`. It is lost without notice if the term changes before it is committed.
@@ -246,7 +258,7 @@ impl Replication {
     /// Applies committed entries, sends one message to each peer that has any, and starts at most one WAL append.
     pub fn flush(&mut self, now: Now) {
         let Self { replicas, touched_shards, context, .. } = self;
-        context.wall_time_ms = now.wall_time_ms;
+        (context.wall_time_ms, context.instant) = (now.wall_time_ms, now.instant);
         context.budgets.apply_bytes = context.options.max_applied_bytes_per_flush;
         let output_count = context.outputs.len();
         let mut interrupted_shard = None;
@@ -264,6 +276,11 @@ impl Replication {
         }
         touched_shards.extend(interrupted_shard);
         self.unfinished_flush = (!touched_shards.is_empty()).then_some(now.instant);
+
+        let late_shards = context.quorum_deadlines.extract_if(.., |_, deadline| *deadline <= now.instant);
+        for (shard, _) in Vec::from_iter(late_shards) {
+            replicas.get_mut(&shard).into_iter().for_each(|replica| replica.handle_late_quorum(context));
+        }
 
         // The disk and the peers start their work before the node applies entries.
         let applied_output_count = context.outputs.len() - output_count;

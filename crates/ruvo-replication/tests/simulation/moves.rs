@@ -260,7 +260,7 @@ fn followers_exchange_no_idle_messages_and_the_leader_reports_their_silence() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.run_for(1000);
     cluster.recorded_messages = Some(Vec::new());
-    cluster.run_for(1000);
+    cluster.run_for(3000);
     let messages = cluster.recorded_messages.take().unwrap();
     assert!(messages.len() == 40 && messages.iter().all(|&(from, to, _)| from == NodeId(0) || to == 0));
 

@@ -98,10 +98,11 @@ fn stalls_and_slow_disks_cause_no_election() {
 }
 
 #[test]
-fn idle_nodes_send_one_message_a_tick_and_do_not_sync() {
+fn idle_nodes_send_one_message_in_three_ticks_and_do_not_sync() {
     let mut cluster = start_cluster(1, Options::default());
+    cluster.run_for(1000);
     let before = cluster.get_process(0).replication.counters();
-    cluster.run_for(10_000);
+    cluster.run_for(30_000);
     let after = cluster.get_process(0).replication.counters();
     assert_eq!(after.peer_message_count - before.peer_message_count, 2 * 100);
     assert_eq!(after.wal_append_count, before.wal_append_count);
@@ -115,8 +116,52 @@ fn idle_nodes_send_one_message_a_tick_and_do_not_sync() {
 }
 
 #[test]
+fn sparse_requests_go_to_one_follower_at_once() {
+    let measure = |interval_ms: u64, max_deferring_requests_per_tick| {
+        let mut cluster = Cluster::new(1, 3, 1, 3, Options { max_deferring_requests_per_tick, ..Options::default() });
+        cluster.network.max_jitter_ms = 1;
+        cluster.run_for(1000);
+        cluster.recorded_messages = Some(Vec::new());
+        let mut max_latency_ms = 0;
+        for _ in 0..10_000 / interval_ms {
+            let (count, start_ms) = (count_committed(&cluster), cluster.time_ms);
+            cluster.propose(SHARD, 300);
+            while count_committed(&cluster) == count {
+                cluster.run_for(1);
+            }
+            max_latency_ms = max_latency_ms.max(cluster.time_ms - start_ms);
+            cluster.run_for(interval_ms - (cluster.time_ms - start_ms));
+        }
+        (cluster.recorded_messages.unwrap().len(), max_latency_ms)
+    };
+    for interval_ms in [10_000, 250, 50, 20] {
+        let (deferred, direct) = (measure(interval_ms, 20), measure(interval_ms, 0));
+        println!("an entry every {interval_ms} ms: messages and latency {deferred:?}, without deferral {direct:?}");
+        assert!(interval_ms > 50 || deferred.0 * 3 < direct.0 * 2);
+    }
+}
+
+#[test]
+fn a_slow_follower_delays_one_entry_by_a_short_timeout() {
+    for slow_node in [1, 2] {
+        let mut cluster = Cluster::new(1, 3, 1, 3, Options::default());
+        cluster.run_for(1000);
+        run_load(&mut cluster, 50);
+        cluster.machines[slow_node].paused_until_ms = u64::MAX;
+        let stalls = [(); 5].map(|()| {
+            cluster.run_for(30);
+            let (count, start_ms) = (count_committed(&cluster), cluster.time_ms);
+            cluster.propose(SHARD, 0);
+            cluster.run_until(1000, |cluster| count_committed(cluster) > count);
+            cluster.time_ms - start_ms
+        });
+        assert!(stalls[0] <= 20 && stalls[1..].iter().all(|&stall_ms| stall_ms <= 5), "{stalls:?}");
+    }
+}
+
+#[test]
 fn only_a_follower_that_asks_is_notified_of_commits() {
-    let mut cluster = start_cluster(1, Options::default());
+    let mut cluster = start_cluster(1, Options { max_deferring_requests_per_tick: 0, ..Options::default() });
     cluster.update_node(1, |process, _| process.replication.set_commit_notification(SHARD, true));
     cluster.run_for(310 - cluster.time_ms % 100);
     run_load(&mut cluster, 2);
