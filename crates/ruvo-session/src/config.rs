@@ -49,6 +49,9 @@ pub struct SessionOptions {
     pub stall_timeout: Duration,
     /// The longest delay before a retry, unless the relay asks for more.
     pub max_backoff: Duration,
+    /// The longest delay before a reconnect while no send, request or check waits. That delay grows with the outage, so
+    /// that idle devices cannot keep a recovering node overloaded.
+    pub max_idle_backoff: Duration,
 }
 
 impl Default for SessionOptions {
@@ -64,6 +67,7 @@ impl Default for SessionOptions {
             login_timeout: Duration::from_millis(1_500),
             stall_timeout: Duration::from_secs(20),
             max_backoff: Duration::from_secs(4),
+            max_idle_backoff: Duration::from_secs(120),
         }
     }
 }

@@ -21,6 +21,7 @@ pub(crate) struct Inbox {
     /// The cursor of a `ResyncRequired` that the caller has not confirmed.
     resume_cursor: Option<Cursor>,
     last_check_id: u64,
+    answered_check_id: u64,
     subscription: Option<Subscription>,
 }
 
@@ -49,6 +50,7 @@ impl Inbox {
             unreleased_batches: VecDeque::new(),
             resume_cursor: None,
             last_check_id: 0,
+            answered_check_id: 0,
             subscription: None,
         }
     }
@@ -64,6 +66,10 @@ impl Inbox {
     /// Whether a `CaughtUp` is outstanding and the caller withholds no credit.
     pub fn is_owed_answer(&self) -> bool {
         self.unreleased_batches.is_empty() && self.subscription.as_ref().is_some_and(|state| !state.is_caught_up)
+    }
+
+    pub fn has_unanswered_check(&self) -> bool {
+        self.answered_check_id < self.last_check_id
     }
 
     pub fn request_check(&mut self) -> u64 {
@@ -128,6 +134,7 @@ impl Inbox {
             check_id = check_id.max(subscription.implied_check_id);
             subscription.is_caught_up |= check_id >= subscription.transmitted_check_id;
         }
+        self.answered_check_id = self.answered_check_id.max(check_id);
         Ok(Event::CaughtUp { sequence, check_id })
     }
 

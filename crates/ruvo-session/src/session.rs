@@ -35,6 +35,8 @@ pub struct Session {
     redirect_count: u32,
     /// The same since the last connection that lasted, so that one that fails right after `Welcome` also backs off.
     failure_count: u32,
+    /// The first of those failures, unless [`Self::connect`] was called later.
+    outage_start: Instant,
     /// Whether an established connection has failed and has no successor yet.
     is_failing_over: bool,
     backoff: Backoff,
@@ -59,6 +61,8 @@ enum State {
     Offline,
     BackingOff {
         connect_at: Instant,
+        /// Applies instead while no send, request or check waits.
+        idle_connect_at: Instant,
     },
     AwaitingChallenge(Timer),
     /// `login_frame` is present until it is transmitted.
@@ -95,6 +99,7 @@ impl Session {
             addresses: AddressSelector::new(rng.random::<u32>() as usize),
             redirect_count: 0,
             failure_count: 0,
+            outage_start: now,
             is_failing_over: false,
             backoff: Backoff { rng, max_delay: config.options.max_backoff },
             detector: FailureDetector::new(now),
@@ -110,7 +115,7 @@ impl Session {
     /// Makes the session connect, and reconnect until [`Self::disconnect`]. No effect unless it is offline.
     pub fn connect(&mut self, now: Instant) {
         if matches!(self.state, State::Offline) {
-            self.state = State::BackingOff { connect_at: now };
+            (self.state, self.outage_start) = (State::BackingOff { connect_at: now, idle_connect_at: now }, now);
         }
     }
 

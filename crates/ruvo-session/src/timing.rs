@@ -29,6 +29,11 @@ impl Backoff {
         let minimum = exponential.max(Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER));
         minimum.mul_f64(self.rng.random_range(1.0..2.0))
     }
+
+    /// Returns a random delay between half of `outage` and all of it.
+    pub fn draw_idle_delay(&mut self, outage: Duration) -> Duration {
+        outage.mul_f64(self.rng.random_range(0.5..1.0))
+    }
 }
 
 /// Tells a failed node from a slow one.

@@ -51,7 +51,7 @@ impl Session {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let failure_at = self.find_failure_timer().map(|timer| timer.deadline());
         match self.state {
-            State::BackingOff { connect_at } => Some(connect_at),
+            State::BackingOff { .. } => self.find_connect_time(),
             State::Established { .. } => {
                 let retry_times = [self.outbox.retry_at(), self.requests.find_retry_time()];
                 [failure_at, self.compute_ping_time(), self.inbox.ack_at()]
@@ -69,8 +69,10 @@ impl Session {
         if std::mem::take(&mut self.must_close) {
             return Some(Action::Close);
         }
+        if self.find_connect_time().is_some_and(|connect_at| connect_at <= now) {
+            return self.start_connection(now);
+        }
         match &mut self.state {
-            State::BackingOff { connect_at } if *connect_at <= now => self.start_connection(now),
             State::AwaitingWelcome { login_frame, .. } => login_frame.take().map(Action::Transmit),
             State::Established { .. } => self.build_frame(now).map(Action::Transmit),
             _ => None,
@@ -87,6 +89,14 @@ impl Session {
 
     fn has_connection(&self) -> bool {
         matches!(self.state, State::AwaitingChallenge(_) | State::AwaitingWelcome { .. } | State::Established { .. })
+    }
+
+    fn find_connect_time(&self) -> Option<Instant> {
+        let State::BackingOff { connect_at, idle_connect_at } = self.state else { return None };
+        let is_idle = self.completed_sequence() == self.last_sequence()
+            && self.request_count() == 0
+            && !self.inbox.has_unanswered_check();
+        Some(if is_idle { idle_connect_at } else { connect_at })
     }
 
     fn start_connection(&mut self, now: Instant) -> Option<Action> {
@@ -139,7 +149,20 @@ impl Session {
             Failure::Reconnect(reason) => {
                 let connect_at = now + self.draw_reconnect_delay(&reason, now);
                 self.is_failing_over |= self.is_established();
-                self.leave_connection(State::BackingOff { connect_at });
+                if self.failure_count == 0 {
+                    self.outage_start = now;
+                }
+                let outage = now.saturating_duration_since(self.outage_start).min(self.config.options.max_idle_backoff);
+                // The first failures are one round over the replicas, of which some may only be silent.
+                let idle_delay = if self.failure_count > EXPECTED_FAILURE_COUNT {
+                    self.backoff.draw_idle_delay(outage)
+                } else {
+                    Duration::ZERO
+                };
+                self.leave_connection(State::BackingOff {
+                    connect_at,
+                    idle_connect_at: connect_at.max(now + idle_delay),
+                });
                 self.redirect_count = self.redirect_count.saturating_add(1);
                 self.failure_count = self.failure_count.saturating_add(1);
                 self.events.push_back(Event::Disconnected(reason));

@@ -95,3 +95,21 @@ fn refused_login_waits_for_the_requested_delay() {
 fn session_stays_small() {
     assert!(size_of::<Session>() <= 1_024, "{} bytes", size_of::<Session>());
 }
+
+#[test]
+fn idle_device_backs_off_with_the_outage_until_something_waits() {
+    let inputs: [fn(&mut Fixture); 2] =
+        [|fixture| _ = fixture.send_operation(), |fixture| _ = fixture.session.check_mailbox()];
+    for start_waiting in inputs {
+        let mut fixture = Fixture::start_logged_in(true);
+        let mut delay = Duration::ZERO;
+        for _ in 0..40 {
+            fixture.lose_connection();
+            delay = fixture.wait_for_connect().1;
+        }
+        assert!((Duration::from_secs(60)..=Duration::from_secs(120)).contains(&delay), "delay is {delay:?}");
+        fixture.lose_connection();
+        start_waiting(&mut fixture);
+        assert!(fixture.wait_for_connect().1 <= Duration::from_secs(4));
+    }
+}
