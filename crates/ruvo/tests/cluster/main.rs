@@ -8,4 +8,5 @@ mod full_disk;
 mod membership;
 mod recovery;
 mod restarts;
+mod routing;
 mod scenarios;

@@ -1,0 +1,82 @@
+//! Forwarding over the grid, while its intermediate nodes fail, join and leave.
+
+use ruvo_cluster::LocalNode;
+use ruvo_controller::ShardInfo;
+use ruvo_node::Routing;
+use ruvo_protocol::NodeId;
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::restarts::Conversation;
+
+const NODE_COUNT: usize = 9;
+/// The preferred leader of the sender's shard.
+const SOURCE_INDEX: usize = 0;
+
+fn start_cluster(has_partition_proxies: bool) -> TestCluster {
+    TestCluster::start_with(|options| {
+        (options.node_count, options.has_partition_proxies) = (NODE_COUNT, has_partition_proxies);
+        options.spec.policy.shards_per_node = 1;
+        options.spec.node.routing = Routing::Grid;
+    })
+}
+
+/// Sends messages to every shard, and returns the node other than the source that relayed the most of them.
+async fn find_intermediate_node<'a>(cluster: &'a TestCluster, conversation: &mut Conversation) -> &'a LocalNode {
+    let count_relayed = |index| cluster.get_node_state(index).unwrap().counters.relayed_message_count;
+    let earlier_counts: Vec<_> = (0..NODE_COUNT).map(count_relayed).collect();
+    for _ in 0..20 {
+        conversation.send_messages(1).await;
+    }
+    let indexes = (0..NODE_COUNT).filter(|&index| index != SOURCE_INDEX);
+    let (count, index) = indexes.map(|index| (count_relayed(index) - earlier_counts[index], index)).max().unwrap();
+    assert!(count >= 20, "no node relayed more than {count} messages");
+    &cluster.nodes()[index]
+}
+
+#[tokio::test]
+async fn forwards_bypass_failed_intermediate_nodes_and_a_lost_zone() {
+    let cluster = start_cluster(true);
+    let mut conversation = Conversation::create(&cluster).await;
+    let node = find_intermediate_node(&cluster, &mut conversation).await;
+
+    // The source still reaches it, so only the destinations and the node itself see the failure.
+    let index = node.index();
+    cluster.block_links(|from, to| [from, to].contains(&index) && ![from, to].contains(&SOURCE_INDEX));
+    conversation.send_messages(50).await;
+    cluster.heal_partition();
+
+    node.pause().unwrap();
+    conversation.send_messages(50).await;
+    node.kill().unwrap();
+    conversation.send_messages(50).await;
+    cluster.start_stopped_nodes();
+
+    for zone in 0..3 {
+        cluster.partition(&(zone..NODE_COUNT).step_by(3).collect::<Vec<_>>());
+        conversation.send_messages(50).await;
+    }
+    cluster.heal_partition();
+    conversation.assert_delivered().await;
+}
+
+#[tokio::test]
+async fn forwards_continue_while_nodes_join_and_an_intermediate_one_leaves() {
+    let mut cluster = start_cluster(false);
+    let mut conversation = Conversation::create(&cluster).await;
+    let index = find_intermediate_node(&cluster, &mut conversation).await.index();
+    cluster.add_nodes(1).unwrap();
+    cluster.run_admin(&["drain-node", &index.to_string()]);
+    let is_drained = || {
+        let map = cluster.administrator().fetch_cluster_map();
+        map.list_node_groups(NodeId(index as u32)).count() == 0 && map.list_groups().all(ShardInfo::is_settled)
+    };
+    let sends = async {
+        while !is_drained() {
+            conversation.send_messages(5).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, sends).await.expect("the node drains");
+    cluster.run_admin(&["remove-node", &index.to_string()]);
+    conversation.send_messages(50).await;
+    conversation.assert_delivered().await;
+}
