@@ -30,6 +30,8 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     set_stream_options(&socket)?;
     socket.bind(&address.into())?;
     socket.listen(i32::MAX)?;
+    // Linux acknowledges each of a connection's first segments at once, although an answer follows. `listen` resets this.
+    socket.set_tcp_quickack(false)?;
     Ok(socket.into())
 }
 

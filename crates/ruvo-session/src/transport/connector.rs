@@ -100,6 +100,9 @@ impl Connector {
             None => TcpStream::connect(address).await?,
         };
         stream.set_nodelay(true)?;
+        // Each segment of the handshakes has an answer, which can carry its acknowledgement.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        stream.set_quickack(false)?;
         self.tls.connect(name, stream).await
     }
 }
