@@ -116,7 +116,7 @@ fn run_in_directory(
             let cpus = relay_cpus.unwrap_or(&available_cpus);
             let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus, spec)?;
             let (client_config, cluster_map) =
-                (relay.cluster.client_config().clone(), relay.cluster.cluster_map().clone());
+                (relay.read_cluster().client_config().clone(), relay.read_cluster().cluster_map().clone());
             (Some(relay), client_config, Some(cluster_map))
         }
         RelayTarget::Existing { client_config, cluster_map, .. } => {

@@ -229,7 +229,9 @@ pub(crate) struct SlowReaderSpec {
 pub(crate) struct FaultSpec {
     pub at_s: f64,
     pub action: FaultAction,
+    #[serde(default)]
     pub target: FaultTarget,
+    #[serde(default)]
     pub duration_s: f64,
 }
 
@@ -243,12 +245,16 @@ pub(crate) enum FaultAction {
     WipeDisk,
     OldDisk,
     CorruptDisk,
+    AddNode,
+    DrainNode,
+    SplitShard,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum FaultTarget {
     Busiest,
+    #[default]
     Random,
     Zone,
 }

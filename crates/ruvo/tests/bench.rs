@@ -142,6 +142,13 @@ fn failover_workload_has_no_violations() {
 }
 
 #[test]
+fn moves_and_splits_during_failures_have_no_violations() {
+    let report = run_without_violations(&read_workload("tests/workloads/reshape.toml"), &["--nodes", "4"]);
+    assert_eq!((&report["faults"][5]["action"], &report["faults"][5]["nodes"][0]), (&"add_node".into(), &4.into()));
+    assert_positive(&report, &["/faults/0/recovery_s", "/faults/7/recovery_s", "/backlogs/0/max_drain_s"]);
+}
+
+#[test]
 fn storm_workload_has_no_violations() {
     let report = run_without_violations(&read_workload("tests/workloads/storm.toml"), &["--generators", "2"]);
     assert_positive(&report, &["/backlogs/0/max_drain_s", "/backlogs/1/max_drain_s"]);

@@ -1,4 +1,4 @@
-//! Injects the workload's faults, each from a thread of its own.
+//! Injects the workload's faults and changes to the cluster, each from a thread of its own.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -10,6 +10,8 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use ruvo_cluster::{ClusterError, LocalNode};
+use ruvo_controller::{ClusterMap, ShardInfo};
+use ruvo_protocol::NodeId;
 
 use super::local_relay::LocalRelay;
 use crate::report::FaultReport;
@@ -18,6 +20,9 @@ use crate::workload::{FaultAction, FaultSpec, FaultTarget, Workload};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A node that is not ready this long after the end of its fault has not recovered.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// The affected nodes, and the time of the recovery unless it timed out.
+type FaultResult = anyhow::Result<(Vec<usize>, Option<Duration>)>;
 
 /// The faults of one run of a workload.
 pub struct FaultInjector<'a> {
@@ -35,7 +40,7 @@ impl<'a> FaultInjector<'a> {
     /// Takes the copies that `old_disk` restores, which are thus from before the warm-up.
     pub fn prepare(relay: &'a LocalRelay, workload: &Workload) -> anyhow::Result<Self> {
         if workload.faults.iter().any(|fault| fault.action == FaultAction::OldDisk) {
-            for node in relay.cluster.nodes() {
+            for node in relay.read_cluster().nodes() {
                 node.save_disk_copy()?;
             }
             relay.wait_until_ready()?;
@@ -78,51 +83,116 @@ impl<'a> FaultInjector<'a> {
         let spec = self.faults[index];
         let start = origin + Duration::from_secs_f64(spec.at_s);
         self.sleep_until(start)?;
-        let nodes = self
-            .select_nodes(index)
-            .with_context(|| format!("the fault at {} s has no healthy node to target", spec.at_s))?;
-        self.apply_to_nodes(&nodes, |node| match spec.action {
-            FaultAction::Kill => node.kill(),
-            FaultAction::Reboot => node.simulate_reboot(),
-            FaultAction::Pause => node.pause(),
-            FaultAction::WipeDisk => node.wipe_disk(),
-            FaultAction::OldDisk => node.restore_disk_copy(),
-            FaultAction::CorruptDisk => node.corrupt_disk(),
-            FaultAction::Partition => Ok(()),
-        })?;
+        let end = start + Duration::from_secs_f64(spec.duration_s);
+        let result = match spec.action {
+            FaultAction::Kill => self.fail_nodes(index, end, LocalNode::kill),
+            FaultAction::Reboot => self.fail_nodes(index, end, LocalNode::simulate_reboot),
+            FaultAction::Pause => self.fail_nodes(index, end, LocalNode::pause),
+            FaultAction::WipeDisk => self.fail_nodes(index, end, LocalNode::wipe_disk),
+            FaultAction::OldDisk => self.fail_nodes(index, end, LocalNode::restore_disk_copy),
+            FaultAction::CorruptDisk => self.fail_nodes(index, end, LocalNode::corrupt_disk),
+            FaultAction::Partition => self.fail_nodes(index, end, |_| Ok(())),
+            FaultAction::AddNode => self.add_node(),
+            FaultAction::DrainNode => self.drain_nodes(index, end),
+            FaultAction::SplitShard => self.split_shard(index),
+        };
+        let (nodes, recovery) = result.with_context(|| format!("cannot inject the fault at {} s", spec.at_s))?;
+        Ok(FaultReport { spec, nodes, recovery_s: recovery.map(|duration| duration.as_secs_f64()), max_stall_ms: 0 })
+    }
+
+    /// Recovery lasts until the node is ready and has a replica.
+    fn add_node(&self) -> FaultResult {
+        let index = self.relay.add_node()?;
+        let node_id = NodeId(index as u32);
+        let has_replica = |map: ClusterMap| map.shards.iter().any(|shard| shard.replicas.contains(&node_id));
+        Ok((
+            vec![index],
+            self.wait_for_recovery(|| Ok(has_replica(self.fetch_cluster_map()) && self.is_ready(index)?))?,
+        ))
+    }
+
+    /// Recovery lasts until the nodes are empty. They resume then, or at `end` if that is later.
+    fn drain_nodes(&self, fault_index: usize, end: Instant) -> FaultResult {
+        let nodes = self.select_nodes(fault_index)?;
+        let node_ids: Vec<_> = nodes.iter().map(|&index| NodeId(index as u32)).collect();
+        self.relay.read_cluster().administrator().set_draining(&node_ids, true)?;
+        let is_empty = |map: ClusterMap| node_ids.iter().all(|&node_id| map.list_node_groups(node_id).next().is_none());
+        let recovery = self.wait_for_recovery(|| Ok(is_empty(self.fetch_cluster_map())))?;
+        self.sleep_until(end)?;
+        self.relay.read_cluster().administrator().set_draining(&node_ids, false)?;
+        Ok((nodes, recovery))
+    }
+
+    /// Splits a shard of the target, or any if it has none. Recovery lasts until the split is complete.
+    fn split_shard(&self, fault_index: usize) -> FaultResult {
+        let node_id = NodeId(self.select_nodes(fault_index)?[0] as u32);
+        let cluster_map = self.fetch_cluster_map();
+        let rank_shard =
+            |shard: &&ShardInfo| (shard.is_settled(), shard.replicas[0] == node_id, shard.has_node(node_id));
+        let shard = cluster_map.shards.iter().max_by_key(rank_shard).expect("a map has a shard");
+        let last_hash = cluster_map.find_range(shard.first_hash).last;
+        // It only starts the split, so that the cluster is not held while other faults delay it.
+        match self.relay.read_cluster().administrator().split_shard(shard.shard_id, Duration::ZERO) {
+            Ok(_) | Err(ClusterError::Timeout { timeout: Duration::ZERO, .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let is_split = |upper: &ShardInfo| upper.first_hash > shard.first_hash && !upper.is_splitting;
+        let recovery = self.wait_for_recovery(|| Ok(is_split(self.fetch_cluster_map().find_shard(last_hash))))?;
+        Ok((shard.replicas.iter().map(|node_id| node_id.0 as usize).collect(), recovery))
+    }
+
+    /// Applies `fail` to the targets, and undoes it at `end`. Recovery then lasts until they are ready.
+    fn fail_nodes(
+        &self,
+        fault_index: usize,
+        end: Instant,
+        fail: fn(&LocalNode) -> Result<(), ClusterError>,
+    ) -> FaultResult {
+        let spec = self.faults[fault_index];
+        let nodes = {
+            let _selection = self.selection_lock.lock().expect("the lock's holders do not panic");
+            self.select_nodes(fault_index).inspect(|nodes| self.relay.begin_fault(nodes))?
+        };
+        self.apply_to_nodes(&nodes, fail)?;
         if spec.action == FaultAction::Partition {
             self.update_partitions(|partitions| partitions.insert(nodes.clone()));
         }
 
-        self.sleep_until(start + Duration::from_secs_f64(spec.duration_s))?;
+        self.sleep_until(end)?;
         match spec.action {
             FaultAction::Partition => self.update_partitions(|partitions| partitions.remove(&nodes)),
             FaultAction::Pause => self.apply_to_nodes(&nodes, LocalNode::resume)?,
             _ => self.apply_to_nodes(&nodes, LocalNode::start)?,
         }
         self.relay.end_fault(&nodes);
-        let recovery_s = self.wait_for_recovery(&nodes)?.map(|duration| duration.as_secs_f64());
-        Ok(FaultReport { spec, nodes, recovery_s, max_stall_ms: 0 })
+        let are_ready = || nodes.iter().try_fold(true, |are_ready, &index| Ok(are_ready && self.is_ready(index)?));
+        let recovery = self.wait_for_recovery(are_ready)?;
+        Ok((nodes, recovery))
     }
 
-    /// Selects among the nodes without a fault in progress, and marks the selection as faulted.
-    fn select_nodes(&self, fault_index: usize) -> Option<Vec<usize>> {
-        let _selection = self.selection_lock.lock().expect("the lock's holders do not panic");
+    /// Selects among the nodes that have not failed.
+    fn select_nodes(&self, fault_index: usize) -> anyhow::Result<Vec<usize>> {
         let candidates = self.relay.list_healthy_nodes();
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed.rotate_left(32) ^ fault_index as u64);
-        let random_index = candidates.choose(&mut random)?.0;
-        let get_zone = |index: usize| &self.relay.cluster.cluster_map().nodes[index].zone;
-        let nodes = match self.faults[fault_index].target {
-            FaultTarget::Busiest => vec![candidates.iter().max_by(|left, right| left.1.total_cmp(&right.1))?.0],
+        let random_index = candidates.choose(&mut random).context("it has no healthy node to target")?.0;
+        let cluster = self.relay.read_cluster();
+        let get_zone = |index: usize| &cluster.cluster_map().nodes[index].zone;
+        let indexes = candidates.iter().map(|candidate| candidate.0);
+        Ok(match self.faults[fault_index].target {
+            FaultTarget::Busiest => Vec::from_iter(
+                candidates.iter().max_by(|left, right| left.1.total_cmp(&right.1)).map(|busiest| busiest.0),
+            ),
             FaultTarget::Random => vec![random_index],
-            FaultTarget::Zone => candidates
-                .iter()
-                .map(|candidate| candidate.0)
-                .filter(|&index| get_zone(index) == get_zone(random_index))
-                .collect(),
-        };
-        self.relay.begin_fault(&nodes);
-        Some(nodes)
+            FaultTarget::Zone => indexes.filter(|&index| get_zone(index) == get_zone(random_index)).collect(),
+        })
+    }
+
+    fn fetch_cluster_map(&self) -> ClusterMap {
+        self.relay.read_cluster().administrator().fetch_cluster_map()
+    }
+
+    fn is_ready(&self, index: usize) -> anyhow::Result<bool> {
+        Ok(self.relay.read_cluster().get_node_status(index)?.ready)
     }
 
     fn apply_to_nodes(
@@ -130,27 +200,27 @@ impl<'a> FaultInjector<'a> {
         indexes: &[usize],
         action: impl Fn(&LocalNode) -> Result<(), ClusterError> + Sync,
     ) -> Result<(), ClusterError> {
-        self.relay.cluster.apply_to_nodes(|node| if indexes.contains(&node.index()) { action(node) } else { Ok(()) })
+        self.relay
+            .read_cluster()
+            .apply_to_nodes(|node| if indexes.contains(&node.index()) { action(node) } else { Ok(()) })
     }
 
     fn update_partitions(&self, update: impl FnOnce(&mut BTreeSet<Vec<usize>>) -> bool) {
         let mut partitions = self.partitions.lock().expect("the lock's holders do not panic");
         update(&mut partitions);
-        self.relay.cluster.block_links(|source, target| {
+        self.relay.read_cluster().block_links(|source, target| {
             partitions.iter().any(|nodes| nodes.contains(&source) != nodes.contains(&target))
         });
     }
 
-    /// Returns how long it took until all of `nodes` were ready, or `None` after [`RECOVERY_TIMEOUT`].
-    fn wait_for_recovery(&self, nodes: &[usize]) -> anyhow::Result<Option<Duration>> {
+    /// Returns how long it took until `has_recovered`, or `None` after [`RECOVERY_TIMEOUT`].
+    fn wait_for_recovery(&self, has_recovered: impl Fn() -> anyhow::Result<bool>) -> anyhow::Result<Option<Duration>> {
         let started_at = Instant::now();
-        for &index in nodes {
-            while !self.relay.cluster.get_node_status(index)?.ready {
-                if started_at.elapsed() > RECOVERY_TIMEOUT {
-                    return Ok(None);
-                }
-                self.sleep_until(Instant::now() + 2 * POLL_INTERVAL)?;
+        while !has_recovered()? {
+            if started_at.elapsed() > RECOVERY_TIMEOUT {
+                return Ok(None);
             }
+            self.sleep_until(Instant::now() + 2 * POLL_INTERVAL)?;
         }
         Ok(Some(started_at.elapsed()))
     }

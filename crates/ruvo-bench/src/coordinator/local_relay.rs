@@ -8,6 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use parking_lot::{RwLock, RwLockReadGuard};
 use rustix::fs::{Advice, FsWord, fadvise};
 use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster};
 use serde_json::json;
@@ -31,7 +32,8 @@ const MIN_FREE_DISK_FRACTION: f64 = 0.1;
 
 /// A running cluster on this machine, which is killed on drop.
 pub struct LocalRelay {
-    pub cluster: LocalCluster,
+    /// Only [`Self::add_node`] writes.
+    cluster: RwLock<LocalCluster>,
     initial_free_bytes: u64,
     state: Mutex<SupervisorState>,
 }
@@ -65,6 +67,8 @@ impl LocalRelay {
             cpus if cpus.len() == node_count => cpus.iter().map(|&cpu| vec![cpu]).collect(),
             cpus => vec![cpus.to_vec(); node_count],
         };
+        let added_count = workload.faults.iter().filter(|fault| fault.action == FaultAction::AddNode).count();
+        cluster_options.node_cpus.resize(node_count + added_count, cpus.cpus().to_vec());
         let reusable_token_lifetime = cluster_options.spec.reusable_token_lifetime;
         cluster_options.spec = ClusterSpec { retention: workload.retention(), reusable_token_lifetime, ..spec.clone() };
         cluster_options.has_partition_proxies =
@@ -76,20 +80,36 @@ impl LocalRelay {
         };
         cluster.start()?;
         let state = SupervisorState {
-            is_faulted: vec![false; node_count],
+            is_faulted: vec![false; node_count + added_count],
             usage: ProcessMonitor::default(),
             counters: BTreeMap::new(),
             unexpected_exits: Vec::new(),
             supervised_at: Instant::now(),
         };
-        let relay = Self { cluster, initial_free_bytes: read_free_bytes(directory)?, state: Mutex::new(state) };
+        let relay = Self {
+            cluster: RwLock::new(cluster),
+            initial_free_bytes: read_free_bytes(directory)?,
+            state: Mutex::new(state),
+        };
         relay.wait_until_ready()?;
         Ok(relay)
     }
 
+    /// Returns the cluster. A thread may hold it more than once.
+    pub fn read_cluster(&self) -> RwLockReadGuard<'_, LocalCluster> {
+        self.cluster.read_recursive()
+    }
+
+    /// Adds a node to the cluster, starts it, and returns its index.
+    pub fn add_node(&self) -> anyhow::Result<usize> {
+        let mut cluster = self.cluster.write();
+        cluster.add_nodes(1)?;
+        Ok(cluster.nodes().len() - 1)
+    }
+
     /// Waits until every node is ready and every shard has a leader.
     pub fn wait_until_ready(&self) -> anyhow::Result<()> {
-        Ok(self.cluster.wait_until_ready(READY_TIMEOUT)?)
+        Ok(self.read_cluster().wait_until_ready(READY_TIMEOUT)?)
     }
 
     /// Samples the nodes' processes and restarts any that has exited, unless it has just done so.
@@ -99,12 +119,13 @@ impl LocalRelay {
             return Ok(());
         }
         state.supervised_at = Instant::now();
-        let (free_bytes, initial_free_bytes) = (read_free_bytes(self.cluster.directory())?, self.initial_free_bytes);
+        let (free_bytes, initial_free_bytes) =
+            (read_free_bytes(self.read_cluster().directory())?, self.initial_free_bytes);
         if (free_bytes as f64) < MIN_FREE_DISK_FRACTION * initial_free_bytes as f64 {
             bail!("the disk is almost full: {} of {} MiB remain free", free_bytes >> 20, initial_free_bytes >> 20);
         }
         self.sample_nodes(&mut state);
-        for node in self.cluster.nodes() {
+        for node in self.read_cluster().nodes() {
             if !state.is_faulted[node.index()]
                 && let Err(error) = node.check_running()
             {
@@ -136,7 +157,7 @@ impl LocalRelay {
 
     /// Returns the sums of the counters of all node processes so far.
     pub fn sum_counters(&self) -> Counters {
-        (0..self.cluster.nodes().len()).for_each(|index| self.sample_counters(index));
+        (0..self.read_cluster().nodes().len()).for_each(|index| self.sample_counters(index));
         let mut sums = Counters::new();
         for (name, count) in self.lock_state().counters.values().flatten() {
             *sums.entry(name.clone()).or_default() += count;
@@ -147,7 +168,8 @@ impl LocalRelay {
     /// Returns the nodes without a fault in progress, each with the CPU time of its process.
     pub fn list_healthy_nodes(&self) -> Vec<(usize, f64)> {
         let state = self.lock_state();
-        let nodes = self.cluster.nodes().iter().filter(|node| !state.is_faulted[node.index()]);
+        let cluster = self.read_cluster();
+        let nodes = cluster.nodes().iter().filter(|node| !state.is_faulted[node.index()]);
         nodes
             .map(|node| (node.index(), node.find_pid().ok().flatten().map_or(0.0, |pid| state.usage.find_cpu_s(pid))))
             .collect()
@@ -169,7 +191,8 @@ impl LocalRelay {
 
     /// Drops the nodes' files from the page cache.
     pub fn evict_page_cache(&self) -> anyhow::Result<()> {
-        let entries = self.cluster.nodes().iter().flat_map(|node| WalkDir::new(node.data_directory())).flatten();
+        let cluster = self.read_cluster();
+        let entries = cluster.nodes().iter().flat_map(|node| WalkDir::new(node.data_directory())).flatten();
         for entry in entries.filter(|entry| entry.file_type().is_file()) {
             // Dirty pages cannot be dropped.
             let evict_file =
@@ -183,7 +206,7 @@ impl LocalRelay {
     }
 
     fn sample_counters(&self, index: usize) {
-        if let Some(status) = self.cluster.get_node_status(index).ok().and_then(|status| status.relay) {
+        if let Some(status) = self.read_cluster().get_node_status(index).ok().and_then(|status| status.relay) {
             let groups = json!({"transport": status.transport, "node": status.node.counters, "replication": status.node.replication});
             let mut counters = Counters::new();
             for (group, fields) in groups.as_object().into_iter().flatten() {
@@ -195,7 +218,8 @@ impl LocalRelay {
     }
 
     fn sample_nodes(&self, state: &mut SupervisorState) {
-        let pids = self.cluster.nodes().iter().filter_map(|node| node.find_pid().ok().flatten());
+        let cluster = self.read_cluster();
+        let pids = cluster.nodes().iter().filter_map(|node| node.find_pid().ok().flatten());
         pids.for_each(|pid| state.usage.sample_process(pid));
     }
 

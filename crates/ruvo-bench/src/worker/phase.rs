@@ -1,6 +1,6 @@
 //! Prepares and executes the worker's part of one phase of the schedule, and restores its position after a restart.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -21,6 +21,9 @@ use crate::schedule::{Action, Event, Operation, Phase, list_sends};
 /// The unconfirmed sends in a phase without timing: of all local workers together, and of each remote one.
 const TOTAL_SEND_WINDOW: usize = 1_024;
 const REMOTE_SEND_WINDOW: usize = 256;
+
+/// Among many machines something always progresses, even in a cluster that does not recover.
+const REMOTE_SETTLE_TIMEOUT: Duration = Duration::from_secs(200);
 
 /// The state of the last phase.
 #[derive(Default)]
@@ -139,6 +142,8 @@ impl Worker<'_> {
             true => REMOTE_SEND_WINDOW,
             false => TOTAL_SEND_WINDOW.div_ceil(self.setup.partition.count as usize),
         };
+        let deadline =
+            (self.environment.is_remote() && self.phase.is_timed()).then(|| Instant::now() + REMOTE_SETTLE_TIMEOUT);
         // The window counts durable outcomes, so after a restart it covers every send that the relay may have accepted.
         let poll_settlement = |worker: &mut Self| {
             while worker.unconfirmed_send_count < send_window
@@ -147,9 +152,10 @@ impl Worker<'_> {
                 worker.phase.next_event_index += 1;
                 worker.dispatch_event(event, start_us, Instant::now())?;
             }
-            Ok(worker.unconfirmed_send_count == 0
+            let is_settled = worker.unconfirmed_send_count == 0
                 && worker.ledger.received_awaited_count >= awaited_count
-                && worker.phase.draining_device_count == 0)
+                && worker.phase.draining_device_count == 0;
+            Ok(is_settled || deadline.is_some_and(|deadline| Instant::now() >= deadline))
         };
         self.run_until(poll_settlement).await?;
         anyhow::ensure!(self.peek_event().is_none(), "the relay stopped acknowledging sends outside the timed traffic");
