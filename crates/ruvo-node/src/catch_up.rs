@@ -15,13 +15,14 @@ const MAX_URGENT_COUNT: u64 = 256;
 /// The same limit for a device that has a live envelope waiting behind its catch-up.
 const MAX_URGENT_COUNT_WITH_LIVE_TRAFFIC: u64 = 8_192;
 /// The pages of each priority that are being read or wait to be written. This bounds the memory of catch-up.
-const MAX_PAGE_COUNT: usize = 8;
-/// The backlog pages that one round starts to read.
-const BACKLOG_PAGES_PER_ROUND: usize = 3;
+const MAX_PAGE_COUNTS: [usize; 2] = [24, 3];
+/// A backlog's page is this many times `page_bytes`, and one starts per round. A connection reads one page at a time, so
+/// with smaller pages the last few backlogs would wait for rounds instead of for the CPU.
+const BACKLOG_PAGE_FACTOR: usize = 3;
 /// Backlogs wait while the rounds take longer than this. A delivery passes about eight rounds.
 const MAX_ROUND_TIME: Duration = Duration::from_millis(4);
 /// Backlogs nevertheless get a page this often, so that they progress on an overloaded node.
-const MAX_BACKLOG_PAGE_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_BACKLOG_PAGE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Priority {
@@ -72,19 +73,18 @@ impl CatchUpQueue {
         }
     }
 
-    /// Returns the connections that read a page in this round. Each turn lasts until [`Self::end_turn`].
-    pub fn start_turns(&mut self, now: Instant) -> Vec<ConnectionId> {
-        let mut connection_ids: Vec<_> = std::iter::from_fn(|| self.start_turn(Priority::Urgent)).collect();
-        let max_backlog_count = match self.round_time <= MAX_ROUND_TIME {
-            true => BACKLOG_PAGES_PER_ROUND,
-            false => usize::from(now >= self.last_backlog_page_at + MAX_BACKLOG_PAGE_INTERVAL),
-        };
-        for _ in 0..max_backlog_count {
-            let Some(connection_id) = self.start_turn(Priority::Backlog) else { break };
-            connection_ids.push(connection_id);
+    /// Returns the connections that read a page in this round, each with the page's size as a multiple of `page_bytes`.
+    /// Each turn lasts until [`Self::end_turn`].
+    pub fn start_turns(&mut self, now: Instant) -> Vec<(ConnectionId, usize)> {
+        let urgent_ids = std::iter::from_fn(|| self.start_turn(Priority::Urgent));
+        let mut turns: Vec<_> = urgent_ids.map(|connection_id| (connection_id, 1)).collect();
+        if (self.round_time <= MAX_ROUND_TIME || now >= self.last_backlog_page_at + MAX_BACKLOG_PAGE_INTERVAL)
+            && let Some(connection_id) = self.start_turn(Priority::Backlog)
+        {
+            turns.push((connection_id, BACKLOG_PAGE_FACTOR));
             self.last_backlog_page_at = now;
         }
-        connection_ids
+        turns
     }
 
     pub fn end_turn(&mut self, connection_id: ConnectionId) {
@@ -112,7 +112,7 @@ impl CatchUpQueue {
 
     fn start_turn(&mut self, priority: Priority) -> Option<ConnectionId> {
         let index = priority as usize;
-        while self.page_counts[index] < MAX_PAGE_COUNT {
+        while self.page_counts[index] < MAX_PAGE_COUNTS[index] {
             let connection_id = self.waiting_ids[index].pop_front()?;
             if let Some(state) = self.states.get_mut(&connection_id).filter(|state| **state == State::Waiting(priority))
             {
@@ -135,33 +135,37 @@ mod tests {
         queue
     }
 
+    fn start_turns(queue: &mut CatchUpQueue, now: Instant) -> Vec<u64> {
+        queue.start_turns(now).into_iter().map(|(connection_id, _)| connection_id.0).collect()
+    }
+
     #[test]
     fn long_rounds_slow_backlogs_but_not_urgent_catch_ups() {
         let now = Instant::now();
         let mut queue = queue_backlogs(100, now);
-        assert_eq!(queue.start_turns(now), [0, 1, 2].map(ConnectionId));
+        assert_eq!(start_turns(&mut queue, now), [0]);
         queue.record_round_time(10 * MAX_ROUND_TIME);
         queue.request_page(ConnectionId(100), Priority::Urgent);
-        assert_eq!(queue.start_turns(now), [ConnectionId(100)]);
-        assert_eq!(queue.start_turns(now + MAX_BACKLOG_PAGE_INTERVAL), [ConnectionId(3)]);
+        assert_eq!(start_turns(&mut queue, now), [100]);
+        assert_eq!(start_turns(&mut queue, now + MAX_BACKLOG_PAGE_INTERVAL), [1]);
     }
 
     #[test]
     fn promoted_connection_reads_one_page() {
         let now = Instant::now();
-        let mut queue = queue_backlogs(5, now);
-        queue.request_page(ConnectionId(4), Priority::Urgent);
-        assert_eq!(queue.start_turns(now), [4, 0, 1, 2].map(ConnectionId));
+        let mut queue = queue_backlogs(3, now);
+        queue.request_page(ConnectionId(1), Priority::Urgent);
+        assert_eq!(start_turns(&mut queue, now), [1, 0]);
         queue.request_page(ConnectionId(0), Priority::Urgent);
-        assert_eq!(queue.start_turns(now), [ConnectionId(3)]);
+        assert_eq!(start_turns(&mut queue, now), [2]);
     }
 
     #[test]
     fn pages_in_progress_are_limited() {
         let now = Instant::now();
         let mut queue = queue_backlogs(100, now);
-        assert_eq!((0..10).map(|_| queue.start_turns(now).len()).sum::<usize>(), MAX_PAGE_COUNT);
+        assert_eq!((0..10).flat_map(|_| start_turns(&mut queue, now)).collect::<Vec<_>>(), [0, 1, 2]);
         queue.end_turn(ConnectionId(0));
-        assert_eq!(queue.start_turns(now).len(), 1);
+        assert_eq!(start_turns(&mut queue, now), [3]);
     }
 }

@@ -177,7 +177,7 @@ impl Node {
                 self.output.finish_device_frame(connection_id);
             }
         }
-        for connection_id in self.catch_up.start_turns(self.now.instant) {
+        for (connection_id, page_factor) in self.catch_up.start_turns(self.now.instant) {
             let Some(Session {
                 shard_id,
                 delivery: Delivery { subscription: Subscription::Active(reader), credit_bytes, .. },
@@ -187,7 +187,7 @@ impl Node {
                 self.catch_up.end_turn(connection_id);
                 continue;
             };
-            let max_bytes = self.options.page_bytes.min((*credit_bytes).max(1) as usize);
+            let max_bytes = (self.options.page_bytes * page_factor).min((*credit_bytes).max(1) as usize);
             let read = self.replicas[shard_id].shard.prepare_page_read(reader, max_bytes);
             let job = Job::new(JobQueue::StoreRead, || read.run());
             let job = job.map(move |page| JobResult(JobOutput::Page { connection_id, page }));

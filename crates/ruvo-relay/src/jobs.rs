@@ -9,7 +9,7 @@ use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Poller, WakingSender};
 
 /// The store reads in progress at a time. More than one keeps a disk busy while the page cache is cold.
-const READ_THREAD_COUNT: usize = 4;
+const READ_THREAD_COUNT: usize = 8;
 
 /// Runs jobs, and wakes the event loop with their results. The node bounds the jobs that it has outstanding.
 pub(crate) struct JobRunner<T> {
@@ -55,8 +55,9 @@ fn spawn_queue<T: Send + 'static>(
     for _ in 0..if queue == JobQueue::StoreRead { READ_THREAD_COUNT } else { 1 } {
         let (job_receiver, result_sender) = (job_receiver.clone(), result_sender.clone());
         spawn_thread(thread_name, move || {
-            // Every acknowledgement waits for the WAL, so its thread keeps the event loop's priority.
-            if queue != JobQueue::Wal {
+            // Every acknowledgement waits for the WAL, and a returning device for reads, so those threads keep the event
+            // loop's priority. On its core, a lower one would add a scheduler slice to each disk access.
+            if queue == JobQueue::StoreWrite {
                 lower_thread_priority();
             }
             let receive_job = || job_receiver.lock().ok()?.recv().ok();
