@@ -49,12 +49,21 @@ impl Replication {
     }
 
     /// Like [`Self::observe_configuration`], but creates an empty, lost replica if this node is a member without one.
-    /// A leader does that for its members, so it is only needed for a shard that cannot elect one.
+    /// A leader does that for its members, so it is only needed for a shard that cannot elect one. If this node
+    /// is not a member, it may have joined since, and creates the replica once a peer names it in a later configuration.
     ///
     /// It creates nothing if the node left the shard later, or has a replica that has yet to split it off. A wiped
     /// node does not remember that it left, so `configuration` must be recent: if most members of an old one believe
     /// that they lost their replicas, they start a new epoch from any stale replica that they find.
     pub fn create_replica(&mut self, shard: ShardId, configuration: &Configuration) {
+        if !self.replicas.contains_key(&shard) && configuration.is_valid() {
+            let version = self.expected_shards.entry(shard).or_default();
+            *version = configuration.version().max(*version);
+        }
+        self.create_empty_replica(shard, configuration);
+    }
+
+    fn create_empty_replica(&mut self, shard: ShardId, configuration: &Configuration) {
         let is_vacant = match self.context.claims.get(&shard) {
             None => true,
             Some(ShardClaim::Removed(removal)) => removal.version() < configuration.version(),
@@ -90,14 +99,23 @@ impl Replication {
     }
 
     pub(super) fn handle_message_without_replica(&mut self, shard: ShardId, from: NodeId, term: u64, body: Body) {
+        let expected_version = self.expected_shards.get(&shard).copied();
         let response = match (body, self.context.claims.get(&shard)) {
             (_, Some(ShardClaim::Present)) => return,
-            (Body::Invitation(configuration), _) => return self.create_replica(shard, &configuration),
+            (Body::Invitation(configuration), _) => return self.create_empty_replica(shard, &configuration),
+            (Body::CommittedConfiguration(configuration), _) => {
+                if expected_version.is_some_and(|version| version <= configuration.version()) {
+                    self.create_empty_replica(shard, &configuration);
+                }
+                return;
+            }
             (Body::Heartbeat(_), _) => Body::ReplicaMissing(()),
             (
                 Body::VoteRequest(_) | Body::RecoveryRequest(_) | Body::ConfigurationRequest(()),
                 Some(ShardClaim::Removed(removal)),
             ) => Body::CommittedConfiguration(Box::new(removal.clone())),
+            // A recovering replica sends its configuration without being asked.
+            (Body::VoteRequest(_), None) if expected_version.is_some() => Body::ConfigurationRequest(()),
             _ => return,
         };
         self.context.peers.send_message(from, ShardMessage { shard: shard.0, term, body: Some(response) });
@@ -119,6 +137,7 @@ impl Replication {
         start: impl FnOnce(&mut Replica, &mut Context),
     ) {
         self.context.claims.insert(shard, ShardClaim::Present);
+        self.expected_shards.remove(&shard);
         self.context.have_members_changed = true;
         self.replicas.insert(shard, Replica::open(shard, stored, &mut self.context));
         self.context.budgets.replica_count = self.replicas.len();

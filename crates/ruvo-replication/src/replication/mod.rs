@@ -33,6 +33,8 @@ pub struct Replication {
     replicas: BTreeMap<ShardId, Replica>,
     /// The replicas that the next flush visits.
     touched_shards: VecDeque<ShardId>,
+    /// The shards without a replica that this node may have joined, each with a recent configuration's version.
+    expected_shards: BTreeMap<ShardId, u64>,
     context: Context,
     next_tick: Instant,
     /// The time of the last flush, if it left committed entries unapplied.
@@ -90,8 +92,14 @@ impl Replication {
             .claims
             .extend(stored.tombstones.into_iter().map(|(shard, removal)| (shard, ShardClaim::Removed(removal))));
         let (replicas, touched_shards) = (BTreeMap::new(), VecDeque::new());
-        let mut replication =
-            Self { replicas, touched_shards, context, next_tick, unfinished_flush: Some(now.instant) };
+        let mut replication = Self {
+            replicas,
+            touched_shards,
+            expected_shards: BTreeMap::new(),
+            context,
+            next_tick,
+            unfinished_flush: Some(now.instant),
+        };
         for (shard, replica) in stored.replicas {
             replication
                 .open_replica(shard, replica, |replica, context| replica.campaign_if_first_candidate(None, context));

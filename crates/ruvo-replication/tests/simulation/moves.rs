@@ -227,6 +227,29 @@ fn losing_a_majority_of_the_next_voters_starts_a_new_epoch() {
 }
 
 #[test]
+fn a_wiped_voter_that_only_the_maps_target_names_rejoins_a_shard_without_a_leader() {
+    for is_second_wiped in [false, true] {
+        let mut cluster = start_sparse_cluster(1, Options::default());
+        cluster.checker.permits_epoch_change = true;
+        set_target(&mut cluster, SHARD, &[0, 3, 4]);
+        cluster.run_until(5000, |cluster| cluster.is_converged());
+        if is_second_wiped {
+            wipe_node(&mut cluster, 4)
+        } else {
+            cut_power(&mut cluster, &[0, 4])
+        }
+        wipe_node(&mut cluster, 3);
+        let map = cluster.map.clone();
+        assert!(!map.shards[&SHARD].configuration.has_member(NodeId(3)));
+        for node in [3, 4] {
+            cluster.start_node_without_map(node);
+            cluster.update_node(node, |process, _| map.apply(&mut process.replication, true));
+        }
+        cluster.run_until(10_000, |cluster| cluster.is_converged());
+    }
+}
+
+#[test]
 fn the_leader_rebuilds_a_wiped_voter_without_a_map() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     wipe_node(&mut cluster, 2);
