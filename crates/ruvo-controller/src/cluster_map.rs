@@ -102,6 +102,9 @@ pub struct ShardInfo {
     /// During a move, the voters that the shard should have, in order of preference for leadership.
     #[serde(default, skip_serializing_if = "is_default")]
     pub target: Option<Vec<NodeId>>,
+    /// The nodes of abandoned targets. They may have become members, until the shard reports the present target as met.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub cancelled_nodes: Vec<NodeId>,
     /// The version of the map in which the result of [`Self::get_desired_replicas`] last changed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub target_version: u64,
@@ -286,6 +289,7 @@ impl ShardInfo {
             configuration_version: 1,
             configuration: Vec::new(),
             target: None,
+            cancelled_nodes: Vec::new(),
             target_version: 0,
             is_splitting: false,
             parent_version: None,
@@ -299,10 +303,10 @@ impl ShardInfo {
         self.target.as_ref().unwrap_or(&self.replicas)
     }
 
-    /// Returns the reported voters, and then the nodes that are joining.
+    /// Returns the reported voters, and then the nodes that may have joined since.
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
-        let joining_nodes = self.target.iter().flatten().filter(|node_id| !self.replicas.contains(node_id));
-        self.replicas.iter().chain(joining_nodes).copied()
+        let joining_nodes = self.target.iter().flatten().chain(&self.cancelled_nodes);
+        self.replicas.iter().chain(joining_nodes.filter(|node_id| !self.replicas.contains(node_id))).copied()
     }
 
     /// Whether `node_id` has, or is about to have, a replica.
@@ -312,7 +316,7 @@ impl ShardInfo {
 
     /// Whether the shard is neither moving nor splitting.
     pub fn is_settled(&self) -> bool {
-        self.target.is_none() && !self.is_splitting
+        self.target.is_none() && self.cancelled_nodes.is_empty() && !self.is_splitting
     }
 
     /// Sets the reported and the desired voters. The shard has a `target` unless they are the same nodes.

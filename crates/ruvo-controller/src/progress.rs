@@ -41,6 +41,9 @@ fn update_row(map: &ClusterMap, row: &ShardInfo, configuration: &ConfigurationRe
         parent_version: None,
         ..row.clone()
     };
+    if configuration.met_target_version >= Some(row.target_version) {
+        updated_row.cancelled_nodes.clear();
+    }
     // A new shard starts with the voters of its parent, whichever they were at the split.
     let desired = if row.parent_version.is_some() { &configuration.voters } else { row.get_desired_replicas() };
     updated_row.set_replicas(configuration.voters.clone(), desired.clone());

@@ -52,6 +52,8 @@ pub struct ConfigurationReport {
     pub last_hash: u64,
     /// In order of preference for leadership.
     pub voters: Vec<NodeId>,
+    /// The `target_version` whose voters are its only members, if any.
+    pub met_target_version: Option<u64>,
     /// All of it, for [`crate::ShardInfo::configuration`].
     #[serde(with = "hex")]
     pub encoded: Vec<u8>,

@@ -11,12 +11,16 @@ use crate::node::Node;
 
 /// The key of the changes since bootstrap. The keys of replication start with other bytes.
 const MAP_KEY: &[u8] = b"map";
+/// Exists unless the disk has lost data since the controller last confirmed the map.
+const CONFIRMED_KEY: &[u8] = b"map-confirmed";
 /// Each write has the whole map, so a large map is written less often.
 const WRITE_INTERVAL_PER_SHARD: Duration = Duration::from_millis(2);
 
 pub struct MapStore {
     store: Arc<dyn Store>,
     stored_version: u64,
+    /// Whether the map names every replica that the node should have. A wiped node may have a very old one.
+    pub is_confirmed: bool,
     next_write_at: Instant,
 }
 
@@ -26,18 +30,23 @@ impl MapStore {
         let delta = store.get(MAP_KEY)?.map(|value| decode_stored_delta(&value)).transpose()?;
         let stored_version = delta.as_ref().map_or(0, |delta| delta.version);
         delta.map(|delta| cluster_map.apply_delta(delta));
-        Ok(Self { store, stored_version, next_write_at: now })
+        Ok(Self { is_confirmed: store.get(CONFIRMED_KEY)?.is_some(), store, stored_version, next_write_at: now })
     }
 }
 
 impl Node {
     pub(crate) fn store_map(&mut self) {
-        let MapStore { store, stored_version, next_write_at } = &mut self.map_store;
-        if *stored_version < self.cluster_map.version && *next_write_at <= self.now.instant {
+        let MapStore { store, stored_version, is_confirmed, next_write_at } = &mut self.map_store;
+        let is_newly_confirmed = !*is_confirmed && self.control.reporter.is_map_confirmed(&self.cluster_map);
+        if is_newly_confirmed || (*stored_version < self.cluster_map.version && *next_write_at <= self.now.instant) {
+            *is_confirmed |= is_newly_confirmed;
             *stored_version = self.cluster_map.version;
             *next_write_at = self.now.instant + WRITE_INTERVAL_PER_SHARD * self.cluster_map.shards.len() as u32;
             let (store, delta) = (Arc::clone(store), self.cluster_map.build_delta(0));
-            let job = Job::new(JobQueue::StoreWrite, move || write_map(&*store, &delta));
+            let job = Job::new(JobQueue::StoreWrite, move || {
+                write_map(&*store, &delta)?;
+                if is_newly_confirmed { set_map_confirmed(&*store, true) } else { Ok(()) }
+            });
             self.output.effects.push_back(Effect::RunJob(job.map(|()| JobResult(JobOutput::MapStored))));
         }
     }
@@ -47,6 +56,16 @@ impl Node {
 pub fn write_map(store: &dyn Store, delta: &MapDelta) -> Result<(), StorageError> {
     let mut batch = WriteBatch::new();
     batch.put(MAP_KEY, encode_json(delta));
+    store.commit(batch)
+}
+
+pub fn set_map_confirmed(store: &dyn Store, is_confirmed: bool) -> Result<(), StorageError> {
+    let mut batch = WriteBatch::new();
+    if is_confirmed {
+        batch.put(CONFIRMED_KEY, Vec::new())
+    } else {
+        batch.delete(CONFIRMED_KEY)
+    };
     store.commit(batch)
 }
 

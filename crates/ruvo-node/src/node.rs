@@ -10,14 +10,14 @@ use ruvo_controller::{ClusterMap, ClusterMapError};
 use ruvo_protocol::{NodeId, Now, ShardId};
 use ruvo_replication::{ForceRecoveryError, OpenError, RecoveryPlan, Replication};
 use ruvo_shard::ShardEvent;
-use ruvo_storage::{Storage, StorageError};
+use ruvo_storage::{DiskCondition, Storage, StorageError};
 
 use crate::catch_up::CatchUpQueue;
 use crate::config::{NodeConfig, NodeOptions};
 use crate::connection::Connections;
 use crate::control::Control;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
-use crate::map_store::MapStore;
+use crate::map_store::{MapStore, set_map_confirmed};
 use crate::output::Output;
 use crate::paths::Paths;
 use crate::peer_wire::DiskLevel;
@@ -113,7 +113,8 @@ impl Node {
         }
         let groups = cluster_map.list_node_groups(node_id);
         let groups = groups.filter_map(|group| Some((group.shard_id, build_configuration(cluster_map, group)?)));
-        Ok(Replication::bootstrap(storage, cluster_map.cluster_id, node_id, groups)?)
+        Replication::bootstrap(storage, cluster_map.cluster_id, node_id, groups)?;
+        Ok(set_map_confirmed(&*storage.store, true)?)
     }
 
     /// Opens the node's replicas. `seed` must be secret and differ between starts: login challenges derive from it.
@@ -121,6 +122,9 @@ impl Node {
         let NodeConfig { node_id, mut cluster_map, options } = config;
         check_cluster_map(&cluster_map, node_id)?;
         let store = Arc::clone(&storage.store);
+        if storage.condition() == DiskCondition::Behind {
+            set_map_confirmed(&*store, false)?;
+        }
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (cluster_id, replication_options) = (cluster_map.cluster_id, options.replication.clone());
         let replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;

@@ -1,6 +1,6 @@
 //! What an operator can inspect.
 
-use ruvo_controller::CONTROLLER_SHARD_ID;
+use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId, ShardId};
 use ruvo_replication::ReplicaStatus;
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,8 @@ pub struct ShardStatus {
     pub replica: ReplicaStatus,
     /// The voters that it knows, in order of preference for leadership.
     pub voters: Vec<NodeId>,
+    /// Whether it has paused applying for the checkpoint of a split.
+    pub is_splitting: bool,
     /// 0 until the shard first loses data.
     pub epoch: u64,
     /// The operations that wait for other shards.
@@ -116,6 +118,7 @@ impl Node {
             shard_id,
             replica: self.replication.replica_status(shard_id),
             voters: self.replication.configuration(shard_id).list_voters().collect(),
+            is_splitting: false,
             epoch,
             outbox_operation_count: 0,
             oldest_outbox_position: None,
@@ -125,6 +128,7 @@ impl Node {
         let shards = self.replicas.iter().map(|(&shard_id, replica)| ShardStatus {
             outbox_operation_count: replica.shard.outbox().operation_count(),
             oldest_outbox_position: replica.shard.outbox().oldest_position(),
+            is_splitting: replica.split.is_applying_paused(),
             connected_account_count: replica.devices.len(),
             unstored_bytes: replica.shard.modified_bytes() + replica.shard.checkpoint_bytes(),
             ..describe_group(shard_id, replica.shard.epoch())
@@ -135,11 +139,11 @@ impl Node {
         let is_ready = |shard: &ShardStatus| {
             shard.replica.is_current && shard.replica.leader.is_some() && shard.voters.contains(&self.node_id)
         };
-        let mut expected_groups = self
-            .cluster_map
-            .list_groups()
-            .filter(|group| group.get_desired_replicas().contains(&self.node_id) && group.parent_version.is_none());
-        let is_complete = expected_groups.all(|group| shards.iter().any(|shard| shard.shard_id == group.shard_id));
+        let has_group = |group: &ShardInfo| match group.parent_version {
+            Some(_) => self.find_local_shard(group.first_hash).is_some(),
+            None => shards.iter().any(|shard| shard.shard_id == group.shard_id),
+        };
+        let is_complete = self.map_store.is_confirmed && self.cluster_map.list_node_groups(self.node_id).all(has_group);
         NodeStatus {
             node_id: self.node_id,
             ready: is_complete && shards.iter().all(is_ready),

@@ -3,11 +3,13 @@
 mod device_network;
 mod fault_point;
 mod host;
+mod membership;
 mod peer_network;
 mod replica_monitor;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use ruvo_node::{AccountStatus, ConnectionId, Effect, JobResult, Node, NodeError};
@@ -18,7 +20,8 @@ use ruvo_storage::{Job, SimulatedDisk};
 use self::device_network::DeviceLink;
 pub use self::device_network::Segment;
 pub use self::fault_point::FaultPoint;
-pub use self::host::{Host, Input};
+pub use self::host::{Host, Input, Work};
+pub use self::membership::Membership;
 use self::peer_network::PeerLink;
 use self::replica_monitor::ReplicaMonitor;
 use crate::scenario::Scenario;
@@ -72,7 +75,7 @@ pub struct Cluster {
     /// By node ID.
     pub hosts: Vec<Host>,
     /// By the node IDs of the sender and the receiver.
-    peer_links: Vec<PeerLink>,
+    peer_links: BTreeMap<(NodeId, NodeId), PeerLink>,
     /// By connection ID.
     device_links: Vec<DeviceLink>,
     /// The current connection of each device.
@@ -93,7 +96,7 @@ impl Cluster {
         let mut hosts = Vec::new();
         for node_id in scenario.list_node_ids() {
             let disk = SimulatedDisk::new(scheduler.random.draw_nonzero());
-            hosts.push(Host::bootstrap(
+            hosts.push(Host::new(
                 scenario.draw_node_config(node_id, &mut scheduler.random),
                 disk,
                 scenario.disk_latency,
@@ -103,7 +106,7 @@ impl Cluster {
         }
         Self {
             scenario,
-            peer_links: (0..hosts.len().pow(2)).map(|_| PeerLink::default()).collect(),
+            peer_links: BTreeMap::new(),
             device_links: Vec::new(),
             device_connections: BTreeMap::new(),
             device_partition_counts: vec![0; hosts.len()],
@@ -163,21 +166,23 @@ impl Cluster {
         self.drop_device_connections(node_id, is_silent, scheduler);
     }
 
-    /// Describes a node that is not ready or has operations to forward, if there is one.
+    /// Describes a node that is not ready or has operations to forward, or a change in progress, if there is one.
     pub fn find_busy_node(&self) -> Option<String> {
-        self.hosts.iter().find_map(|host| {
+        let mut members = self.hosts.iter().filter(|host| host.membership == Membership::Member);
+        let busy_node = members.find_map(|host| {
             let Some(process) = &host.process else { return Some(format!("the start of node {}", host.node_id())) };
             let status = process.node.status();
             let busy_shard = status.shards.iter().find(|shard| {
                 !shard.replica.is_current || shard.replica.leader.is_none() || shard.outbox_operation_count > 0
             });
             (!status.ready || busy_shard.is_some()).then(|| format!("node {}: {busy_shard:?}", host.node_id()))
-        })
+        });
+        busy_node.or_else(|| self.find_unfinished_change())
     }
 
     /// Returns the epoch of the home shard of `account_id`. Every node must be ready.
     pub fn find_epoch(&self, account_id: AccountId) -> u64 {
-        let shard = self.scenario.cluster_map.find_shard(account_id.shard_hash());
+        let shard = self.find_newest_map().expect("every node runs").find_shard(account_id.shard_hash());
         let process = self.hosts[shard.replicas[0].0 as usize].process.as_ref().expect("every node runs");
         let statuses = process.node.status().shards;
         statuses.iter().find(|status| status.shard_id == shard.shard_id).expect("the node has a replica").epoch
@@ -185,11 +190,17 @@ impl Cluster {
 
     /// Returns the account as each running replica has it, unless reading it fails on a damaged disk.
     pub fn inspect_replicas(&mut self, account_id: AccountId) -> Vec<AccountStatus> {
-        let processes = self.hosts.iter_mut().flat_map(|host| &mut host.process);
+        let members = self.hosts.iter_mut().filter(|host| host.membership == Membership::Member);
+        let processes = members.flat_map(|host| &mut host.process);
         processes.filter_map(|process| process.node.inspect_account(account_id).ok()?).collect()
     }
 
     pub fn collect_counters(&mut self, scheduler: &mut Scheduler) {
+        if let Some(map) = self.find_newest_map() {
+            scheduler.add_count("splits", (map.shards.len() - self.scenario.cluster_map.shards.len()) as u64);
+            scheduler.add_count("retired_shard_ids", map.shards.iter().map(|it| it.retired_ids.len() as u64).sum());
+        }
+        scheduler.add_count("added_voters", self.monitor.added_voter_count);
         self.hosts
             .iter()
             .flat_map(|host| &host.process)
@@ -202,13 +213,14 @@ impl Cluster {
     }
 
     fn reset_peer_connections(&mut self, node_id: NodeId, scheduler: &mut Scheduler) {
-        for peer_id in self.scenario.list_node_ids().filter(|&peer_id| peer_id != node_id) {
+        let links = self.peer_links.range((node_id, NodeId(0))..=(node_id, NodeId(u32::MAX)));
+        for peer_id in links.map(|(&(_, peer_id), _)| peer_id).collect::<Vec<_>>() {
             self.reset_peer_connection(node_id, peer_id, scheduler);
         }
     }
 
     fn start_node(&mut self, node_id: NodeId, scheduler: &mut Scheduler) -> CheckResult {
-        if self.get_host(node_id).process.is_some() {
+        if self.get_host(node_id).process.is_some() || self.get_host(node_id).membership != Membership::Member {
             return Ok(());
         }
         let _span = tracing::error_span!("node", id = node_id.0).entered();
@@ -223,7 +235,10 @@ impl Cluster {
 
     fn run_round(&mut self, node_id: NodeId, scheduler: &mut Scheduler) -> CheckResult {
         let _span = tracing::error_span!("node", id = node_id.0).entered();
-        match self.get_host(node_id).run_round(scheduler) {
+        let started_at = Instant::now();
+        let result = self.get_host(node_id).run_round(scheduler);
+        self.get_host(node_id).work.real_duration += started_at.elapsed();
+        match result {
             Ok(true) => {}
             Ok(false) => return Ok(()),
             Err(error) => return self.handle_exit(node_id, &error),
@@ -240,9 +255,12 @@ impl Cluster {
                 Effect::CloseDevice { connection_id } => self.close_connection_at_node(connection_id, scheduler),
                 Effect::SendToPeer { node_id: to, frame } => {
                     ensure!(to != node_id, "node {node_id} sent a frame to itself");
+                    let work = &mut self.get_host(node_id).work;
+                    (work.frame_count, work.frame_bytes) =
+                        (work.frame_count + 1, work.frame_bytes + frame.len() as u64);
                     self.send_to_peer(node_id, to, frame, scheduler);
                 }
-                Effect::UpdatePeers => {}
+                Effect::UpdatePeers => self.update_persistent_peers(node_id, scheduler),
                 Effect::RunJob(job) => self.get_host(node_id).submit_job(job, scheduler),
             }
             if ends_process {
@@ -257,7 +275,8 @@ impl Cluster {
         {
             self.interruptions.push_back(Interruption::Exited(node_id));
         }
-        self.monitor_replicas(node_id)
+        // A status takes time in proportion to the map, and the large clusters have no faults to aim.
+        if self.scenario.has_default_limits { Ok(()) } else { self.monitor_replicas(node_id) }
     }
 
     fn handle_exit(&mut self, node_id: NodeId, error: &NodeError) -> CheckResult {
@@ -265,7 +284,11 @@ impl Cluster {
         let host = self.get_host(node_id);
         let is_explained = matches!(error, NodeError::Storage(_) | NodeError::Replication(OpenError::Storage(_)))
             && (host.may_fail || host.has_hidden_damage);
-        ensure!(is_explained, "node {node_id} exited without cause: {error}");
+        // The operator learns of a removal only at its next poll.
+        ensure!(
+            is_explained || matches!(error, NodeError::RemovedNode { .. }),
+            "node {node_id} exited without cause: {error}"
+        );
         self.interruptions.push_back(Interruption::Exited(node_id));
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ruvo_protocol::NodeId;
 use ruvo_storage::DiskImage;
 
-use crate::cluster::{Cluster, ClusterTask, FaultPoint, Input, Interruption};
+use crate::cluster::{Cluster, ClusterTask, FaultPoint, Input, Interruption, Membership};
 use crate::scenario::{Scenario, Severity};
 use crate::scheduler::{Scheduler, Time};
 
@@ -21,6 +21,8 @@ const FINAL_DISK_LATENCY: Duration = Duration::from_micros(300);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Kill,
+    /// Kills a majority of the controller's replicas.
+    KillController,
     /// Hands over leaderships first.
     Shutdown,
     Reboot,
@@ -175,6 +177,9 @@ impl FaultInjector {
     }
 
     fn inject_fault(&mut self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+        if cluster.get_host(node_id).membership != Membership::Member {
+            return cluster.stop_node(node_id, false, scheduler);
+        }
         update_recovery_states(cluster);
         let fault = self.limit_fault(fault, node_id, cluster);
         tracing::debug!(?fault, node = node_id.0, "injecting");
@@ -198,6 +203,11 @@ impl FaultInjector {
                 let node_ids = if random.draw_bool(0.5) { vec![random.choose(&other_ids)] } else { other_ids };
                 return (node_ids.into_iter().chain([node_id]))
                     .for_each(|node_id| self.inject_fault(fault, node_id, cluster, scheduler));
+            }
+            Fault::KillController => {
+                let replicas = cluster.find_newest_map().map(|map| map.controller.replicas.clone()).unwrap_or_default();
+                let majority = replicas.iter().take(replicas.len() / 2 + 1);
+                return majority.for_each(|&node_id| self.inject_fault(Fault::Kill, node_id, cluster, scheduler));
             }
             Fault::Shutdown => {
                 scheduler.schedule_after(
@@ -250,7 +260,8 @@ impl FaultInjector {
 
     /// Returns `fault`, or a milder one if it would exceed the severity.
     fn limit_fault(&self, fault: Fault, node_id: NodeId, cluster: &Cluster) -> Fault {
-        let other_hosts = || cluster.hosts.iter().filter(|host| host.node_id() != node_id);
+        let other_hosts =
+            || cluster.hosts.iter().filter(|host| host.node_id() != node_id && host.membership == Membership::Member);
         let is_other_damaged = other_hosts().any(|host| host.has_lost_data || host.has_hidden_damage);
         let is_other_rebooted = other_hosts().any(|host| host.has_rebooted);
         let host = &cluster.hosts[node_id.0 as usize];

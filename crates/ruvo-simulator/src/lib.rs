@@ -7,6 +7,8 @@ mod channel;
 mod cluster;
 mod devices;
 mod faults;
+mod idle_cost;
+mod operator;
 #[cfg(test)]
 mod regression_tests;
 mod scenario;
@@ -20,6 +22,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use serde::Serialize;
 
+pub use crate::idle_cost::{IdleCost, measure_idle_costs};
 use crate::simulation::Simulation;
 
 /// The failures that a summary describes.

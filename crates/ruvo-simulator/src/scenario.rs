@@ -6,7 +6,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use ruvo_checker::payload::MIN_BODY_BYTES;
 use ruvo_controller::{ClusterMap, NodeInfo, Policy};
-use ruvo_node::{NodeConfig, NodeOptions};
+use ruvo_node::{NodeConfig, NodeOptions, Routing};
 use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
 use ruvo_protocol::{ClusterId, NodeId};
@@ -15,10 +15,11 @@ use ruvo_session::{SessionConfig, SessionOptions};
 use crate::cluster::FaultPoint;
 use crate::devices::Activity;
 use crate::faults::Fault;
+use crate::operator::Change;
 use crate::scheduler::{Random, Time};
 
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
-const LONG_RETENTION: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+pub const LONG_RETENTION: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
 /// Longer than the sign-ups and the initial links take without faults.
 const SETUP_DURATION: Duration = Duration::from_secs(4);
@@ -39,8 +40,9 @@ const ACTIVITY_WEIGHTS: [(Activity, u32); 10] = [
     (Activity::Vanish, 1),
 ];
 
-const FAULT_WEIGHTS: [(Fault, u32); 18] = [
+const FAULT_WEIGHTS: [(Fault, u32); 19] = [
     (Fault::Kill, 6),
+    (Fault::KillController, 1),
     (Fault::Shutdown, 1),
     (Fault::Reboot, 2),
     (Fault::PowerLoss, 5),
@@ -60,11 +62,27 @@ const FAULT_WEIGHTS: [(Fault, u32); 18] = [
     (Fault::TruncateFile, 1),
 ];
 
+const CHANGE_WEIGHTS: [(Change, u32); 6] = [
+    (Change::AddNode, 4),
+    (Change::DrainNode, 4),
+    (Change::ResumeNode, 2),
+    (Change::RemoveNode, 2),
+    (Change::SplitShard, 5),
+    (Change::ResizeController, 1),
+];
+
 /// The fixed parameters of one seed. Durations other than `fault_duration` are means.
 #[derive(Debug)]
 pub struct Scenario {
+    /// The map at bootstrap.
     pub cluster_map: ClusterMap,
+    /// Its nodes, and then those that may be added.
+    pub nodes: Vec<NodeInfo>,
+    /// Empty if the operator changes nothing.
+    pub change_weights: Vec<(Change, u32)>,
+    pub change_interval: Duration,
     operator_key: SigningKey,
+    pub has_default_limits: bool,
     pub peer_latency: Duration,
     pub disk_latency: Duration,
 
@@ -102,8 +120,15 @@ pub enum Severity {
 impl Scenario {
     pub fn generate(random: &mut Random) -> Self {
         let (node_count, shards_per_node) =
-            random.choose(&[(3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1), (6, 1)]);
-        let nodes: Vec<_> = (0..node_count).map(build_node_info).collect();
+            random.choose(&[(3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1), (6, 1), (9, 1)]);
+        let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
+        let has_changes = random.draw_bool(0.5) && severity != Severity::DataLoss;
+        let spare_count = if has_changes { random.choose(&[1, 2, 3]) } else { 0 };
+        let nodes: Vec<_> = (0..node_count + spare_count).map(build_node_info).collect();
+        let mut policy = Policy { shards_per_node, is_balancing_enabled: has_changes, ..Policy::default() };
+        if has_changes && random.draw_bool(0.5) {
+            policy.dead_node_timeout = random.draw_millis(1_000..=3_000);
+        }
         let operator_key = SigningKey::from_bytes(&[2; 32]);
         let session_config = SessionConfig {
             cluster_id: CLUSTER_ID,
@@ -114,10 +139,9 @@ impl Scenario {
             CLUSTER_ID,
             if random.draw_bool(0.4) { random.draw_millis(1_000..=4_000) } else { LONG_RETENTION },
             operator_key.verifying_key().to_bytes(),
-            nodes,
-            Policy { shards_per_node, ..Policy::default() },
+            nodes[..node_count as usize].to_vec(),
+            policy,
         );
-        let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
         let mut activity_weights = draw_weights(&ACTIVITY_WEIGHTS, 0.2, random);
         let mut fault_weights = draw_weights(&FAULT_WEIGHTS, 0.4, random);
         let mut start_time = Time::ZERO;
@@ -137,7 +161,11 @@ impl Scenario {
         };
         Self {
             cluster_map,
+            nodes,
+            change_weights: if has_changes { draw_weights(&CHANGE_WEIGHTS, 0.2, random) } else { Vec::new() },
+            change_interval: random.draw_millis(100..=3_000),
             operator_key,
+            has_default_limits: false,
             peer_latency: random.draw_micros(100..=10_000),
             disk_latency: random.draw_micros(100..=10_000),
             session_config,
@@ -159,16 +187,16 @@ impl Scenario {
     }
 
     pub fn list_node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.cluster_map.nodes.len() as u32).map(NodeId)
-    }
-
-    pub fn are_replication_peers(&self, first: NodeId, second: NodeId) -> bool {
-        self.cluster_map.list_node_shards(first).any(|shard| shard.replicas.contains(&second))
+        (0..self.nodes.len() as u32).map(NodeId)
     }
 
     /// Draws limits so small that checkpoints, snapshots, evictions and refusals occur within seconds.
     pub fn draw_node_config(&self, node_id: NodeId, random: &mut Random) -> NodeConfig {
+        if self.has_default_limits {
+            return NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options: NodeOptions::default() };
+        }
         let mut options = NodeOptions {
+            routing: random.choose(&[Routing::Direct, Routing::Grid]),
             account_cache_capacity: random.draw_size(1..=64) as usize,
             checkpoint_bytes: random.draw_size(2 << 10..=256 << 10) as usize,
             checkpoint_delay: random.draw_millis(1..=1_500),
@@ -206,7 +234,7 @@ impl Scenario {
     }
 }
 
-fn build_node_info(index: u32) -> NodeInfo {
+pub fn build_node_info(index: u32) -> NodeInfo {
     NodeInfo::new(NodeId(index), format!("zone-{}", index % 3), [1, 2, 3].map(|port| format!("node-{index}:{port}")))
 }
 

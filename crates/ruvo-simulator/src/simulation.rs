@@ -7,12 +7,13 @@ use std::time::Duration;
 use crate::cluster::{Cluster, ClusterTask};
 use crate::devices::{DeviceTask, Devices};
 use crate::faults::{FaultInjector, FaultTask};
+use crate::operator::{Operator, OperatorTask};
 use crate::scenario::Scenario;
 use crate::scheduler::{Random, Scheduler, Time};
 use crate::{CheckResult, ensure};
 
-/// How long the recovery may go without delivering an envelope or completing a send, of which finitely many remain. It
-/// is below the node's login timeout, which would hide a login that is never answered.
+/// How long the recovery may go without delivering an envelope, completing a send or changing the map, all of which
+/// must end. It is below the node's login timeout, which would hide a login that is never answered.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// About 100 times the usual count. A seed beyond it is in a loop that takes almost no virtual time.
@@ -23,6 +24,7 @@ pub enum Task {
     Cluster(ClusterTask),
     Device(DeviceTask),
     Fault(FaultTask),
+    Operator,
     /// Something has arrived on the connection of the device with this index.
     ReceiveAtDevice(usize),
 }
@@ -45,12 +47,19 @@ impl From<FaultTask> for Task {
     }
 }
 
+impl From<OperatorTask> for Task {
+    fn from(_: OperatorTask) -> Self {
+        Self::Operator
+    }
+}
+
 pub struct Simulation {
     scenario: Rc<Scenario>,
     scheduler: Scheduler,
     cluster: Cluster,
     devices: Devices,
     faults: FaultInjector,
+    operator: Operator,
 }
 
 impl Simulation {
@@ -65,10 +74,14 @@ impl Simulation {
         let cluster = Cluster::bootstrap(Rc::clone(&scenario), &mut scheduler);
         let devices = Devices::start(Rc::clone(&scenario), &mut scheduler);
         let faults = FaultInjector::start(Rc::clone(&scenario), &mut scheduler);
-        let mut simulation = Self { scenario, scheduler, cluster, devices, faults };
+        let operator = Operator::start(Rc::clone(&scenario), &mut scheduler);
+        let mut simulation = Self { scenario, scheduler, cluster, devices, faults, operator };
 
         let result = simulation.run_phases();
         let Self { mut scheduler, mut cluster, .. } = simulation;
+        if result.is_err() {
+            cluster.log_state();
+        }
         cluster.collect_counters(&mut scheduler);
         scheduler.add_count("virtual_ms", scheduler.now.as_millis() as u64);
         scheduler.add_count("tasks", scheduler.task_count);
@@ -82,6 +95,7 @@ impl Simulation {
     fn run_phases(&mut self) -> CheckResult {
         self.run_until(self.scenario.start_time + self.scenario.fault_duration)?;
         tracing::debug!("the faults stop");
+        self.operator.is_stopped = true;
         self.faults.stop(&mut self.cluster, &mut self.scheduler);
         self.devices.stop_workload(&mut self.cluster, &mut self.scheduler)?;
         // The outboxes must be empty too, because they hold the operations of senders that have vanished.
@@ -107,7 +121,8 @@ impl Simulation {
             let count = ["envelopes", "completed_sends"]
                 .iter()
                 .flat_map(|&name| self.scheduler.counters.get(name))
-                .sum::<u64>();
+                .sum::<u64>()
+                + self.cluster.find_newest_map().map_or(0, |map| map.version);
             if progress_count.replace(count) != Some(count) {
                 deadline = self.scheduler.now + LIVENESS_TIMEOUT;
             }
@@ -118,7 +133,7 @@ impl Simulation {
     }
 
     fn run_until(&mut self, limit: Time) -> CheckResult {
-        let Self { scheduler, cluster, devices, faults, .. } = self;
+        let Self { scheduler, cluster, devices, faults, operator, .. } = self;
         while let Some(task) = scheduler.pop_task(limit) {
             ensure!(scheduler.task_count <= MAX_TASK_COUNT, "the seed has scheduled more than {MAX_TASK_COUNT} tasks");
             let _span = tracing::error_span!("task", time = ?scheduler.now).entered();
@@ -126,6 +141,7 @@ impl Simulation {
                 Task::Cluster(task) => cluster.run_task(task, scheduler)?,
                 Task::Device(task) => devices.run_task(task, cluster, scheduler)?,
                 Task::Fault(task) => faults.run_task(task, cluster, scheduler),
+                Task::Operator => operator.run_task(cluster, scheduler),
                 Task::ReceiveAtDevice(index) => devices.receive_segments(index, cluster, scheduler)?,
             }
             faults.handle_interruptions(cluster, scheduler);

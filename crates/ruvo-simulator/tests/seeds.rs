@@ -1,21 +1,26 @@
 //! A fixed subset of the seeds.
 
-use ruvo_simulator::{run_seed, run_seeds};
+use ruvo_simulator::{measure_idle_costs, run_seed, run_seeds};
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
     let summary = run_seeds(0..200);
     assert_eq!(summary.failures, []);
     for name in [
+        "added_voters",
         "aimed_faults.AfterCheckpoint",
+        "aimed_faults.AfterVoterChange",
         "aimed_faults.AtForwardAck",
         "aimed_faults.DuringSnapshot",
+        "aimed_faults.DuringSplit",
+        "changes.RemoveNode",
         "deferred_sends.DiskFull",
         "deferred_sends.Overloaded",
         "resyncs.EpochChanged",
         "resyncs.Expired",
         "resyncs.Trimmed",
         "snapshots",
+        "splits",
         "starts.Behind",
         "starts.Corrupt",
         "starts.Empty",
@@ -25,6 +30,14 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
     ] {
         assert!(summary.counters.get(name).is_some_and(|&count| count > 0), "no seed reached {name}");
     }
+}
+
+#[test]
+fn idle_traffic_of_the_busiest_node_does_not_grow_with_the_cluster() {
+    let [small_bytes, large_bytes] = [80, 240].map(|node_count| {
+        measure_idle_costs(node_count, || 0).unwrap().iter().map(|cost| cost.bytes_per_s).fold(0.0, f64::max)
+    });
+    assert!(large_bytes < 1.3 * small_bytes, "{small_bytes} bytes/s with 80 nodes, {large_bytes} with 240");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Moves that safety or the operator requires: off dead and draining nodes, and into distinct failure domains.
 
-use super::layout::{Layout, find_node_index};
+use super::layout::{Layout, NodeLoad, find_node_index};
 use crate::{CONTROLLER_SHARD_ID, NodeState, REPLICA_COUNT};
 
 /// If more than one in this many nodes is dead, the likely cause is a partition or the outage of a zone. Rebuilding so
@@ -21,15 +21,25 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
         }
         let is_joining = |member: usize| !group.info.replicas.contains(&layout.nodes[member].info.node_id);
         let is_unwanted = |&member: &usize| {
-            let node = layout.nodes[member].info;
-            node.state != NodeState::Active || (node.is_dead && (replaces_dead_nodes || is_joining(member)))
+            let NodeLoad { info, is_available, .. } = layout.nodes[member];
+            let is_draining = info.state != NodeState::Active;
+            // A move to a draining node finishes first. Cancelling it could alternate with the reverse move forever.
+            if is_joining(member) {
+                info.is_dead || (is_draining && !is_available)
+            } else {
+                is_draining || (info.is_dead && replaces_dead_nodes)
+            }
         };
         let unwanted_members = group.members.iter().copied().filter(is_unwanted);
         match unwanted_members.min_by_key(|&member| (!is_joining(member), !layout.nodes[member].info.is_dead)) {
             Some(member) if is_joining(member) => cancel_move(layout, group_index, member),
             Some(member) if group.info.target.is_none() || layout.nodes[member].info.is_dead => {
                 let other_members = group.list_other_members(member);
-                if let Some(receiver) = select_receiver(layout, group_index, &other_members) {
+                let active_count = layout.map.nodes.iter().filter(|node| node.is_active()).count();
+                if other_members.len() >= active_count.max(REPLICA_COUNT) {
+                    // The cluster has become too small for a controller with five replicas.
+                    layout.set_members(group_index, other_members);
+                } else if let Some(receiver) = select_receiver(layout, group_index, &other_members) {
                     layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
                 }
             }

@@ -73,17 +73,19 @@ impl Model {
             let Some(leader) = group.replicas.iter().copied().find(is_running) else { continue };
             let report = reports.get_mut(&leader).unwrap();
             report.silent_peers.extend(group.list_nodes().filter(|node_id| !is_running(node_id)));
-            let has_moved =
-                group.target.is_some() && group.list_nodes().skip(group.replicas.len()).all(|id| is_running(&id));
+            let has_moved = group.target.is_some()
+                && group.get_desired_replicas().iter().all(|id| is_running(id) || group.replicas.contains(id));
             self.moved_replica_count += usize::from(has_moved);
             let range = self.map.find_group_range(group);
             report.shards.push(ShardReport {
                 shard_id: group.shard_id,
                 configuration: ConfigurationReport {
-                    version: group.configuration_version + u64::from(has_moved || group.is_splitting),
+                    version: group.configuration_version
+                        + u64::from(has_moved || (group.target.is_none() && !group.is_settled())),
                     first_hash: range.first,
                     last_hash: range.last,
                     voters: if has_moved { group.get_desired_replicas() } else { &group.replicas }.clone(),
+                    met_target_version: (has_moved || group.target.is_none()).then_some(group.target_version),
                     encoded: Vec::new(),
                 },
                 children: Vec::new(),

@@ -15,7 +15,14 @@ fn plan_split() -> (ClusterMap, u64) {
 }
 
 fn build_configuration(version: u64, first_hash: u64, last_hash: u64) -> ConfigurationReport {
-    ConfigurationReport { version, first_hash, last_hash, voters: [0, 1, 2].map(NodeId).into(), encoded: vec![1] }
+    ConfigurationReport {
+        version,
+        first_hash,
+        last_hash,
+        voters: [0, 1, 2].map(NodeId).into(),
+        met_target_version: None,
+        encoded: vec![1],
+    }
 }
 
 fn report_parent(map: &mut ClusterMap, version: u64, last_hash: u64, children: Vec<(ShardId, ConfigurationReport)>) {

@@ -35,7 +35,7 @@ pub struct DeviceLink {
 
 impl Cluster {
     pub fn open_device_connection(&mut self, device_index: usize, address: &str, scheduler: &mut Scheduler) {
-        let node = self.scenario.cluster_map.nodes.iter().find(|node| node.device_address == address);
+        let node = self.scenario.nodes.iter().find(|node| node.device_address == address);
         self.device_connections.insert(device_index, ConnectionId(self.device_links.len() as u64));
         self.device_links.push(DeviceLink {
             device_index,

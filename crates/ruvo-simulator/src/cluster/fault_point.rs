@@ -50,10 +50,16 @@ pub enum FaultPoint {
     /// After a replica that may have forgotten something has adopted a new term.
     DuringRecovery,
     AfterRecovery,
+    /// Of a learner, or of the child of a split.
+    AfterReplicaCreation,
+    /// When a replica enters or leaves a joint configuration.
+    AfterVoterChange,
+    /// Between the commit of a split and its checkpoint.
+    DuringSplit,
 }
 
 impl FaultPoint {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 23] = [
         Self::DuringStart,
         Self::DuringWalAppend,
         Self::DuringStoreWrite,
@@ -74,6 +80,9 @@ impl FaultPoint {
         Self::AfterSnapshot,
         Self::DuringRecovery,
         Self::AfterRecovery,
+        Self::AfterReplicaCreation,
+        Self::AfterVoterChange,
+        Self::DuringSplit,
     ];
 
     fn matches_effect(self, effect: &Effect) -> bool {

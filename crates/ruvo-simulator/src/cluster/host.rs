@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ruvo_controller::Command;
 use ruvo_node::{ConnectionId, JobResult, Node, NodeConfig, NodeError};
 use ruvo_protocol::{NodeId, Now};
 use ruvo_storage::{DiskCondition, Job, JobQueue, SimulatedDisk, Storage, StorageError};
 
-use super::ClusterTask;
+use super::{ClusterTask, Membership};
 use crate::scheduler::{Alarm, Scheduler, Time};
 use crate::{CheckResult, ensure};
 
@@ -30,11 +31,14 @@ pub enum Input {
     PeerFrame(NodeId, Bytes),
     PeerDisconnected(NodeId),
     JobResult(Box<Result<JobResult, StorageError>>),
+    Command(Box<Command>),
     Shutdown,
 }
 
 pub struct Host {
     pub config: NodeConfig,
+    pub membership: Membership,
+    pub work: Work,
     pub disk: SimulatedDisk,
     pub process: Option<Process>,
     /// Counts starts, so that a task of an earlier process has no effect.
@@ -52,6 +56,15 @@ pub struct Host {
     pub has_rebooted: bool,
 }
 
+/// What a host's processes have done. No decision of a seed depends on it.
+#[derive(Default)]
+pub struct Work {
+    pub round_count: u64,
+    pub frame_count: u64,
+    pub frame_bytes: u64,
+    pub real_duration: Duration,
+}
+
 pub struct Process {
     pub node: Node,
     pub is_paused: bool,
@@ -66,10 +79,17 @@ pub struct Process {
 }
 
 impl Host {
-    pub fn bootstrap(config: NodeConfig, disk: SimulatedDisk, disk_latency: Duration) -> Self {
-        let storage = disk.open().expect("a new disk opens");
-        Node::bootstrap(&config, &storage).expect("a new disk can be bootstrapped");
+    /// Bootstraps the node if its map lists it.
+    pub fn new(config: NodeConfig, disk: SimulatedDisk, disk_latency: Duration) -> Self {
+        let membership =
+            if config.cluster_map.has_member(config.node_id) { Membership::Member } else { Membership::Spare };
+        if membership == Membership::Member {
+            let storage = disk.open().expect("a new disk opens");
+            Node::bootstrap(&config, &storage).expect("a new disk can be bootstrapped");
+        }
         Self {
+            membership,
+            work: Work::default(),
             config,
             disk,
             process: None,
@@ -149,6 +169,7 @@ impl Host {
         if !is_due || process.is_paused {
             return Ok(false);
         }
+        self.work.round_count += 1;
         let node = &mut process.node;
         if scheduler.now >= process.next_disk_report_time {
             process.next_disk_report_time = scheduler.now + DISK_REPORT_INTERVAL;
@@ -165,6 +186,7 @@ impl Host {
                 Input::PeerFrame(node_id, frame) => node.handle_peer_frame(node_id, frame, now),
                 Input::PeerDisconnected(node_id) => node.handle_peer_disconnected(node_id, now),
                 Input::JobResult(result) => node.handle_job_result(*result, now),
+                Input::Command(command) => _ = node.change_cluster(&command, now),
                 Input::Shutdown => {
                     process.is_shutting_down = true;
                     node.begin_shutdown();

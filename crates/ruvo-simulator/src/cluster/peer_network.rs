@@ -24,7 +24,8 @@ pub struct PeerLink {
 
 impl Cluster {
     pub fn get_peer_link(&mut self, from: NodeId, to: NodeId) -> &mut PeerLink {
-        &mut self.peer_links[from.0 as usize * self.hosts.len() + to.0 as usize]
+        self.peer_links.entry((to, from)).or_default();
+        self.peer_links.entry((from, to)).or_default()
     }
 
     /// Closes the connection, loses its frames, and tells both nodes.
@@ -37,7 +38,7 @@ impl Cluster {
                 self.get_host(from).push_input(Input::PeerDisconnected(to), scheduler);
             }
         }
-        if self.scenario.are_replication_peers(first, second) {
+        if self.is_persistent_peer(first, second) || self.is_persistent_peer(second, first) {
             let delay = scheduler.random.draw_millis(10..=200);
             self.begin_peer_connect(first.min(second), first.max(second), delay, scheduler);
         }
@@ -98,7 +99,11 @@ impl Cluster {
         let directions = [(first, second), (second, first)];
         let is_possible = directions.iter().all(|&(from, to)| {
             self.get_peer_link(from, to).partition_count == 0
-                && self.get_host(from).process.as_ref().is_some_and(|process| !process.is_paused)
+                && self
+                    .get_host(from)
+                    .process
+                    .as_ref()
+                    .is_some_and(|process| !process.is_paused && process.node.cluster_map().has_member(to))
         });
         if !is_possible {
             return self.reset_peer_connection(first, second, scheduler);
@@ -110,6 +115,21 @@ impl Cluster {
                 self.send_to_peer(from, to, frame, scheduler);
             }
         }
+    }
+
+    /// Connects to the node's replication peers, as its runtime does.
+    pub(super) fn update_persistent_peers(&mut self, node_id: NodeId, scheduler: &mut Scheduler) {
+        let peer_ids = self.get_host(node_id).process.iter().flat_map(|process| process.node.list_replication_peers());
+        for peer_id in peer_ids.collect::<Vec<_>>() {
+            if !self.get_peer_link(node_id, peer_id).is_open {
+                self.begin_peer_connect(node_id, peer_id, self.scenario.peer_latency * 4, scheduler);
+            }
+        }
+    }
+
+    fn is_persistent_peer(&mut self, node_id: NodeId, peer_id: NodeId) -> bool {
+        let process = self.get_host(node_id).process.as_ref();
+        process.is_some_and(|process| process.node.list_replication_peers().contains(&peer_id))
     }
 
     fn begin_peer_connect(&mut self, from: NodeId, to: NodeId, delay: Duration, scheduler: &mut Scheduler) {

@@ -11,7 +11,8 @@ use crate::{CheckResult, ensure};
 
 #[derive(Default)]
 pub struct ReplicaMonitor {
-    statuses: BTreeMap<(NodeId, ShardId), ReplicaStatus>,
+    statuses: BTreeMap<(NodeId, ShardId), (ReplicaStatus, Vec<NodeId>)>,
+    pub added_voter_count: u64,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
 }
 
@@ -29,7 +30,12 @@ impl ReplicaMonitor {
     /// Records the replica's status after a round, and returns whether that round reached `point`.
     pub fn record_status(&mut self, node_id: NodeId, shard: &ShardStatus, point: Option<FaultPoint>) -> bool {
         let status = shard.replica;
-        let Some(previous) = self.statuses.insert((node_id, shard.shard_id), status) else { return false };
+        let Some((previous, previous_voters)) =
+            self.statuses.insert((node_id, shard.shard_id), (status, shard.voters.clone()))
+        else {
+            return point == Some(FaultPoint::AfterReplicaCreation);
+        };
+        self.added_voter_count += u64::from(shard.voters.contains(&node_id) && !previous_voters.contains(&node_id));
         let is_intact = |status: ReplicaStatus| status.condition == ReplicaCondition::Intact;
         match point {
             Some(FaultPoint::DuringElection) => {
@@ -42,6 +48,8 @@ impl ReplicaMonitor {
             Some(FaultPoint::AfterSnapshot) => !status.is_receiving_snapshot && previous.is_receiving_snapshot,
             Some(FaultPoint::DuringRecovery) => !is_intact(status) && status.term > previous.term,
             Some(FaultPoint::AfterRecovery) => is_intact(status) && !is_intact(previous),
+            Some(FaultPoint::AfterVoterChange) => shard.voters != previous_voters,
+            Some(FaultPoint::DuringSplit) => shard.is_splitting,
             _ => false,
         }
     }

@@ -1,0 +1,77 @@
+//! Which hosts belong to the cluster, and whether it has finished changing.
+
+use ruvo_controller::{ClusterMap, NodeState, REPLICA_COUNT};
+
+use super::{Cluster, ClusterTask};
+use crate::scheduler::Scheduler;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Membership {
+    /// It has an empty disk, and starts once a map lists it.
+    Spare,
+    Member,
+    /// Its process may still run, but is never started again.
+    Removed,
+}
+
+impl Cluster {
+    /// Returns the newest map of any running node.
+    pub fn find_newest_map(&self) -> Option<&ClusterMap> {
+        let maps = self.hosts.iter().flat_map(|host| &host.process).map(|process| process.node.cluster_map());
+        maps.max_by_key(|map| map.version)
+    }
+
+    /// Starts the nodes that `map` adds, with that map as their file, and notes those that it removes.
+    pub fn update_memberships(&mut self, map: &ClusterMap, scheduler: &mut Scheduler) {
+        for node in &map.nodes {
+            let host = self.get_host(node.node_id);
+            if node.state == NodeState::Removed {
+                host.membership = Membership::Removed;
+            } else if host.membership == Membership::Spare {
+                (host.membership, host.has_lost_data) = (Membership::Member, true);
+                host.config.cluster_map = map.clone();
+                let delay = scheduler.random.draw_millis(1..=2_000);
+                scheduler.schedule_after(delay, ClusterTask::Start(node.node_id));
+            }
+        }
+        // An empty disk needs a file in which some node is still a member.
+        for host in self.hosts.iter_mut().filter(|host| map.has_member(host.node_id())) {
+            if host.config.cluster_map.list_members().any(|node| !map.has_member(node.node_id)) {
+                host.config.cluster_map = map.clone();
+            }
+        }
+    }
+
+    /// Logs the newest map and every replica, which explain a stall.
+    pub fn log_state(&self) {
+        let map = self.find_newest_map();
+        map.iter().flat_map(|map| &map.nodes).for_each(|node| tracing::debug!("final map: {node:?}"));
+        map.iter().flat_map(|map| map.list_groups()).for_each(|group| tracing::debug!("final map: {group:?}"));
+        for status in self.hosts.iter().flat_map(|host| &host.process).map(|process| process.node.status()) {
+            let (node_id, map_version) = (status.node_id.0, status.map_version);
+            status.shards.iter().for_each(|shard| tracing::debug!(node_id, map_version, "final replica: {shard:?}"));
+        }
+    }
+
+    /// Describes a change that has not finished, if there is one. Every member must run.
+    pub(super) fn find_unfinished_change(&self) -> Option<String> {
+        let map = self.find_newest_map()?;
+        for node in map.list_members() {
+            let (node_id, host) = (node.node_id, &self.hosts[node.node_id.0 as usize]);
+            let can_drain = map.nodes.iter().filter(|node| node.is_active()).count() >= REPLICA_COUNT;
+            let Some(process) = &host.process else { return Some(format!("the start of node {node_id}")) };
+            let mut shard_ids: Vec<_> = map.list_node_groups(node_id).map(|group| group.shard_id).collect();
+            shard_ids.sort_unstable();
+            if process.node.cluster_map().build_delta(0) != map.build_delta(0) {
+                return Some(format!("the map to reach node {node_id}"));
+            } else if node.is_dead {
+                return Some(format!("the controller to notice that node {node_id} is back"));
+            } else if node.state == NodeState::Draining && can_drain && !shard_ids.is_empty() {
+                return Some(format!("node {node_id} to give up {shard_ids:?}"));
+            } else if !process.node.status().shards.iter().map(|shard| shard.shard_id).eq(shard_ids.iter().copied()) {
+                return Some(format!("node {node_id} to have exactly {shard_ids:?}"));
+            }
+        }
+        map.list_groups().find(|group| !group.is_settled()).map(|group| format!("the change of {group:?}"))
+    }
+}
