@@ -120,6 +120,20 @@ fn a_group_grows_to_five_and_shrinks_only_to_healthy_voters() {
 }
 
 #[test]
+fn a_rebooted_voter_of_five_waits_for_a_dead_one_until_that_is_removed() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut cluster, SHARD, &[0, 1, 2, 3, 4]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    cluster.stop_node(4, true);
+    cut_power(&mut cluster, &[3]);
+    cluster.run_for(3000);
+    // Node 4 may be a candidate that holds a vote which node 3 has forgotten.
+    assert_eq!(cluster.get_status(3, SHARD).unwrap().waiting_for, Some(NodeId(4)));
+    set_target(&mut cluster, SHARD, &[0, 1, 2, 3, 5]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+}
+
+#[test]
 fn a_change_is_reverted_if_the_new_voter_dies_in_the_joint_configuration() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     set_target(&mut cluster, SHARD, &[3, 1, 2]);
