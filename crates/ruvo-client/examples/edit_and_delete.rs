@@ -34,7 +34,7 @@ pub fn run_example(config: &ClientConfig, directory: &Path) -> ruvo_client::Resu
     phone.delete_message(conversation_id, message.operation_id)?;
     laptop.edit_text(conversation_id, message.operation_id, "Meet at eight")?;
 
-    // An app calls `connect` and `set_listener` instead, and receives operations as they arrive.
+    // An app calls `connect` and `subscribe` instead, and receives operations as they arrive.
     for client in [&laptop, &phone, &laptop, &friend] {
         client.sync(TIMEOUT)?;
     }

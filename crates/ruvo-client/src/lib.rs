@@ -7,7 +7,7 @@
 //! [`Conversation::has_gap`] until it has them.
 //!
 //! ```no_run
-#![doc = include_str!("../examples/edit_and_delete.rs")]
+#![doc = include_str!("../examples/two_devices.rs")]
 //! ```
 
 mod client;

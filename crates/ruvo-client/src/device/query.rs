@@ -158,9 +158,9 @@ impl Device {
 
     /// Returns the number of operations that wait for a dependency.
     pub fn count_buffered_operations(&mut self) -> Result<u64> {
-        let summaries = self.history.run(&self.store, |history| history.list_conversations())?;
+        let buffered_count = self.history.run(&self.store, |history| history.count_buffered_operations())?;
         let unverified_count: u64 = self.store.query_value("SELECT count(*) FROM unverified_operations", ())?;
-        Ok(summaries.iter().map(|summary| summary.buffered_count).sum::<u64>() + unverified_count)
+        Ok(buffered_count + unverified_count)
     }
 
     pub fn list_devices(&mut self) -> Result<Vec<DeviceInfo>> {

@@ -78,6 +78,12 @@ impl History<'_> {
         conversations.into_iter().map(|(id, state)| Ok(self.summarize(id, &decode_state(state)?)?)).collect()
     }
 
+    /// Returns the number of operations in all conversations that wait for a dependency.
+    pub fn count_buffered_operations(&self) -> Result<u64, HistoryError> {
+        let states = self.store.list_conversations()?.into_iter().map(|(_, state)| decode_state(state));
+        states.map(|state: Result<wire::ConversationState, _>| Ok(state?.buffered_count)).sum()
+    }
+
     /// Returns one conversation, or fails with [`HistoryError::UnknownConversation`].
     pub fn get_conversation(&mut self, conversation_id: ConversationId) -> Result<ConversationSummary, HistoryError> {
         let state = self.require_conversation(conversation_id)?.clone();

@@ -99,7 +99,7 @@ pub enum ChangeCommand {
         #[arg(value_name = "ACCOUNT_ID", required_unless_present = "group")]
         account_ids: Vec<AccountId>,
     },
-    /// Send a message. With - as the text, send each non-empty line of standard input.
+    /// Send a message. With - as the text, send each non-blank line of standard input.
     Send {
         conversation_id: ConversationId,
         #[command(flatten)]

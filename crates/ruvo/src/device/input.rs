@@ -13,7 +13,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// A longest text with a byte order mark and CRLF.
 const MAX_LINE_BYTES: usize = MAX_CONTENT_BYTES + BYTE_ORDER_MARK.len() + 2;
 
-/// Returns `argument`, or the first non-empty line of standard input if it stands for that.
+/// Returns `argument`, or the first non-blank line of standard input if it stands for that.
 pub fn read_argument(argument: String) -> Result<String, Failure> {
     if argument != STANDARD_INPUT {
         return Ok(argument);
@@ -21,7 +21,7 @@ pub fn read_argument(argument: String) -> Result<String, Failure> {
     Ok(read_lines(std::io::stdin().lock())?.into_iter().next().context("standard input is empty")?)
 }
 
-/// Returns the non-empty lines. It fails at the first that is too long, without reading the rest of it.
+/// Returns the non-blank lines. It fails at the first that is too long, without reading the rest of it.
 pub fn read_lines(mut input: impl BufRead) -> Result<Vec<String>, Failure> {
     let (mut lines, mut buffer) = (Vec::new(), Vec::new());
     for line_number in 1u64.. {
@@ -38,13 +38,18 @@ pub fn read_lines(mut input: impl BufRead) -> Result<Vec<String>, Failure> {
         let line = buffer.strip_prefix(BYTE_ORDER_MARK).filter(|_| line_number == 1).unwrap_or(&buffer);
         let line = line.strip_suffix(b"\n").unwrap_or(line);
         let line = line.strip_suffix(b"\r").unwrap_or(line);
+        if line.contains(&b'\r') {
+            let error =
+                anyhow!("line {line_number} of standard input has a carriage return; end lines with LF or CRLF");
+            return Err(error.into());
+        }
         if line.len() > MAX_CONTENT_BYTES {
             let error = anyhow!("line {line_number} of standard input is above the limit of {MAX_CONTENT_BYTES} bytes");
             return Err(Failure { code: "limit_exceeded".to_owned(), error });
         }
-        if !line.is_empty() {
-            let text =
-                str::from_utf8(line).with_context(|| format!("line {line_number} of standard input is not UTF-8"))?;
+        let text =
+            str::from_utf8(line).with_context(|| format!("line {line_number} of standard input is not UTF-8"))?;
+        if !text.trim().is_empty() {
             lines.push(text.to_owned());
         }
     }

@@ -14,6 +14,16 @@ fn wait_for_event<T>(subscription: &Subscription, mut select: impl FnMut(Event) 
 }
 
 #[test]
+fn documented_example_runs() {
+    assert!(
+        include_str!("../../../../docs/device.md")
+            .contains(include_str!("../../../ruvo-client/examples/two_devices.rs"))
+    );
+    let cluster = TestCluster::start();
+    crate::two_devices::run_example(cluster.client_config(), &cluster.directory().join("example")).unwrap();
+}
+
+#[test]
 fn connected_clients_report_each_state_of_a_message_across_a_relay_restart() {
     let cluster = TestCluster::start();
     let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));

@@ -146,13 +146,14 @@ fn standard_input_and_concurrent_commands_add_each_message_once() {
     let cluster = TestCluster::start();
     let (laptop, account) = CommandDevice::create_account(&cluster);
     let id = &get_text(&laptop.run(&["create-conversation", &get_text(&account, "account_id")]), "conversation_id");
-    let result = laptop.expect_exit_code(&["send", id, "-"], "\u{feff}один\r\n\r\n\n\x1b[2Jtwo\nthree".as_bytes(), 0);
+    let result =
+        laptop.expect_exit_code(&["send", id, "-"], "\u{feff}один\r\n\r\n \t\n\x1b[2Jtwo\nthree".as_bytes(), 0);
     assert_eq!((result["message_ids"].as_array().unwrap().len(), &result["state"]), (3, &json!("acknowledged")));
     assert_eq!(
         laptop.expect_exit_code(&["send", id, "-"], b"", 0),
         json!({"message_ids": [], "state": "acknowledged"})
     );
-    for invalid_input in [&b"valid\n\xff\n"[..], &[b"valid\n", &[b'x'; 1 << 20][..]].concat()] {
+    for invalid_input in [&b"valid\n\xff\n"[..], b"valid\none\rtwo\r", &[b"valid\n", &[b'x'; 1 << 20][..]].concat()] {
         assert!(
             get_text(&laptop.expect_exit_code(&["send", id, "-"], invalid_input, 1)["error"], "message")
                 .contains("line 2")

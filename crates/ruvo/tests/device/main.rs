@@ -21,3 +21,6 @@ mod privacy;
 mod restores;
 mod sdk_device;
 mod sync;
+#[allow(dead_code)]
+#[path = "../../../ruvo-client/examples/two_devices.rs"]
+mod two_devices;
