@@ -69,12 +69,17 @@ impl Membership {
 
         for index in indexes {
             let payload = self.nodes[index].payload();
+            // Once a higher admin has ended the author's role, the author cannot void what it did by leaving.
+            let is_role_ended = !self.nodes[index].admin_grant_indexes.is_empty()
+                && self
+                    .list_named_grants(payload, Role::Admin)
+                    .any(|grant| !self.split_removals(payload.identity.author, grant, &evaluation).1.is_empty());
             evaluation.is_effective[index] = list_required_roles(payload).iter().all(|&role| {
                 self.list_named_grants(payload, role).any(|grant| {
                     let (own, others) = self.split_removals(payload.identity.author, grant, &evaluation);
                     // Every own removal must know it, or an account could undo its leaving by leaving again.
                     let is_spared = if others.is_empty() {
-                        own.iter().all(|&removal_index| self.is_ancestor(index, removal_index))
+                        is_role_ended || own.iter().all(|&removal_index| self.is_ancestor(index, removal_index))
                     } else {
                         self.is_known_to_any(index, &others)
                     };

@@ -99,6 +99,18 @@ fn admin_that_left_cannot_remove_members_once_an_earlier_admin_has_confirmed_it(
 }
 
 #[test]
+fn demoted_admin_cannot_void_its_adds_by_backdating_its_departure() {
+    let ([mut creator, mut former, added], id) = create_group(2);
+    former.receive(&creator.publish(id, Change::AddAdmins(vec![former.account_id()]), 10));
+    let mut backup = TestDevice::with_store(1, 2, former.store.clone());
+    creator.receive(&former.publish(id, Change::AddMembers(vec![added.account_id()]), 20));
+    creator.publish(id, Change::RemoveAdmins(vec![former.account_id()]), 30);
+
+    creator.receive(&backup.publish(id, Change::RemoveMembers(vec![former.account_id()]), 15));
+    assert_eq!(list_members(&mut creator, id), [0, 2]);
+}
+
+#[test]
 fn cutoffs_of_concurrent_removals_merge_by_union() {
     let ([mut first, mut second, mut removed], id) = create_group(3);
     second.receive(&first.publish(id, Change::AddAdmins(vec![second.account_id()]), 10));

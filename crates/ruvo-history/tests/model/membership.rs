@@ -142,7 +142,13 @@ impl<'a> Membership<'a> {
         let (own, others): (Vec<_>, Vec<_>) =
             removals.into_iter().partition(|removal| removal.payload.identity.author == author);
         if others.is_empty() && is_membership_operation(header) {
-            return !own.iter().all(|removal| self.is_spared(header, removal));
+            let is_demoted = list_required_roles(header).contains(&Role::Admin)
+                && self.list_named_grants(header, Role::Admin).iter().any(|(id, _)| {
+                    self.list_removals(*id, author, Role::Admin)
+                        .iter()
+                        .any(|removal| removal.payload.identity.author != author)
+                });
+            return !is_demoted && !own.iter().all(|removal| self.is_spared(header, removal));
         }
         let deciding = if others.is_empty() { own } else { others };
         !deciding.is_empty() && !deciding.iter().any(|removal| self.is_spared(header, removal))
