@@ -227,8 +227,18 @@ impl Membership {
         let mut view = payload.audience.first().cloned().unwrap_or_default();
         is_member_in(&view) || {
             view.extend(self.list_grants(account_id, Role::Member).map(|grant| self.get_id(grant)));
-            is_member_in(&view)
+            is_member_in(&view) || self.precedes_removals(payload, account_id)
         }
+    }
+
+    /// Whether `account_id` has an effective add of which the author of `payload` knew no removal that is in force now.
+    /// A removal that it did know may have lost its force, and the account was then sent operations that depend on it.
+    fn precedes_removals(&self, payload: &Payload, account_id: AccountId) -> bool {
+        let Some(view) = payload.audience.first().and_then(|view| self.expand_view(view)) else { return false };
+        self.list_grants(account_id, Role::Member).any(|grant| {
+            self.current.is_effective[grant.node_index]
+                && !grant.removal_indexes.iter().any(|&index| self.current.is_in_force[index] && view.contains(index))
+        })
     }
 
     /// Returns the maximal operations among those that affect the members. Leaving out the others keeps a removed

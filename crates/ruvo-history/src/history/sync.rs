@@ -86,7 +86,7 @@ impl History<'_> {
         Ok(account_ids.into_iter().collect())
     }
 
-    /// Whether the local account is a former member whose holes and missing dependencies are all in the control lane.
+    /// Whether the local account is a former member whose holes and buffered operations are all in the control lane.
     /// It may not read what was created after its removal, so nobody would supply them.
     pub(super) fn lacks_only_unreadable_operations(&mut self, id: ConversationId) -> Result<bool, StoreError> {
         let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
@@ -96,7 +96,7 @@ impl History<'_> {
         let mut lanes = BTreeSet::new();
         lanes.extend(self.list_streams(id, None)?.iter().filter(|entry| entry.1.has_hole()).map(|entry| entry.0.lane));
         self.scan_waiting(id, |_, record| {
-            lanes.insert(record.header.payload.lane);
+            lanes.extend(record.resolution.status.is_buffered().then_some(record.header.payload.lane));
             Ok(())
         })?;
         Ok(lanes.iter().all(|&lane| lane == Lane::Control))

@@ -111,6 +111,25 @@ fn demoted_admin_cannot_void_its_adds_by_backdating_its_departure() {
 }
 
 #[test]
+fn former_member_gets_the_operations_from_the_time_of_a_removal_that_lost_its_force() {
+    let ([mut creator, mut admin, mut member, mut added], id) = create_group(3);
+    admin.receive(&creator.publish(id, Change::AddAdmins(vec![admin.account_id()]), 10));
+    let mut phone = TestDevice::with_store(0, 2, creator.store.clone());
+    creator.receive(&admin.publish(id, Change::RemoveMembers(vec![member.account_id()]), 20));
+    creator.publish(id, Change::AddMembers(vec![added.account_id()]), 30);
+    creator.receive(&phone.publish(id, Change::RemoveMembers(vec![admin.account_id()]), 20));
+    added.sync_from(&mut creator);
+    creator.receive([&added.send_text(id, "for the member", 40)]);
+    creator.publish(id, Change::RemoveMembers(vec![member.account_id()]), 50);
+    creator.publish(id, Change::AddAdmins(vec![added.account_id()]), 60);
+
+    member.sync_from(&mut creator);
+    assert_texts(&mut member, id, &["for the member"]);
+    assert!(!get_summary(&mut member, id).has_gap);
+    assert_eq!(member.open_history().list_members(id).unwrap().iter().filter(|entry| entry.is_admin).count(), 1);
+}
+
+#[test]
 fn cutoffs_of_concurrent_removals_merge_by_union() {
     let ([mut first, mut second, mut removed], id) = create_group(3);
     second.receive(&first.publish(id, Change::AddAdmins(vec![second.account_id()]), 10));

@@ -89,7 +89,8 @@ impl<'a> Model<'a> {
             is_expected(dot) && dot.counter > 1 && !known_dots.contains(&Dot { counter: dot.counter - 1, ..dot })
         });
         let lacks_dependency = self.select(|header| is_expected(header.dot())).any(|header| {
-            self.is_waiting(header) || !self.is_loser(header) && !self.membership.contains_all(list_parents(header))
+            self.is_waiting(header)
+                || !is_former_member && !self.is_loser(header) && !self.membership.contains_all(list_parents(header))
         });
         for header in self.select(|header| self.is_awaiting_content(header)) {
             known_dots.remove(&header.dot());
