@@ -55,9 +55,8 @@ operations are supplied". `later_member_does_not_close_the_gap_of_an_absent_auth
 Variants of `client.toml` and of a workload either gave the same result or an error that names the cause. The reading
 found no way for another account to get a key or content outside its audience, and no panic on its input.
 
-## Open
+## Fixed later
 
-- In 1 of 140 random runs, a former member kept one buffered operation, and so a gap. The run had a voided removal and a
-  restore. The likely cause is that sync does not serve a former member every ancestor of an operation that it was sent.
-- A device whose account or link the relay lost in a restore cannot register again, although it has the signed list.
-- A link code has no checksum over its secret, so a typing error there is approved and the link stays pending.
+The first two rows above, a former member's gap in 1 of 140 random runs, and accounts that a restored relay lost are in
+[sync-gaps.md](sync-gaps.md) and [removed-recipients.md](removed-recipients.md). Link codes got a checksum. `send -` now skips
+lines of only spaces, and refuses a lone CR, which had turned a whole file into one message.

@@ -51,6 +51,8 @@ merges more than 32 heads, since 5,000 concurrent departures would add 170 KiB t
 
 ## Cutoffs
 
+[admin-ranks.md](admin-ranks.md) later replaced these rules for membership operations, and fixed seed 3238.
+
 - As designed, a removal voids everything beyond what the removing device had applied. An admin who joined later has
   applied none of a member's earlier messages, so an ordinary removal would have erased that member's past for everyone.
   Messages that are older than the removal and whose audience lacks the remover are therefore spared. Sparing by audience

@@ -49,14 +49,57 @@ conversation once per member. For the same reason, in groups above 32 accounts o
   undecryptable answer unrepaired until the daily retry. It now repeats the request at most once a minute or once per
   connection.
 
-## Randomized runs
+## Two restored correspondents
 
-After these fixes, both scenarios of the `convergence` test ran with seeds 101 to 148, eight seeds at a time at a load
-average above 100. 90 of 96 runs passed. The other six, all in the same minute, never reached their checks, because
-envelopes kept expiring between the rounds. The likely cause is that a round took longer than the test's retention period.
+Neither could know that nothing was sent between the backups and the restores, so both kept a gap.
 
-## Known imprecision
+| Option | Problem |
+|---|---|
+| The relay's accepted send sequence | It counts sync messages and read markers too, and almost every device sends some |
+| Record on the relay to whom a device writes | A write before sends, which the account's devices overwrite for each other |
+| **The count of shared operations, in the low bits of each send ID** | Chosen. The relay already returns that ID. Clone detection keeps 40 random bits |
 
-Two correspondents that were both restored keep a gap, because neither can know that nothing was sent between the backups
-and the restores. The relay's last accepted send sequence could bound that, but it does not say to whom the sends went.
-In a group, a third member now closes it: see [device-review.md](device-review.md).
+A device that has as many of its old incarnation's operations as the count says has lost none. If one is missing, the gap
+must stay: "it went to this correspondent" and "it went to another that lost it, or was a note to oneself" leave the same
+stores and the same relay. By counting turns, the exchange would need one more than five rounds give, so a device
+with a gap asks once more when an answer says that its author is restored.
+
+## Former members
+
+The property test had asserted no gap only for members. Asserting it for everyone gave 76 cases in 2,061 seeds, all former
+members: 68 with only a hole in a control stream, and 8 with a missing parent of a control operation. The guess in the
+review, missing ancestors, was thus a tenth of the cause. Serving more cannot fill those holes without showing what happened
+after the removal, so a former member ignores its control lane. Seed 4224 then had a message that depended on an operation
+from the time of a removal that later lost its force; sync now serves those.
+
+## A request ahead of a backlog
+
+A device answered such a request with the whole backlog, about 3 s for 300,000 operations, although the requester's own
+mailbox had it. Cutting the answer at the request's position in the store would also drop what the responder wrote or
+recovered since, which the answer's reported gaps assume. Instead, the dots that the mailbox delivers after the request are
+added to the requester's vector. With 100 messages of 90 KB behind the request, the answer shrank from 102 envelopes to
+under 20; the rest is the download batch that contains the request. The dots stay in memory, since storing them would slow
+every catch-up with a pending request, and losing them only repeats operations.
+
+## A relay that lost links or accounts
+
+The device list is signed, so anyone may give it back. A login carries the missing entries, and the relay appends those
+that continue its list, which cannot undo a revocation. The login limit of 4 KiB holds about ten, so a long list takes several
+logins. A lost account still needs a sign-up token, or the restore would be a way around the operator's tokens.
+
+## Timeouts of the randomized test
+
+Six of 96 runs at a load average of 120 never reached their checks. That version of the test waited for five rounds without an
+expiry, with a retention of 4 s. The product promises recovery only if devices return within the retention period, and a
+round of up to 12 processes took longer. The test had since been changed to restart the relay with a long retention, without
+confirming the cause. I put the old loop back and starved it, with 8 or 16 tests on one core:
+
+| Duration of a round | Rounds | With an expiry |
+|---|---|---|
+| Below 4 s | 42 | 0 |
+| 4 to 6 s | 18 | 9 |
+| Above 6 s | 129 | 129 |
+
+With 16 on a core, the old loop timed out in 14 of 16 runs with the same message, and the present test passed 16 of 16.
+
+The device tests also passed with 32 threads on one core.
