@@ -61,6 +61,11 @@ impl Invocation<'_> {
         let result = match command {
             DeviceCommand::Change(command) => return self.run_change(command),
             DeviceCommand::Query(command) => return self.run_query(command).map(|()| ExitCode::SUCCESS),
+            DeviceCommand::UpdateRelay { relay } => {
+                let config = read_config(&relay)?;
+                self.open_client()?.update_relay_config(&config)?;
+                json!({"addresses": config.addresses})
+            }
             DeviceCommand::Resume => {
                 let client = self.open_client()?;
                 client.resume()?;

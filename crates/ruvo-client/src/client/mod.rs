@@ -15,7 +15,8 @@ use std::time::Duration;
 use connection::{Call, Connection, ConnectionHandle, Deadline};
 use parking_lot::{Mutex, MutexGuard};
 pub use progress::SyncReport;
-use ruvo_protocol::{AccountId, DeviceId};
+use ruvo_protocol::{AccountId, ClientConfig, DeviceId};
+use ruvo_session::transport::Connector;
 use subscription::Subscriber;
 pub use subscription::Subscription;
 
@@ -118,6 +119,15 @@ impl Client {
     pub fn resume(&self) -> Result<()> {
         self.disconnect();
         self.change_device(Device::resume)
+    }
+
+    /// Disconnects, and stores a new `client.toml` of the same cluster, after its addresses or its certificate authority
+    /// have changed.
+    pub fn update_relay_config(&self, config: &ClientConfig) -> Result<()> {
+        Connector::new(config)?;
+        self.change_device(|device| device.replace_config(config))?;
+        self.disconnect();
+        Ok(())
     }
 
     /// Sets whether this device tells authors that their messages have reached it. The setting is stored, and is off

@@ -10,7 +10,7 @@ use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReas
 use super::Device;
 use crate::crypto::{olm, outbound_megolm};
 use crate::directory::Directory;
-use crate::profile::{Incarnation, ReplacedCopy};
+use crate::profile::{Enrollment, Incarnation, Profile, ReplacedCopy};
 use crate::{Error, Event, Result};
 
 /// Bounds the memory of a catch-up, and keeps several batches in its pipeline.
@@ -44,6 +44,21 @@ impl Device {
         session.prefer_addresses(self.progress.replica_addresses.clone());
         session.connect(now);
         Ok(session)
+    }
+
+    /// Stores `config` for later connections, unless it belongs to another cluster.
+    pub fn replace_config(&mut self, config: &ClientConfig) -> Result<()> {
+        if config.cluster_id != self.config.cluster_id {
+            return Err(StopReason::WrongCluster { expected: self.config.cluster_id }.into());
+        }
+        let config = ClientConfig { sign_up_token: None, ..config.clone() };
+        let profile = Profile { config, enrollment: Enrollment::Complete(self.membership) };
+        self.run_transaction(|device| {
+            device.progress.replica_addresses.clear();
+            profile.save(&device.store)
+        })?;
+        self.config = profile.config;
+        Ok(())
     }
 
     /// Makes this copy of the device replace the one that superseded it, if any. There must be no session.

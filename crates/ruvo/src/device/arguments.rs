@@ -65,6 +65,12 @@ pub enum DeviceCommand {
     },
     /// Revoke one of the account's devices.
     RevokeDevice { device_id: DeviceId },
+    /// Store a new client.toml of the same cluster, after its addresses or its certificate authority have changed.
+    UpdateRelay {
+        /// The cluster's client.toml.
+        #[arg(long, value_name = "FILE")]
+        relay: PathBuf,
+    },
     /// Make this copy of a device replace the copy that superseded it.
     Resume,
     /// Upload, download until caught up, and send and answer sync requests.

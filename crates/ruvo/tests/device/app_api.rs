@@ -1,7 +1,10 @@
 //! What an app builds its screens from: events, message states, progress and safety numbers.
 
-use ruvo_client::{Change, Direction, Event, MessageState, Subscription};
+use std::time::Duration;
+
+use ruvo_client::{Change, ClientConfig, Direction, Event, MessageState, Subscription};
 use ruvo_cluster::LocalNode;
+use ruvo_protocol::ClusterId;
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{SdkDevice, generate_texts, run_sync_rounds};
@@ -137,4 +140,19 @@ fn safety_number_is_shared_by_two_accounts_and_changes_with_their_devices() {
     assert_eq!(compute(&phone, &friend), second_number);
     laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
     assert!(second_number != first_number && ![first_number, second_number].contains(&compute(&friend, &laptop)));
+}
+
+#[test]
+fn device_keeps_a_new_relay_configuration_of_the_same_cluster() {
+    let cluster = TestCluster::start();
+    let (laptop, config) = (SdkDevice::create_account(&cluster), cluster.client_config());
+    let foreign_config = ClientConfig { cluster_id: ClusterId([1; 16]), ..config.clone() };
+    assert_eq!(laptop.update_relay_config(&foreign_config).unwrap_err().code(), "incompatible_relay");
+    laptop.sync_once();
+
+    laptop.update_relay_config(&ClientConfig { server_name: "other.invalid".to_owned(), ..config.clone() }).unwrap();
+    let laptop = laptop.restart();
+    assert_eq!(laptop.sync(Duration::from_secs(1)).unwrap_err().code(), "timeout");
+    laptop.update_relay_config(config).unwrap();
+    laptop.sync_once();
 }
