@@ -3,9 +3,10 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// How much lower than the event loop's the store's priority is. With 5, a busy store thread gets a quarter of a core
-/// that it shares with a busy event loop: enough to keep up, and too little to delay heartbeats.
-const STORE_NICE_INCREMENT: i32 = 5;
+/// How much lower than the event loop's the store's priority is. With 10, a busy store thread gets a tenth of a core that
+/// it shares with a busy event loop, and all idle time. That exceeds its average need. With a larger share, each
+/// checkpoint would overload a loop that is near its capacity.
+const STORE_NICE_INCREMENT: i32 = 10;
 
 /// Starts a detached thread whose panic ends the process, because a node that lacks a thread would hang instead.
 pub(crate) fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
