@@ -68,3 +68,29 @@ that knows of a split which the destination has lost.
 They are ordered by time, so they cannot be divided by hash. Copying the child's entries in the split's checkpoint would
 pause the shard for a scan of up to 100 entries per mailbox. The child rebuilds them in later checkpoints instead, 65,536
 keys at a time. That delays only the freeing of space, since every read checks expiry by itself.
+
+## Balancing by load churned
+
+On 100 machines, a 2-minute burst on a third of the shards made the balancer move most shards, one of them through 8
+configurations in 40 s, and a stream of sends stalled for 30 s. There were three causes:
+
+- One 5-minute average includes such a burst. The load is now the lowest of three intervals.
+- A new replica has no load figure, so a moved hot shard looked light, and moved again. The controller now keeps the
+  last figure. In the model with 30% hot shards on 90 nodes, that takes 79 moves instead of 98.
+- The first few reports set the scale for all. Load now counts once it is known for three quarters of the hash space.
+
+Nodes within 15% of the mean are now left alone, which changes the 3,000-node model to 16,093 moves and at most 14
+peers. The burst was not repeated on real machines.
+
+## What the simulator found
+
+Every failure was a stall. No seed lost or duplicated an envelope.
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 21 of 500 | A controller with 5 replicas could not leave a draining node of a 4-node cluster | The group shrinks |
+| 1 of 10,000 | Two draining nodes passed a replica back and forth: each move finished before its cancellation arrived | A move to a draining node finishes first |
+| By reading a trace | A cancelled move forgot its node, which may already have joined and could then be removed | `cancelled_nodes`, until the shard reports the newer target as met |
+| 4 of 10,000 | The outbox was not divided for a new row if a local child had already created its route | Replaced by `update_routing`, which compares the boundaries |
+| 4 of 10,000 | A node became a voter unknown to the controller, and was wiped while the others rebooted. Nobody could invite it | A survey with a newer configuration creates the replica |
+| By reasoning | A wiped node with a stale map had no replicas to wait for, and called itself ready | `ready` needs a map that the controller has confirmed since the loss |

@@ -61,9 +61,12 @@ impl Controller {
     /// Handles [`Message::Report`].
     pub fn handle_report(&mut self, source: NodeId, sequence: u64, mut report: NodeReport, outbox: &mut Outbox) {
         outbox.push((source, Message::ReportReceived { sequence, map_version: self.map.version }));
-        for shard in std::mem::take(&mut report.shards) {
+        for mut shard in std::mem::take(&mut report.shards) {
             let known = self.shard_reports.get(&shard.shard_id);
             if known.is_none_or(|known| known.configuration.version <= shard.configuration.version) {
+                // A new replica has no load yet. Weighing it by its range instead would soon move the shard back.
+                let known = known.filter(|known| known.configuration.last_hash == shard.configuration.last_hash);
+                shard.load = shard.load.or(known.and_then(|known| known.load));
                 self.shard_reports.insert(shard.shard_id, shard);
             }
         }

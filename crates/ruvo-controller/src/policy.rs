@@ -24,7 +24,7 @@ pub struct Policy {
     /// A shard with this many events per second, and twice the load of the average shard, is split. An event is an
     /// accepted or completed send, or an operation for one account.
     pub hot_shard_load: u64,
-    /// The time over which a shard's load is averaged.
+    /// A shard's load is its lowest average over three such intervals in a row, so a burst moves nothing.
     #[serde(with = "humantime_serde")]
     pub load_interval: Duration,
     /// Without it, the controller only empties dead and draining nodes.

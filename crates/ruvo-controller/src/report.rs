@@ -35,7 +35,7 @@ pub struct ShardReport {
     pub configuration: ConfigurationReport,
     /// The shards that split off from it, as they were at that time.
     pub children: Vec<(ShardId, ConfigurationReport)>,
-    /// Events per second, as in [`crate::Policy::hot_shard_load`]. `None` until a whole interval has passed.
+    /// Events per second, as in [`crate::Policy::hot_shard_load`]. `None` until the replica has measured it.
     pub load: Option<u64>,
     /// An estimate of its size on one disk.
     pub stored_bytes: u64,

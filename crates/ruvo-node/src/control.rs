@@ -258,28 +258,6 @@ impl Node {
     }
 }
 
-/// Averages a replica's events over consecutive intervals.
-pub struct LoadMeter {
-    pub event_count: u64,
-    started_at: Instant,
-    /// The events per second of the last complete interval.
-    load: Option<u64>,
-}
-
-impl LoadMeter {
-    pub fn new(now: Instant) -> Self {
-        Self { event_count: 0, started_at: now, load: None }
-    }
-
-    fn update(&mut self, interval: Duration, now: Instant) -> Option<u64> {
-        let elapsed = now.duration_since(self.started_at);
-        if elapsed >= interval {
-            *self = Self { load: Some((self.event_count as f64 / elapsed.as_secs_f64()) as u64), ..Self::new(now) };
-        }
-        self.load
-    }
-}
-
 fn build_shard_report(
     shard_id: ShardId,
     configuration: &Configuration,

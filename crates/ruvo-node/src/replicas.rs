@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
-use ruvo_controller::CONTROLLER_SHARD_ID;
+use ruvo_controller::{CONTROLLER_SHARD_ID, LoadMeter};
 use ruvo_protocol::wire::{DeviceListChanged, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange, NodeId, ShardId};
 use ruvo_replication::{Event, StateReader};
@@ -14,7 +14,6 @@ use smallvec::SmallVec;
 
 use crate::admission::SendLoad;
 use crate::checkpoints::CheckpointState;
-use crate::control::LoadMeter;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
 use crate::forwarding::Streams;
 use crate::migration::Migration;
@@ -228,7 +227,7 @@ impl Node {
         let mut events = std::mem::take(&mut self.shard_events);
         let replica = self.get_replica(shard_id);
         replica.shard.take_events(&mut events);
-        replica.load_meter.event_count += events.len() as u64;
+        replica.load_meter.add_events(events.len());
         // Most followers have no connections, and only the leader answers other nodes.
         let is_leader = replica.is_leader;
         if !is_leader && replica.devices.is_empty() {

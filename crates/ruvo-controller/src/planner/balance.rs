@@ -12,8 +12,8 @@ const URGENT_WEIGHT_RATIO: f64 = 1.3;
 const MAX_SOURCE_COUNT: usize = 32;
 /// The lightest nodes of each zone that are examined as receivers.
 const MAX_RECEIVER_COUNT: usize = 24;
-/// A node with this many times the average weight as a leader gives some away.
-const MIN_HEAVY_LEADER_FACTOR: f64 = 1.1;
+/// Nodes within this fraction of the mean weight are balanced.
+const TOLERANCE: f64 = 0.15;
 /// The nodes that one search for a lighter leader visits.
 const MAX_VISITED_COUNT: usize = 24;
 
@@ -25,13 +25,15 @@ pub fn balance_replicas(layout: &mut Layout) {
     let mut zones = BTreeMap::<&str, Vec<usize>>::new();
     lightest_first.iter().for_each(|&index| zones.entry(&layout.nodes[index].info.zone).or_default().push(index));
 
+    let total_weight: f64 = lightest_first.iter().map(|&index| layout.nodes[index].weight).sum();
+    let mean_weight = total_weight / lightest_first.len() as f64;
     let list_heaviest = |indexes: &[usize]| indexes.iter().rev().take(MAX_SOURCE_COUNT).copied().collect::<Vec<_>>();
     for zone in zones.values() {
         let sources = [list_heaviest(zone), list_heaviest(&lightest_first)].concat();
         let receivers = zone.iter().copied().filter(|&index| layout.nodes[index].can_receive_now());
         for receiver in receivers.take(MAX_RECEIVER_COUNT).collect::<Vec<_>>() {
             if layout.can_move()
-                && let Some((group_index, source)) = select_move(layout, receiver, &sources)
+                && let Some((group_index, source)) = select_move(layout, receiver, &sources, mean_weight)
             {
                 layout.set_members(group_index, layout.groups[group_index].replace_member(source, receiver));
             }
@@ -47,7 +49,7 @@ pub fn balance_leaders(layout: &mut Layout) {
     let active_count = layout.nodes.iter().filter(|node| node.info.is_active()).count();
     let mean_weight = layout.nodes.iter().map(|node| node.leader_weight).sum::<f64>() / active_count as f64;
     for source in 0..layout.nodes.len() {
-        if layout.can_plan() && layout.nodes[source].leader_weight > mean_weight * MIN_HEAVY_LEADER_FACTOR {
+        if layout.can_plan() && layout.nodes[source].leader_weight > mean_weight * (1.0 + TOLERANCE) {
             for (group_index, new_leader) in find_transfer_chain(layout, source).unwrap_or_default() {
                 let members = [vec![new_leader], layout.groups[group_index].list_other_members(new_leader)].concat();
                 layout.set_members(group_index, members);
@@ -94,9 +96,13 @@ fn find_transfer_chain(layout: &Layout, source: usize) -> Option<Vec<(usize, usi
 }
 
 /// Returns a group and its member that `receiver` should replace: with the fewest new peers, then from the heaviest node.
-fn select_move(layout: &mut Layout, receiver: usize, sources: &[usize]) -> Option<(usize, usize)> {
+fn select_move(layout: &mut Layout, receiver: usize, sources: &[usize], mean_weight: f64) -> Option<(usize, usize)> {
     let mut best_move = None;
     for (source_rank, &source) in sources.iter().enumerate() {
+        let is_near_mean = |index: usize| (layout.nodes[index].weight / mean_weight - 1.0).abs() < TOLERANCE;
+        if is_near_mean(source) && is_near_mean(receiver) {
+            continue;
+        }
         let difference = layout.nodes[source].weight - layout.nodes[receiver].weight;
         for group_index in layout.nodes[source].group_indexes.clone() {
             let group = &layout.groups[group_index];

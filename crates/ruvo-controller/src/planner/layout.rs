@@ -20,6 +20,8 @@ const MIN_MOVE_COUNT: usize = 4;
 const MAX_PLANNED_COUNT: usize = 64;
 /// Below this many events per second in the average shard, load is noise, and only the ranges count.
 const MIN_MEAN_LOAD: f64 = 100.0;
+/// Load counts only once it is known for this share of the hash space.
+const MIN_KNOWN_SHARE: f64 = 0.75;
 
 pub struct Layout<'a> {
     pub map: &'a ClusterMap,
@@ -179,7 +181,7 @@ impl<'a> Layout<'a> {
             || self.groups.iter().filter_map(|group| Some((group.report?.load? as f64, group.range_share)));
         let (known_load, known_share) =
             list_loads().fold((0.0, f64::MIN_POSITIVE), |sum, (load, share)| (sum.0 + load, sum.1 + share));
-        let total_load = known_load / known_share;
+        let total_load = if known_share >= MIN_KNOWN_SHARE { known_load / known_share } else { 0.0 };
         self.mean_load = total_load / self.map.shards.len() as f64;
         for group in self.groups.iter_mut().filter(|_| self.mean_load >= MIN_MEAN_LOAD) {
             if let Some(load) = group.report.and_then(|report| report.load) {

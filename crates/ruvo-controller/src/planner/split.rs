@@ -20,6 +20,7 @@ pub fn split_shards(layout: &mut Layout) -> bool {
         let load = report.load.unwrap_or(0);
         report.stored_bytes > policy.max_shard_bytes
             || (load >= policy.hot_shard_load
+                && layout.mean_load > 0.0
                 && load as f64 > HOT_LOAD_FACTOR * layout.mean_load
                 && group.range_share > MIN_HOT_RANGE_FRACTION / intended_count as f64)
     };

@@ -7,7 +7,7 @@ mod progress;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{ClusterId, NodeId, Now};
+use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
 
 use crate::*;
 
@@ -35,14 +35,16 @@ struct Model {
     /// The bytes of the whole hash space.
     stored_bytes: u64,
     moved_replica_count: usize,
+    /// The shards that have moved. Their new leaders have measured no load.
+    moved_shards: BTreeSet<ShardId>,
 }
 
 impl Model {
     fn new(map: ClusterMap) -> Self {
         let now = Instant::now();
         let controller = Controller::new(NodeId(0), map.clone(), 0, Now { instant: now, wall_time_ms: 0 });
-        let (stopped_nodes, loads) = Default::default();
-        Self { map, controller, now, stopped_nodes, loads, stored_bytes: 0, moved_replica_count: 0 }
+        let (stopped_nodes, loads, moved_shards) = Default::default();
+        Self { map, controller, now, stopped_nodes, loads, stored_bytes: 0, moved_replica_count: 0, moved_shards }
     }
 
     fn run_command(&mut self, command: Command) -> Result<(), CommandError> {
@@ -76,6 +78,7 @@ impl Model {
             let has_moved = group.target.is_some()
                 && group.get_desired_replicas().iter().all(|id| is_running(id) || group.replicas.contains(id));
             self.moved_replica_count += usize::from(has_moved);
+            self.moved_shards.extend(has_moved.then_some(group.shard_id));
             let range = self.map.find_group_range(group);
             report.shards.push(ShardReport {
                 shard_id: group.shard_id,
@@ -89,7 +92,8 @@ impl Model {
                     encoded: Vec::new(),
                 },
                 children: Vec::new(),
-                load: Some(self.loads.iter().filter(|(hash, _)| range.contains(*hash)).map(|(_, load)| load).sum()),
+                load: Some(self.loads.iter().filter(|(hash, _)| range.contains(*hash)).map(|(_, load)| load).sum())
+                    .filter(|_| !self.moved_shards.contains(&group.shard_id)),
                 stored_bytes: ((u128::from(range.last - range.first) * u128::from(self.stored_bytes)) >> 64) as u64,
             });
         }

@@ -188,6 +188,20 @@ fn hot_accounts_are_separated_and_splitting_ends() {
 }
 
 #[test]
+fn uneven_load_is_balanced_although_new_replicas_report_none() {
+    let mut model = Model::new(build_map(90, 3, 1));
+    let get_load = |index: u64| if (index * index * 7_919 + index / 7) % 1_000 < 300 { 1_500 } else { 100 };
+    model.loads = (0..180).map(|index| (index * (u64::MAX / 180) + 1_000, get_load(index))).collect();
+    model.run_until_settled();
+    assert!((1..90).contains(&model.moved_replica_count), "{} moves", model.moved_replica_count);
+    let mut node_loads = [0; 90];
+    for &(hash, load) in &model.loads {
+        model.map.find_shard(hash).replicas.iter().for_each(|node_id| node_loads[node_id.0 as usize] += load);
+    }
+    assert!(node_loads.iter().all(|&load| load < 4 * 1_500), "a node has four hot shards: {node_loads:?}");
+}
+
+#[test]
 fn split_command_takes_effect_once() {
     let mut model = Model::new(build_map(3, 3, 1));
     let command = Command::SplitShard { shard_id: ShardId(0), last_hash: model.map.find_range(0).last };
