@@ -19,7 +19,7 @@ use crate::usage::{ProcessMonitor, Usage};
 /// The time for all local workers, and for all remote ones, to receive the command that starts a phase.
 const START_DELAY_US: u64 = 100_000;
 const REMOTE_START_DELAY_US: u64 = 1_000_000;
-/// The traffic before each measured run of a ramp.
+/// The traffic before each measured run of a ramp. The first has the workload's warm-up if that is longer.
 const RAMP_WARMUP_S: f64 = 3.0;
 
 impl Coordinator<'_> {
@@ -45,12 +45,9 @@ impl Coordinator<'_> {
         let Some(spec) = self.workload.ramp.clone() else { return Ok(None) };
         let mut report = RampReport::default();
         for rate in spec.rates {
-            let plan = TrafficPlan {
-                rate: vec![(0.0, rate)],
-                warmup_s: RAMP_WARMUP_S,
-                duration_s: spec.duration_s,
-                has_events: false,
-            };
+            let warmup_s = RAMP_WARMUP_S.max(if report.steps.is_empty() { self.workload.warmup_s } else { 0.0 });
+            let plan =
+                TrafficPlan { rate: vec![(0.0, rate)], warmup_s, duration_s: spec.duration_s, has_events: false };
             let outcome = self.run_traffic(plan)?;
             let step = build_step_reports(&outcome).remove(0);
             self.log_progress(&step.to_string());

@@ -42,6 +42,8 @@ const MIN_BULK_TIME: Duration = Duration::from_micros(500);
 const SOURCE_ADDRESS_COUNT: usize = 16;
 /// A wait ends if no send, envelope or task has completed for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for a remote worker outside timed phases, where a timeout fails it. It may be waiting for one slow machine.
+const REMOTE_PROGRESS_TIMEOUT: Duration = Duration::from_secs(150);
 
 pub struct Worker<'a> {
     pub setup: &'a WorkerSetup,
@@ -119,7 +121,11 @@ impl<'a> Worker<'a> {
         let mut schedule = Schedule::new(workload, population, setup.partition);
         let phase_events =
             ledger.phases.iter().map(|(phase, _)| schedule.generate_phase(phase)).collect::<Result<_, _>>()?;
-        let client_config: ClientConfig = setup.client_config_text.parse()?;
+        let mut client_config: ClientConfig = setup.client_config_text.parse()?;
+        // Devices that reach none of their replicas would overload the file's few nodes. This stands for a load balancer.
+        if !setup.node_addresses.is_empty() {
+            client_config.addresses.clone_from(&setup.node_addresses);
+        }
         let (clock, clock_error) = environment.read_clock()?;
         let mut worker = Self {
             setup,
@@ -179,8 +185,10 @@ impl<'a> Worker<'a> {
         mut poll_condition: impl FnMut(&mut Self) -> anyhow::Result<bool>,
     ) -> anyhow::Result<bool> {
         self.last_progress_at = Instant::now();
+        let is_remote_and_untimed = self.environment.is_remote() && !self.phase.is_timed();
+        let timeout = if is_remote_and_untimed { REMOTE_PROGRESS_TIMEOUT } else { PROGRESS_TIMEOUT };
         while !poll_condition(self)? {
-            if self.last_progress_at.elapsed() > PROGRESS_TIMEOUT {
+            if self.last_progress_at.elapsed() > timeout {
                 return Ok(false);
             }
             self.run_tick().await?;
