@@ -329,3 +329,27 @@ fn generator_with_another_key_is_refused() {
     let (is_success, progress) = run_distributed(&BenchRun::new(SMALL_WORKLOAD), &SECRET.repeat(2), |_, _| ());
     assert!(!is_success && progress.contains("the keys or the versions may differ"), "{progress}");
 }
+
+#[test]
+fn scaling_script_runs_a_workload_on_three_loopback_hosts() {
+    let (_guard, run) = (lock_small_machine(), BenchRun::new(SMALL_WORKLOAD));
+    let commands = r#"
+        set -e
+        trap 'for zone in 1 2 3; do "$0" stop "$PWD/data-$zone"; done' EXIT
+        prefix=127.0.$((100 + $$ % 100))
+        for zone in 1 2 3; do echo "$prefix.$zone $zone"; done >machines.txt
+        echo "runtime_directory = '$PWD/runtime'" >spec.toml
+        "$0" provision machines.txt 2 run spec.toml
+        for zone in 1 2 3; do
+            "$0" install run "$prefix.$zone" "$PWD/data-$zone"
+            "$0" start "$PWD/data-$zone" logs lo --rebooted
+        done
+        "$0" bench run workload.toml report.json --rate 100
+    "#;
+    let mut command = Command::new("bash");
+    command.args(["-c", commands, concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/scale-run")]);
+    let output = command.env("RUVO", RUVO_PATH).current_dir(run.directory.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report = assert_no_violations(run.read_report());
+    assert_positive(&report, &["/relay_cpu_s", "/machines/packets_per_operation"]);
+}
