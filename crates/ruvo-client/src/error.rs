@@ -28,6 +28,14 @@ pub enum Error {
     CorruptStore { record: &'static str, reason: String },
     #[error("the store has format version {version}, and this build supports version {supported_version}")]
     UnsupportedStoreVersion { version: u32, supported_version: u32 },
+    #[error("the store in {} is encrypted, and no key was given, or its database is damaged", directory.display())]
+    MissingStoreKey { directory: PathBuf },
+    #[error("the key does not decrypt the store in {}", directory.display())]
+    WrongStoreKey { directory: PathBuf },
+    #[error("a key was given, but the store in {} was created without one", directory.display())]
+    StoreNotEncrypted { directory: PathBuf },
+    #[error("a store key must be 32 bytes, or 64 hexadecimal digits")]
+    InvalidStoreKey,
     #[error("another process held {} for {timeout:?}", path.display())]
     StoreLocked { path: PathBuf, timeout: Duration },
     #[error("{} has no device; create an account, request a link or recover an account first", directory.display())]
@@ -86,6 +94,10 @@ impl Error {
             Self::CorruptStore { .. } => "corrupt_store",
             Self::UnsupportedStoreVersion { .. } => "unsupported_store_version",
             Self::StoreLocked { .. } | Self::Timeout { .. } => "timeout",
+            Self::MissingStoreKey { .. } | Self::WrongStoreKey { .. } | Self::StoreNotEncrypted { .. } => {
+                "wrong_store_key"
+            }
+            Self::InvalidStoreKey => "invalid_store_key",
             Self::NoDevice { .. } => "no_device",
             Self::DeviceExists { .. } => "device_exists",
             Self::LinkPending => "link_pending",

@@ -19,6 +19,7 @@ mod event;
 #[doc(hidden)]
 pub mod history_store;
 mod link;
+mod notification;
 mod profile;
 mod recovery;
 mod safety_number;
@@ -30,13 +31,16 @@ pub use device::{Conversation, Delivery, DeviceInfo, Message, MessageState, Rece
 pub use error::{Error, Result};
 pub use event::Event;
 pub use link::LinkCode;
+pub use notification::{Notification, decrypt_notification};
 pub use recovery::RecoveryKey;
 pub use ruvo_history::{
     Change, Conflict, Content, ConversationId, Digest, Direction, HistoryError, Identity, MAX_CONTENT_BYTES, Member,
     OperationId, Position, StateScope,
 };
+pub use ruvo_protocol::wire::Envelope;
 pub use ruvo_protocol::{AccountId, ClientConfig, DeviceId};
 pub use safety_number::SafetyNumber;
+pub use store::{StoreKey, StoreOptions};
 
 /// The messages of the `.proto` files.
 #[allow(missing_docs)]

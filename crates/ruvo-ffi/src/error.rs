@@ -43,6 +43,10 @@ define_errors! {
     CorruptStore = "corrupt_store",
     /// Another version of the SDK wrote the store.
     UnsupportedStoreVersion = "unsupported_store_version",
+    /// The key is not the one with which the store was created, or only one of the two exists.
+    WrongStoreKey = "wrong_store_key",
+    /// A store key must have 32 bytes.
+    InvalidStoreKey = "invalid_store_key",
     /// The directory has no device.
     NoDevice = "no_device",
     /// The directory already has a device.

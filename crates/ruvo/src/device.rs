@@ -20,7 +20,9 @@ use arguments::{ChangeCommand, ContentArguments, DeviceCommand, QueryCommand, se
 use command_lock::CommandLock;
 use lists::{ConversationRow, DeviceRow, MemberRow, Row};
 use progress::{print_notice, show_progress};
-use ruvo_client::{AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, Receipt};
+use ruvo_client::{
+    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, Receipt, StoreOptions,
+};
 use serde_json::{Value, json};
 pub use views::HistoryView;
 
@@ -30,8 +32,8 @@ use crate::output::{Failure, Output, TIMEOUT_EXIT_CODE};
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The options of one invocation.
-struct Invocation<'a> {
-    directory: &'a Path,
+struct Invocation {
+    store: StoreOptions,
     is_offline: bool,
     timeout: Duration,
     started_at: Instant,
@@ -41,9 +43,9 @@ struct Invocation<'a> {
 }
 
 pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCode, Failure> {
-    let DeviceArguments { directory, offline, timeout, command } = arguments;
+    let DeviceArguments { directory, key_file, offline, timeout, command } = arguments;
     let mut invocation = Invocation {
-        directory: &directory,
+        store: StoreOptions::new(directory).with_key(input::read_store_key(key_file.as_deref())?),
         is_offline: offline,
         timeout,
         started_at: Instant::now(),
@@ -56,7 +58,7 @@ pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCod
     })
 }
 
-impl Invocation<'_> {
+impl Invocation {
     fn run(&mut self, command: DeviceCommand) -> Result<ExitCode, Failure> {
         let result = match command {
             DeviceCommand::Change(command) => return self.run_change(command),
@@ -83,16 +85,16 @@ impl Invocation<'_> {
             }
             DeviceCommand::CreateAccount { relay, token } => {
                 let (client, key) =
-                    Client::create_account(self.directory, &read_config(&relay)?, token.as_deref(), self.timeout)?;
+                    Client::create_account(&self.store, &read_config(&relay)?, token.as_deref(), self.timeout)?;
                 json!({"account_id": client.account_id(), "device_id": client.device_id(), "recovery_key": key.to_string()})
             }
             DeviceCommand::RecoverAccount { relay, recovery_key } => {
                 let key = input::read_argument(recovery_key)?.parse()?;
-                let client = Client::recover_account(self.directory, &read_config(&relay)?, &key, self.timeout)?;
+                let client = Client::recover_account(&self.store, &read_config(&relay)?, &key, self.timeout)?;
                 json!({"account_id": client.account_id(), "device_id": client.device_id()})
             }
             DeviceCommand::RequestLink { relay } => {
-                let code = Client::request_link(self.directory, &read_config(&relay)?, self.timeout)?;
+                let code = Client::request_link(&self.store, &read_config(&relay)?, self.timeout)?;
                 json!({"link_code": code.to_string(), "device_id": code.device_id(), "expires_at": text::format_time(code.expires_at_ms())})
             }
             DeviceCommand::ApproveLink { link_code } => {
@@ -271,15 +273,15 @@ impl Invocation<'_> {
 
     fn open_client(&self) -> Result<Client, Error> {
         self.announce_command();
-        Client::open(self.directory, self.timeout)
+        Client::open(&self.store, self.timeout)
     }
 
     fn complete_link(&self) -> Result<Client, Error> {
-        Client::complete_link(self.directory, self.timeout)
+        Client::complete_link(&self.store, self.timeout)
     }
 
     fn announce_command(&self) {
-        self.command_lock.get_or_init(|| CommandLock::announce_command(self.directory).ok());
+        self.command_lock.get_or_init(|| CommandLock::announce_command(&self.store.directory).ok());
     }
 
     /// Returns whole milliseconds, because error messages show it.

@@ -21,7 +21,7 @@ use crate::device::{Device, open_enrollment_gap};
 use crate::profile::{Enrollment, Incarnation, Membership, Profile, Progress};
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
-use crate::{Error, LinkCode, RecoveryKey, Result};
+use crate::{Error, LinkCode, RecoveryKey, Result, StoreOptions};
 
 /// How often [`Client::wait_for_link`] asks the relay.
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,19 +35,19 @@ struct NewDevice {
 }
 
 impl Client {
-    /// Creates an account and its first device in `directory`. `token` overrides the configuration's sign-up token.
+    /// Creates an account and its first device in the store of `options`. `token` overrides the configuration's sign-up token.
     ///
     /// Show the recovery key to the user: it is returned only once. After a failure or a timeout, the same call
     /// continues with the same account.
     pub fn create_account(
-        directory: impl AsRef<Path>,
+        options: impl Into<StoreOptions>,
         config: &ClientConfig,
         token: Option<&str>,
         timeout: Duration,
     ) -> Result<(Self, RecoveryKey)> {
         let deadline = Deadline::start(timeout);
         let token: SignUpToken = token.or(config.sign_up_token.as_deref()).ok_or(Error::MissingToken)?.parse()?;
-        let mut device = NewDevice::open(directory.as_ref(), config, timeout)?;
+        let mut device = NewDevice::open(&options.into(), config, timeout)?;
         let recovery_secret = match &device.profile.enrollment {
             Enrollment::SigningUp { recovery_secret } => recovery_secret.clone(),
             _ => RecoverySecret::generate(),
@@ -84,11 +84,15 @@ impl Client {
         Ok((client, RecoveryKey { account_id: address.account_id, secret: recovery_secret }))
     }
 
-    /// Creates a device in `directory`, and returns the code that an existing device passes to [`Self::approve_link`].
+    /// Creates a device in the store of `options`, and returns the code that an existing device passes to [`Self::approve_link`].
     /// A repeated call returns the same code until it expires, after [`LinkCode::LIFETIME`] on the relay's clock.
-    pub fn request_link(directory: impl AsRef<Path>, config: &ClientConfig, timeout: Duration) -> Result<LinkCode> {
+    pub fn request_link(
+        options: impl Into<StoreOptions>,
+        config: &ClientConfig,
+        timeout: Duration,
+    ) -> Result<LinkCode> {
         let deadline = Deadline::start(timeout);
-        let mut device = NewDevice::open(directory.as_ref(), config, timeout)?;
+        let mut device = NewDevice::open(&options.into(), config, timeout)?;
         let (mut link_secret, mut expires_at_ms) = match device.profile.enrollment {
             Enrollment::Linking { link_secret, expires_at_ms } => (link_secret, expires_at_ms),
             _ => (rand::random(), 0),
@@ -103,10 +107,10 @@ impl Client {
     }
 
     /// Repeats [`Self::complete_link`] until the link is approved. Fails with [`Error::LinkPending`] after `timeout`.
-    pub fn wait_for_link(directory: impl AsRef<Path>, timeout: Duration) -> Result<Self> {
-        let (deadline, mut is_pending) = (Deadline::start(timeout), false);
+    pub fn wait_for_link(options: impl Into<StoreOptions>, timeout: Duration) -> Result<Self> {
+        let (options, deadline, mut is_pending) = (options.into(), Deadline::start(timeout), false);
         loop {
-            match Self::complete_link(&directory, deadline.compute_remaining_time()) {
+            match Self::complete_link(&options, deadline.compute_remaining_time()) {
                 Err(Error::LinkPending) => is_pending = true,
                 Err(Error::Timeout { .. }) if is_pending => return Err(Error::LinkPending),
                 result => return result,
@@ -115,14 +119,15 @@ impl Client {
         }
     }
 
-    /// Opens the device in `directory`, and first completes its link if that is pending. Fails with
+    /// Opens the device in the store of `options`, and first completes its link if that is pending. Fails with
     /// [`Error::LinkPending`] until the link is approved, and with [`Error::LinkExpired`] once it no longer can be. The
     /// device's next sync requests the account's history.
-    pub fn complete_link(directory: impl AsRef<Path>, timeout: Duration) -> Result<Self> {
+    pub fn complete_link(options: impl Into<StoreOptions>, timeout: Duration) -> Result<Self> {
         let deadline = Deadline::start(timeout);
-        let (store, profile) = open_profile(directory.as_ref(), timeout)?;
+        let options = options.into();
+        let (store, profile) = open_profile(&options, timeout)?;
         let Enrollment::Linking { link_secret, expires_at_ms } = profile.enrollment else {
-            return Self::open_enrolled(directory.as_ref(), store, profile);
+            return Self::open_enrolled(&options.directory, store, profile);
         };
         let mut device = NewDevice::load(store, profile)?;
         let code = device.build_link_code(link_secret, expires_at_ms);
@@ -141,16 +146,16 @@ impl Client {
         })
     }
 
-    /// Creates a device in `directory` and adds it to the account of `recovery_key`. Its next sync requests the history
+    /// Creates a device in the store of `options` and adds it to the account of `recovery_key`. Its next sync requests the history
     /// from the account's other devices and from its correspondents. Revoke the devices that were lost.
     pub fn recover_account(
-        directory: impl AsRef<Path>,
+        options: impl Into<StoreOptions>,
         config: &ClientConfig,
         recovery_key: &RecoveryKey,
         timeout: Duration,
     ) -> Result<Self> {
         let deadline = Deadline::start(timeout);
-        let mut device = NewDevice::open(directory.as_ref(), config, timeout)?;
+        let mut device = NewDevice::open(&options.into(), config, timeout)?;
         device.save(Enrollment::Recovering, |_, _| Ok(()))?;
 
         let (account_id, signing_key) = (recovery_key.account_id, recovery_key.secret.derive_signing_key());
@@ -169,11 +174,12 @@ impl Client {
         device.complete(membership, |store, progress| open_enrollment_gap(store, progress, account_id, true))
     }
 
-    /// Opens the device in `directory`, without connecting. It waits up to `lock_timeout` for another process to close
+    /// Opens the device in the store of `options`, without connecting. It waits up to `lock_timeout` for another process to close
     /// the device, and then excludes other processes until it is dropped.
-    pub fn open(directory: impl AsRef<Path>, lock_timeout: Duration) -> Result<Self> {
-        let (store, profile) = open_profile(directory.as_ref(), lock_timeout)?;
-        Self::open_enrolled(directory.as_ref(), store, profile)
+    pub fn open(options: impl Into<StoreOptions>, lock_timeout: Duration) -> Result<Self> {
+        let options = options.into();
+        let (store, profile) = open_profile(&options, lock_timeout)?;
+        Self::open_enrolled(&options.directory, store, profile)
     }
 
     fn open_enrolled(directory: &Path, store: Store, profile: Profile) -> Result<Self> {
@@ -189,13 +195,13 @@ impl Client {
 
 impl NewDevice {
     /// Creates the keys, or loads those of an earlier attempt, which the relay may already know.
-    fn open(directory: &Path, config: &ClientConfig, lock_timeout: Duration) -> Result<Self> {
+    fn open(options: &StoreOptions, config: &ClientConfig, lock_timeout: Duration) -> Result<Self> {
         Connector::new(config)?;
         let config = ClientConfig { sign_up_token: None, ..config.clone() };
-        let store = Store::create_or_open(directory, lock_timeout)?;
+        let store = Store::create_or_open(options, lock_timeout)?;
         match Profile::load(&store)?.map(|profile| profile.enrollment) {
             Some(Enrollment::Complete(Membership { address, .. })) => {
-                Err(Error::DeviceExists { directory: directory.to_owned(), account_id: address.account_id })
+                Err(Error::DeviceExists { directory: options.directory.clone(), account_id: address.account_id })
             }
             Some(enrollment) => Self::load(store, Profile { config, enrollment }),
             None => Ok(Self {
@@ -256,9 +262,9 @@ impl NewDevice {
     }
 }
 
-fn open_profile(directory: &Path, lock_timeout: Duration) -> Result<(Store, Profile)> {
-    let store = Store::open(directory, lock_timeout)?;
-    let profile = Profile::load(&store)?.ok_or_else(|| Error::NoDevice { directory: directory.to_owned() })?;
+fn open_profile(options: &StoreOptions, lock_timeout: Duration) -> Result<(Store, Profile)> {
+    let store = Store::open(options, lock_timeout)?;
+    let profile = Profile::load(&store)?.ok_or_else(|| Error::NoDevice { directory: options.directory.clone() })?;
     Ok((store, profile))
 }
 

@@ -14,6 +14,9 @@ use crate::wire::{DeviceMessage, OlmCiphertext, device_message};
 /// The sessions kept per peer. Beyond it, the least recently used is deleted.
 const MAX_SESSION_COUNT_PER_PEER: u32 = 8;
 
+/// A plaintext, the advanced session, and the session's row unless it is new.
+type Decrypted = (Vec<u8>, Session, Option<i64>);
+
 /// The stored sessions between this device and one peer.
 pub struct OlmChannel<'a> {
     pub store: &'a Store,
@@ -72,20 +75,36 @@ impl OlmChannel<'_> {
         peer_keys: &PublicKeys,
         ciphertext: &OlmCiphertext,
     ) -> Result<Option<DeviceMessage>> {
-        let Ok(message) = OlmMessage::from_parts(ciphertext.message_type as usize, &ciphertext.ciphertext) else {
+        let Some((plaintext, session, id)) = self.decrypt_message(identity, peer_keys, ciphertext)? else {
             return Ok(None);
         };
-        let plaintext = self.decrypt_message(identity, peer_keys, &message)?;
-        let message = plaintext.and_then(|plaintext| DeviceMessage::decode(bytes::Bytes::from(plaintext)).ok());
-        Ok(message.filter(|message| message.route == encode_route(self.peer, self.own_address)))
+        match id {
+            Some(id) => self.update_session(id, &session)?,
+            None => identity.save(self.store).and_then(|()| self.insert_session(&session))?,
+        }
+        Ok(self.parse_plaintext(plaintext))
+    }
+
+    /// Like [`Self::decrypt`], but stores nothing, so that the message decrypts again.
+    pub fn peek(&self, peer_keys: &PublicKeys, ciphertext: &OlmCiphertext) -> Result<Option<DeviceMessage>> {
+        let result = self.decrypt_message(&mut Identity::load(self.store)?, peer_keys, ciphertext)?;
+        Ok(result.and_then(|(plaintext, ..)| self.parse_plaintext(plaintext)))
+    }
+
+    fn parse_plaintext(&self, plaintext: Vec<u8>) -> Option<DeviceMessage> {
+        let message = DeviceMessage::decode(bytes::Bytes::from(plaintext)).ok();
+        message.filter(|message| message.route == encode_route(self.peer, self.own_address))
     }
 
     fn decrypt_message(
         &self,
         identity: &mut Identity,
         peer_keys: &PublicKeys,
-        message: &OlmMessage,
-    ) -> Result<Option<Vec<u8>>> {
+        ciphertext: &OlmCiphertext,
+    ) -> Result<Option<Decrypted>> {
+        let Ok(message) = &OlmMessage::from_parts(ciphertext.message_type as usize, &ciphertext.ciphertext) else {
+            return Ok(None);
+        };
         let rows: Vec<(i64, Vec<u8>)> = self.store.query_all(
             "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? ORDER BY use_order DESC",
             bind_address(self.peer),
@@ -97,7 +116,7 @@ impl OlmChannel<'_> {
                 continue;
             }
             match session.decrypt(message) {
-                Ok(plaintext) => return self.update_session(id, &session).map(|()| Some(plaintext)),
+                Ok(plaintext) => return Ok(Some((plaintext, session, Some(id)))),
                 // A fallback key would accept the replay as a new session.
                 Err(_) if matches!(message, OlmMessage::PreKey(_)) => return Ok(None),
                 Err(_) => {}
@@ -105,13 +124,8 @@ impl OlmChannel<'_> {
         }
         let OlmMessage::PreKey(message) = message else { return Ok(None) };
         let identity_key = Curve25519PublicKey::from_bytes(peer_keys.identity_key);
-        let Ok(result) = identity.account.create_inbound_session(SessionConfig::version_1(), identity_key, message)
-        else {
-            return Ok(None);
-        };
-        identity.save(self.store)?;
-        self.insert_session(&result.session)?;
-        Ok(Some(result.plaintext))
+        let result = identity.account.create_inbound_session(SessionConfig::version_1(), identity_key, message);
+        Ok(result.ok().map(|result| (result.plaintext, result.session, None)))
     }
 
     fn insert_session(&self, session: &Session) -> Result<()> {

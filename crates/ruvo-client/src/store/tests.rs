@@ -1,4 +1,6 @@
 use std::fs;
+use std::path::Path;
+use std::time::Duration;
 
 use super::*;
 
@@ -113,4 +115,37 @@ fn log_stays_bounded_under_continuous_commits() {
     }
     let log_bytes = fs::metadata(directory.path().join("device.sqlite-wal")).unwrap().len();
     assert!(log_bytes < 64 << 20, "the log has {log_bytes} bytes");
+}
+
+#[test]
+fn encrypted_store_opens_only_with_its_key() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), StoreKey::generate());
+    let open_store = |key: Option<StoreKey>| Store::open(StoreOptions::new(&directory).with_key(key), Duration::ZERO);
+    let store = Store::create_or_open(StoreOptions::new(&directory).with_key(key.clone()), Duration::ZERO).unwrap();
+    let location = store.run_transaction(|| Ok(append_content(&store, b"text"))).unwrap();
+    // The commit stays in the log, as after a kill.
+    store.connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).unwrap();
+    drop(store);
+    assert!(matches!(open_store(None), Err(Error::MissingStoreKey { .. })));
+    assert!(matches!(open_store(Some(StoreKey::generate())), Err(Error::WrongStoreKey { .. })));
+    let store = open_store(Some(key.clone())).unwrap();
+    assert_eq!(store.contents.borrow().read(location).unwrap(), "text");
+
+    let mut bytes = read_content_file(&directory);
+    bytes[13] ^= 1;
+    fs::write(directory.path().join(CONTENT_FILE_NAME), bytes).unwrap();
+    assert!(matches!(store.contents.borrow().read(location), Err(Error::CorruptStore { .. })));
+
+    let plain_directory = create_store().1;
+    let result = Store::open(StoreOptions::new(&plain_directory).with_key(key), Duration::ZERO);
+    assert!(matches!(result, Err(Error::StoreNotEncrypted { .. })));
+}
+
+#[test]
+fn key_parses_as_an_editor_saves_it() {
+    let digits = "0aF1".repeat(16);
+    assert_eq!(format!("\u{feff}{digits}\r\n\r\n").parse::<StoreKey>().unwrap().to_bytes()[..2], [0x0a, 0xf1]);
+    for text in ["", "password", &digits[2..], &digits.replace('F', "g")] {
+        assert!(matches!(text.parse::<StoreKey>(), Err(Error::InvalidStoreKey)), "{text}");
+    }
 }

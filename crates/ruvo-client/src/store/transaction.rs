@@ -1,8 +1,9 @@
 //! Transactions across the database and the payload files, checkpoints, and erasure.
 
-use rusqlite::Connection;
+use rusqlite::OpenFlags;
 
 use super::background::BackgroundTask;
+use super::open::open_database;
 use super::{FORMAT_VERSION, Location, Store};
 use crate::Result;
 
@@ -130,7 +131,7 @@ impl Store {
         } else if frame_count - copied_count >= MIN_CHECKPOINT_FRAME_COUNT
             && log.checkpoint.as_ref().is_none_or(BackgroundTask::is_finished)
         {
-            let connection = Connection::open(&self.database_path)?;
+            let connection = open_database(&self.options, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
             log.checkpoint = Some(BackgroundTask::start("ruvo-checkpoint", move || {
                 if let Err(error) = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)") {
                     tracing::warn!(%error, "a background checkpoint failed");

@@ -38,6 +38,21 @@ impl History<'_> {
         Ok(self.flush()?)
     }
 
+    /// Returns the status that an operation of the message lane would have if it were applied now, which for a known one
+    /// is [`Status::Inactive`]. It changes nothing.
+    pub fn preview(&mut self, AuthenticOperation(operation): &AuthenticOperation) -> Result<Status, HistoryError> {
+        let (payload, dot) = (&operation.header.payload, operation.header.dot());
+        if self.load_stream(payload.conversation_id, dot.stream)?.known.contains(&dot.counter) {
+            return Ok(Status::Inactive);
+        }
+        let (subject, membership) = (Subject::from_payload(payload), self.load_membership(payload.conversation_id)?);
+        let mut records = self.load_subject(&subject)?;
+        records.push(build_new_record(operation));
+        let winners = Winners::select(&records);
+        resolve(&subject, &mut records, &winners, &membership, self.local_account_id());
+        Ok(records[records.len() - 1].resolution.status)
+    }
+
     /// Applies an operation whose dot is already known: usually a duplicate.
     fn apply_repeated_dot(&mut self, operation: &Operation) -> Result<(), StoreError> {
         let header = &operation.header;
@@ -138,12 +153,7 @@ impl History<'_> {
         let old_membership = self.load_membership(conversation_id)?;
         let old_records = self.load_subject(subject)?;
         let mut records = old_records.clone();
-        records.extend(new_operations.clone().map(|operation| Record {
-            handle: OperationHandle::default(),
-            header: operation.header.clone(),
-            has_content: operation.content.is_some(),
-            resolution: Resolution::default(),
-        }));
+        records.extend(new_operations.clone().map(build_new_record));
 
         let winners = Winners::select(&records);
         let new_membership = match subject {
@@ -230,6 +240,15 @@ impl History<'_> {
             Subject::Members(_) => Ok(()),
             subject => self.resolve_subject(&subject),
         }
+    }
+}
+
+fn build_new_record(operation: &Operation) -> Record {
+    Record {
+        handle: OperationHandle::default(),
+        header: operation.header.clone(),
+        has_content: operation.content.is_some(),
+        resolution: Resolution::default(),
     }
 }
 

@@ -6,14 +6,14 @@ mod allocator;
 mod measured;
 mod traffic;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use measured::{Measurement, Task};
-use ruvo_client::{Client, Conversation};
+use ruvo_client::{Client, Conversation, StoreKey, StoreOptions};
 use ruvo_cluster::{ClusterOptions, LocalCluster};
 
 const TIMEOUT: Duration = Duration::from_secs(1_800);
@@ -32,6 +32,12 @@ struct Arguments {
     /// The measurements to make. All by default.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Scenario>,
+    /// The relay's nodes. With 3, it stores 12 KB per operation, most of it for the senders, which do not receive.
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    /// Encrypts the stores of the measured account.
+    #[arg(long)]
+    encrypt: bool,
     /// Another build of this benchmark, whose runs alternate with this one's.
     #[arg(long)]
     compare: Option<PathBuf>,
@@ -58,16 +64,22 @@ enum Scenario {
 struct Program {
     name: &'static str,
     path: PathBuf,
+    is_encrypted: bool,
 }
 
 impl Program {
-    fn spawn_task(&self, task: Task, directory: &Path) -> Result<Child> {
+    fn spawn_task(&self, task: Task, store: &StoreOptions) -> Result<Child> {
         let mut command = Command::new(&self.path);
-        Ok(command.args(["--task", &task.to_string(), "--directory"]).arg(directory).stdout(Stdio::piped()).spawn()?)
+        command.args(self.is_encrypted.then_some("--encrypt"));
+        Ok(command
+            .args(["--task", &task.to_string(), "--directory"])
+            .arg(&store.directory)
+            .stdout(Stdio::piped())
+            .spawn()?)
     }
 
-    fn run_task(&self, label: &str, task: Task, directory: &Path) -> Result<Measurement> {
-        let output = self.spawn_task(task, directory)?.wait_with_output()?;
+    fn run_task(&self, label: &str, task: Task, store: &StoreOptions) -> Result<Measurement> {
+        let output = self.spawn_task(task, store)?.wait_with_output()?;
         ensure!(output.status.success(), "task {task} ended with {}", output.status);
         let measurement = serde_json::from_slice(&output.stdout)?;
         println!("{:5} {label:24} {measurement}", self.name);
@@ -77,82 +89,91 @@ impl Program {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
+    let key = arguments.encrypt.then(|| StoreKey::try_from(&[7; 32][..])).transpose()?;
+    let build_options = |directory: PathBuf| StoreOptions::new(directory).with_key(key.clone());
     if let Some((task, directory)) = arguments.task.zip(arguments.directory) {
-        println!("{}", serde_json::to_string(&measured::run_task(task, &directory)?)?);
+        println!("{}", serde_json::to_string(&measured::run_task(task, &build_options(directory))?)?);
         return Ok(());
     }
-    let own_program = Program { name: "this", path: std::env::current_exe()? };
-    let other_program = arguments.compare.map(|path| Program { name: "other", path });
+    let own_program = Program { name: "this", path: std::env::current_exe()?, is_encrypted: arguments.encrypt };
+    let other_program = arguments.compare.map(|path| Program { name: "other", path, is_encrypted: arguments.encrypt });
     let programs: Vec<_> = [&own_program].into_iter().chain(&other_program).collect();
     let runs = programs.repeat(arguments.repeat);
 
-    let cluster = LocalCluster::create_temporary(ClusterOptions::new(env!("CARGO_BIN_EXE_ruvo")))?;
+    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_ruvo"));
+    options.node_count = arguments.nodes;
+    let cluster = LocalCluster::create_temporary(options)?;
+    let locate_store = |name: &str| build_options(cluster.directory().join(name));
     cluster.start()?;
     cluster.wait_until_ready(TIMEOUT)?;
-    let reader_directory = cluster.directory().join("reader");
-    let reader = Client::create_account(&reader_directory, cluster.client_config(), None, TIMEOUT)?.0;
+    let reader_store = locate_store("reader");
+    let reader = Client::create_account(&reader_store, cluster.client_config(), None, TIMEOUT)?.0;
     let select_runs = |scenario, runs: &[_]| -> Vec<&Program> {
         if arguments.only.is_empty() || arguments.only.contains(&scenario) { runs.to_vec() } else { Vec::new() }
     };
     let catch_up_runs = select_runs(Scenario::CatchUp, &runs);
     let resume_runs = select_runs(Scenario::Resume, &programs[..1]);
     let sending_runs = select_runs(Scenario::Sending, &runs);
-    let mut directories = Vec::new();
+    let mut stores = Vec::new();
     for index in 0..catch_up_runs.len() + resume_runs.len() + sending_runs.len() {
-        let directory = link_device(&cluster, &reader, &format!("offline-{index}"))?;
-        Client::open(&directory, TIMEOUT)?.sync(TIMEOUT)?;
-        directories.push(directory);
+        let store = link_device(&cluster, &reader, locate_store(&format!("offline-{index}")))?;
+        Client::open(&store, TIMEOUT)?.sync(TIMEOUT)?;
+        stores.push(store);
     }
     traffic::generate_backlog(&cluster, &reader, arguments.operations, arguments.message_percent)?;
     let expected = reader.list_conversations()?;
     drop(reader);
 
-    let mut directories = directories.iter();
+    let mut stores = stores.iter();
     let mut catch_up_time = Duration::from_secs(2);
-    for (program, directory) in catch_up_runs.iter().zip(&mut directories) {
-        catch_up_time = program.run_task("catch up", Task::Sync, directory)?.duration;
-        check_and_delete(directory, &expected)?;
+    for (program, store) in catch_up_runs.iter().zip(&mut stores) {
+        catch_up_time = program.run_task("catch up", Task::Sync, store)?.duration;
+        check_and_delete(store, &expected)?;
     }
-    for (program, directory) in resume_runs.iter().zip(&mut directories) {
-        let mut process = program.spawn_task(Task::Sync, directory)?;
+    for (program, store) in resume_runs.iter().zip(&mut stores) {
+        let mut process = program.spawn_task(Task::Sync, store)?;
         std::thread::sleep(catch_up_time / 2);
         process.kill()?;
         process.wait()?;
-        program.run_task("resume after kill -9", Task::Sync, directory)?;
-        check_and_delete(directory, &expected)?;
+        program.run_task("resume after kill -9", Task::Sync, store)?;
+        check_and_delete(store, &expected)?;
     }
     for (index, program) in select_runs(Scenario::Link, &runs).iter().enumerate() {
-        let directory = link_device(&cluster, &Client::open(&reader_directory, TIMEOUT)?, &format!("linked-{index}"))?;
-        Client::open(&directory, TIMEOUT)?.sync(TIMEOUT)?;
-        program.run_task("link: upload history", Task::Sync, &reader_directory)?;
-        program.run_task("link: download history", Task::Sync, &directory)?;
-        let device_id = Client::open(&directory, TIMEOUT)?.device_id();
-        check_and_delete(&directory, &expected)?;
-        Client::open(&reader_directory, TIMEOUT)?.revoke_device(device_id, TIMEOUT)?;
+        let store =
+            link_device(&cluster, &Client::open(&reader_store, TIMEOUT)?, locate_store(&format!("linked-{index}")))?;
+        Client::open(&store, TIMEOUT)?.sync(TIMEOUT)?;
+        program.run_task("link: upload history", Task::Sync, &reader_store)?;
+        program.run_task("link: download history", Task::Sync, &store)?;
+        let device_id = Client::open(&store, TIMEOUT)?.device_id();
+        check_and_delete(&store, &expected)?;
+        Client::open(&reader_store, TIMEOUT)?.revoke_device(device_id, TIMEOUT)?;
     }
-    for (program, directory) in sending_runs.iter().zip(directories) {
-        program.run_task("catch up while sending", Task::SyncWhileSending, directory)?;
-        program.run_task("send without a backlog", Task::Send, directory)?;
-        std::fs::remove_dir_all(directory)?;
+    for (program, store) in sending_runs.iter().zip(stores) {
+        program.run_task("catch up while sending", Task::SyncWhileSending, store)?;
+        program.run_task("send without a backlog", Task::Send, store)?;
+        std::fs::remove_dir_all(&store.directory)?;
     }
     for program in select_runs(Scenario::LocalCalls, &programs) {
-        program.run_task("local calls", Task::LocalCalls, &reader_directory)?;
+        program.run_task("local calls", Task::LocalCalls, &reader_store)?;
     }
     Ok(())
 }
 
-/// Adds a device to the account of `approver`, and returns its directory.
-fn link_device(cluster: &LocalCluster, approver: &Client, name: &str) -> Result<PathBuf> {
-    let directory = cluster.directory().join(name);
-    approver.approve_link(&Client::request_link(&directory, cluster.client_config(), TIMEOUT)?, TIMEOUT)?;
-    Client::complete_link(&directory, TIMEOUT)?;
-    Ok(directory)
+/// Adds a device to the account of `approver`, and returns `store`.
+fn link_device(cluster: &LocalCluster, approver: &Client, store: StoreOptions) -> Result<StoreOptions> {
+    approver.approve_link(&Client::request_link(&store, cluster.client_config(), TIMEOUT)?, TIMEOUT)?;
+    Client::complete_link(&store, TIMEOUT)?;
+    Ok(store)
 }
 
-/// Compares the digests and unread counts of the device in `directory` with `expected`, and frees its disk space.
-fn check_and_delete(directory: &Path, expected: &[Conversation]) -> Result<()> {
+/// Compares the digests and unread counts of the device in `store` with `expected`, and frees its disk space.
+fn check_and_delete(store: &StoreOptions, expected: &[Conversation]) -> Result<()> {
     let summarize = |conversation: &Conversation| (conversation.id, conversation.digest, conversation.unread_count);
-    let actual = Client::open(directory, TIMEOUT)?.list_conversations()?;
-    ensure!(actual.iter().map(summarize).eq(expected.iter().map(summarize)), "{} has diverged", directory.display());
-    Ok(std::fs::remove_dir_all(directory)?)
+    let actual = Client::open(store, TIMEOUT)?.list_conversations()?;
+    ensure!(
+        actual.iter().map(summarize).eq(expected.iter().map(summarize)),
+        "{} has diverged",
+        store.directory.display()
+    );
+    Ok(std::fs::remove_dir_all(&store.directory)?)
 }

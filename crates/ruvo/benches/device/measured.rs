@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use clap::ValueEnum;
 use rustix::time::{ClockId, clock_gettime};
-use ruvo_client::{Client, ConversationId, Direction};
+use ruvo_client::{Client, ConversationId, Direction, StoreOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::TIMEOUT;
@@ -87,18 +87,18 @@ impl fmt::Display for Measurement {
     }
 }
 
-pub fn run_task(task: Task, directory: &Path) -> Result<Measurement> {
+pub fn run_task(task: Task, store: &StoreOptions) -> Result<Measurement> {
     let start = Instant::now();
     let mut measurement = Measurement::default();
     match task {
-        Task::Sync => measurement.applied_count = Client::open(directory, TIMEOUT)?.sync(TIMEOUT)?.applied_count,
-        Task::SyncWhileSending => sync_while_sending(&Client::open(directory, TIMEOUT)?, &mut measurement)?,
+        Task::Sync => measurement.applied_count = Client::open(store, TIMEOUT)?.sync(TIMEOUT)?.applied_count,
+        Task::SyncWhileSending => sync_while_sending(&Client::open(store, TIMEOUT)?, &mut measurement)?,
         Task::Send => {
-            let client = Client::open(directory, TIMEOUT)?;
+            let client = Client::open(store, TIMEOUT)?;
             client.sync(TIMEOUT)?;
             (0..LOCAL_CALL_COUNT).try_for_each(|_| measurement.send_after_interval(&client))?;
         }
-        Task::LocalCalls => (0..LOCAL_CALL_COUNT).try_for_each(|_| make_local_calls(directory, &mut measurement))?,
+        Task::LocalCalls => (0..LOCAL_CALL_COUNT).try_for_each(|_| make_local_calls(store, &mut measurement))?,
     }
     measurement.duration = start.elapsed();
     measurement.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
@@ -119,8 +119,8 @@ fn sync_while_sending(client: &Client, measurement: &mut Measurement) -> Result<
     })
 }
 
-fn make_local_calls(directory: &Path, measurement: &mut Measurement) -> Result<()> {
-    let client = measurement.time_call("open", || Client::open(directory, TIMEOUT))?;
+fn make_local_calls(store: &StoreOptions, measurement: &mut Measurement) -> Result<()> {
+    let client = measurement.time_call("open", || Client::open(store, TIMEOUT))?;
     let conversations = measurement.time_call("list conversations", || client.list_conversations())?;
     let is_largest = |conversation: &&ruvo_client::Conversation| {
         conversation.direct_peer.is_some_and(|peer| peer != client.account_id())

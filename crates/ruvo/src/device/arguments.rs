@@ -14,6 +14,9 @@ pub struct DeviceArguments {
     /// The device's directory. Concurrent commands on it wait for each other.
     #[arg(long = "dir", value_name = "DIR")]
     pub directory: PathBuf,
+    /// A file with the 64 hexadecimal digits that encrypt the directory. The default is the variable RUVO_STORE_KEY.
+    #[arg(long, global = true, value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
     /// Store the operation without connecting. A later command uploads it.
     #[arg(long, global = true)]
     pub offline: bool,

@@ -1,14 +1,18 @@
-//! Reads messages and secrets from standard input.
+//! Reads messages and secrets from standard input, files and the environment.
 
+use std::fs::File;
 use std::io::{BufRead, Read};
+use std::path::Path;
 
 use anyhow::{Context, anyhow};
-use ruvo_client::MAX_CONTENT_BYTES;
+use ruvo_client::{MAX_CONTENT_BYTES, StoreKey};
 
 use crate::output::Failure;
 
 /// The argument that stands for standard input.
 pub const STANDARD_INPUT: &str = "-";
+const KEY_VARIABLE: &str = "RUVO_STORE_KEY";
+const MAX_KEY_FILE_BYTES: u64 = 4_096;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// A longest text with a byte order mark and CRLF.
 const MAX_LINE_BYTES: usize = MAX_CONTENT_BYTES + BYTE_ORDER_MARK.len() + 2;
@@ -19,6 +23,24 @@ pub fn read_argument(argument: String) -> Result<String, Failure> {
         return Ok(argument);
     }
     Ok(read_lines(std::io::stdin().lock())?.into_iter().next().context("standard input is empty")?)
+}
+
+/// Returns the key in the file at `path`, or else in the environment. An empty value is an error, not the lack of a key.
+pub fn read_store_key(path: Option<&Path>) -> Result<Option<StoreKey>, Failure> {
+    let (source, bytes) = match (path, std::env::var_os(KEY_VARIABLE)) {
+        (Some(path), _) => {
+            let mut bytes = Vec::new();
+            let result = File::open(path).and_then(|file| file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes));
+            result.with_context(|| format!("cannot read {}", path.display()))?;
+            (path.display().to_string(), bytes)
+        }
+        (None, Some(value)) => (KEY_VARIABLE.to_owned(), value.into_encoded_bytes()),
+        (None, None) => return Ok(None),
+    };
+    String::from_utf8_lossy(&bytes).parse().map(Some).map_err(|error: ruvo_client::Error| Failure {
+        code: error.code().to_owned(),
+        error: anyhow!(error).context(format!("{source} is invalid")),
+    })
 }
 
 /// Returns the non-blank lines. It fails at the first that is too long, without reading the rest of it.

@@ -41,9 +41,9 @@ struct Watcher {
     is_disconnected: bool,
 }
 
-pub(super) fn watch_device(invocation: &Invocation<'_>, arguments: WatchArguments) -> Result<(), Failure> {
+pub(super) fn watch_device(invocation: &Invocation, arguments: WatchArguments) -> Result<(), Failure> {
     let mut client = invocation.complete_link()?;
-    let lock = CommandLock::open(invocation.directory)?;
+    let lock = CommandLock::open(&invocation.store.directory)?;
     if let Some(conversation_id) = arguments.conversation_id {
         client.get_conversation(conversation_id)?;
     }

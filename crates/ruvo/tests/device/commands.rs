@@ -307,3 +307,23 @@ fn closed_standard_output_is_not_an_error() {
     let output = laptop.build_command(&["list-devices"]).stdout(writer).output().unwrap();
     assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
 }
+
+#[test]
+fn store_key_comes_from_a_file_or_the_environment() {
+    let cluster = TestCluster::start();
+    let (device, key) = (CommandDevice::new(&cluster), "5a".repeat(32));
+    let key_path = cluster.directory().join("store.key").display().to_string();
+    std::fs::write(&key_path, format!("\u{feff}{key}\r\n")).unwrap();
+    device.run(&["--key-file", &key_path, "create-account", "--relay", &device.config_path]);
+    device.run(&["sync", "--key-file", &key_path]);
+    device.expect_failure(&["sync"], "wrong_store_key");
+
+    let run_with_variable = |value: &str| {
+        let output = device.build_command(&["list-devices"]).env("RUVO_STORE_KEY", value).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert_eq!(run_with_variable(&key), "");
+    let expected = format!("error: the key does not decrypt the store in {}\n", device.directory.display());
+    assert_eq!(run_with_variable(&"5b".repeat(32)), expected);
+    assert!(run_with_variable("").starts_with("error: RUVO_STORE_KEY is invalid: a store key must be"));
+}

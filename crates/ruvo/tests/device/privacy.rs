@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
-use ruvo_client::{Change, Content, Event};
+use ruvo_client::{Change, Client, Content, Direction, Event, StateScope, StoreOptions};
 use ruvo_cluster::LocalNode;
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::sdk_device::{SdkDevice, generate_texts, list_files, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, create_directory_path, generate_texts, list_files, run_sync_rounds};
 
 const SECRET: &str = "ZolotayaRybka";
 
@@ -59,6 +59,60 @@ fn delete_erases_every_revision_from_the_files_of_open_devices() {
     run_sync_rounds(&[&phone, &tablet, &laptop, &friend]);
     assert_eq!(find_files_with_secret(cluster.directory()), [] as [PathBuf; 0]);
     assert_eq!(tablet.read_texts(conversation_id).len(), 601);
+}
+
+/// Returns the device's keys, ratchets and sends as they are in its tables, and the keys of its payload files.
+fn read_stored_secrets(directory: &Path, key: Option<&str>) -> Vec<Vec<u8>> {
+    let connection = rusqlite::Connection::open(directory.join("device.sqlite")).unwrap();
+    key.inspect(|key| connection.pragma_update(None, "key", format!("x'{key}'")).unwrap());
+    let mut secrets = Vec::new();
+    for columns in [
+        "value FROM state",
+        "state FROM olm_sessions",
+        "state FROM inbound_megolm_sessions",
+        "state FROM outbound_megolm_sessions",
+        "coalesce(key, CAST(name AS BLOB)) FROM payload_files",
+    ] {
+        let (mut statement, old_count) = (connection.prepare(&format!("SELECT {columns}")).unwrap(), secrets.len());
+        secrets.extend(statement.query_map((), |row| row.get(0)).unwrap().map(Result::unwrap));
+        assert!(secrets.len() > old_count, "{columns}");
+    }
+    secrets
+}
+
+#[test]
+fn encrypted_store_shows_no_text_key_or_identifier() {
+    let cluster = TestCluster::start();
+    let friend = SdkDevice::create_account(&cluster);
+    // The store without a key shows that the search would find them.
+    for key in [None, Some("c4".repeat(32))] {
+        let options = StoreOptions::new(create_directory_path(&cluster));
+        let options = options.with_key(key.as_ref().map(|key| key.parse().unwrap()));
+        let client = Client::create_account(&options, cluster.client_config(), None, TIMEOUT).unwrap().0;
+        let conversation_id = friend.upload(friend.open_direct_conversation(client.account_id())).conversation_id;
+        friend.send_all(conversation_id, &generate_texts(SECRET, 300));
+        client.sync(TIMEOUT).unwrap();
+        let register = Change::SetState { scope: StateScope::Account, key: "draft".to_owned(), value: "Rybka!".into() };
+        client.submit_batch(conversation_id, [register, Change::Send(Content::from_text(SECRET))]).unwrap();
+        client.sync(TIMEOUT).unwrap();
+        client.disconnect();
+
+        // The open store also has a log.
+        let read_files = || list_files(&options.directory).into_iter().map(|path| std::fs::read(path).unwrap());
+        let mut files: Vec<_> = read_files().collect();
+        drop(client);
+        files.extend(read_files());
+        let mut secrets = read_stored_secrets(&options.directory, key.as_deref());
+        secrets.extend([SECRET.as_bytes(), b"Rybka!", &friend.account_id().0, &conversation_id.0].map(<[u8]>::to_vec));
+        for secret in secrets {
+            let part = &secret[secret.len().saturating_sub(64)..][..secret.len().min(24)];
+            let is_found = files.iter().any(|bytes| bytes.windows(part.len()).any(|window| window == part));
+            assert_eq!(is_found, key.is_none(), "{}", part.escape_ascii());
+        }
+        let messages =
+            Client::open(&options, TIMEOUT).unwrap().read_messages(conversation_id, Direction::Forward, None, 999);
+        assert_eq!(messages.unwrap().iter().filter(|message| message.text().unwrap().starts_with(SECRET)).count(), 301);
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,167 @@
+//! Creates, locks and opens a store's files.
+
+use std::cell::RefCell;
+use std::fs::{DirBuilder, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rusqlite::{Connection, ErrorCode, OpenFlags};
+
+use super::{
+    CONTENT_FILE_NAME, DATABASE_FILE_NAME, FORMAT_VERSION, HEADER_FILE_NAME, PayloadFile, Store, StoreOptions,
+};
+use crate::{Error, Result};
+
+const LOCK_FILE_NAME: &str = "lock";
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How long the owner of a store and a process that only reads it wait for each other.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
+const STATEMENT_CACHE_CAPACITY: usize = 256;
+
+/// [`Store::begin`] lowers `synchronous` for a deferred transaction, and [`Store::commit`] schedules the checkpoints.
+const PRAGMAS: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA secure_delete = ON;
+    PRAGMA foreign_keys = ON;
+    PRAGMA temp_store = MEMORY;
+    PRAGMA cache_size = -16384;
+    PRAGMA wal_autocheckpoint = 0;
+";
+
+impl Store {
+    /// Opens a store, and first creates it and its directory if necessary.
+    pub fn create_or_open(options: impl Into<StoreOptions>, lock_timeout: Duration) -> Result<Self> {
+        let options = options.into();
+        let mut builder = DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+        builder.recursive(true).create(&options.directory).map_err(Error::build_io(&options.directory))?;
+        Self::open_for_writing(options, lock_timeout)
+    }
+
+    /// Opens an existing store.
+    pub fn open(options: impl Into<StoreOptions>, lock_timeout: Duration) -> Result<Self> {
+        Self::open_for_writing(require_database(options.into())?, lock_timeout)
+    }
+
+    /// Opens the last commit of an existing store for reading, even if another process has it open. That process cannot
+    /// complete an erasure until the result is dropped.
+    pub(crate) fn open_snapshot(options: StoreOptions) -> Result<Self> {
+        let options = require_database(options)?;
+        let connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        connection.execute_batch("BEGIN")?;
+        if !has_schema(&connection)? {
+            return Err(Error::NoDevice { directory: options.directory });
+        }
+        Self::open_payload_files(options, connection, None)
+    }
+
+    fn open_for_writing(options: StoreOptions, lock_timeout: Duration) -> Result<Self> {
+        let lock_file = acquire_lock(options.directory.join(LOCK_FILE_NAME), lock_timeout)?;
+        // SQLite gives the log the database's permissions, and syncs the directory when it creates the log.
+        for path in [DATABASE_FILE_NAME, HEADER_FILE_NAME, CONTENT_FILE_NAME].map(|name| options.directory.join(name)) {
+            // Closing a file would release the locks of this process's other connections to it.
+            if !path.exists() {
+                open_private_file(&path)?;
+            }
+        }
+        let mut connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        connection.execute_batch(PRAGMAS)?;
+        if !has_schema(&connection)? {
+            create_schema(&mut connection, options.key.is_some())?;
+        }
+        let store = Self::open_payload_files(options, connection, Some(lock_file))?;
+        // A process that was killed may have left erased text, and commits that have not reached the disk.
+        store.log.borrow_mut().is_unsynced = !store.is_log_empty()?;
+        store.complete_erasures()?;
+        Ok(store)
+    }
+
+    fn open_payload_files(options: StoreOptions, connection: Connection, lock_file: Option<File>) -> Result<Self> {
+        let open_file = |name: &str| {
+            let sql = "SELECT length, key FROM payload_files WHERE name = ?";
+            let (length, key) = connection.query_row(sql, [name], |row| row.try_into())?;
+            PayloadFile::open(options.directory.join(name), lock_file.is_some(), length, key).map(RefCell::new)
+        };
+        let (headers, contents) = (open_file(HEADER_FILE_NAME)?, open_file(CONTENT_FILE_NAME)?);
+        Ok(Self { log: RefCell::default(), connection, options, headers, contents, _lock_file: lock_file })
+    }
+}
+
+/// Connects to the database, and checks the key. Without one, SQLCipher is plain SQLite.
+pub(super) fn open_database(options: &StoreOptions, access: OpenFlags) -> Result<Connection> {
+    let directory = || options.directory.clone();
+    match (try_open_database(options, access)?, &options.key) {
+        (Some(connection), _) => Ok(connection),
+        (None, None) => Err(Error::MissingStoreKey { directory: directory() }),
+        (None, Some(_)) if try_open_database(&StoreOptions::new(directory()), access)?.is_some() => {
+            Err(Error::StoreNotEncrypted { directory: directory() })
+        }
+        (None, Some(_)) => Err(Error::WrongStoreKey { directory: directory() }),
+    }
+}
+
+/// Returns `None` if the first page is unreadable with the key of `options`.
+fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option<Connection>> {
+    // A relative path could otherwise pass for a URI.
+    let path = Path::new(".").join(&options.directory).join(DATABASE_FILE_NAME);
+    let connection = Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    if let Some(key) = &options.key {
+        // SQLCipher would also report a wrong key on standard error.
+        connection.execute_batch("PRAGMA cipher_log_level = NONE")?;
+        connection.key(None::<&str>, &key.to_blob_literal()[..], false)?;
+    }
+    match connection.execute_batch("PRAGMA user_version") {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => Ok(None),
+        result => Ok(result.map(|()| Some(connection))?),
+    }
+}
+
+fn require_database(options: StoreOptions) -> Result<StoreOptions> {
+    let has_database = options.directory.join(DATABASE_FILE_NAME).exists();
+    if has_database { Ok(options) } else { Err(Error::NoDevice { directory: options.directory }) }
+}
+
+/// Returns false for an empty database, and fails for one of another format.
+fn has_schema(connection: &Connection) -> Result<bool> {
+    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        0 => Ok(false),
+        FORMAT_VERSION => Ok(true),
+        version => Err(Error::UnsupportedStoreVersion { version, supported_version: FORMAT_VERSION }),
+    }
+}
+
+fn create_schema(connection: &mut Connection, is_encrypted: bool) -> Result<()> {
+    let transaction = connection.transaction()?;
+    transaction.execute_batch(include_str!("schema.sql"))?;
+    transaction.execute_batch(crate::history_store::SCHEMA)?;
+    for name in [HEADER_FILE_NAME, CONTENT_FILE_NAME] {
+        let key = is_encrypted.then(rand::random::<[u8; 32]>);
+        transaction.execute("INSERT INTO payload_files (name, length, key) VALUES (?, 0, ?)", (name, key))?;
+    }
+    transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    Ok(transaction.commit()?)
+}
+
+fn open_private_file(path: &Path) -> Result<File> {
+    let mut options = File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    options.create(true).append(true).open(path).map_err(Error::build_io(path))
+}
+
+fn acquire_lock(path: PathBuf, timeout: Duration) -> Result<File> {
+    let file = open_private_file(&path)?;
+    let started_at = Instant::now();
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if started_at.elapsed() < timeout => std::thread::sleep(LOCK_POLL_INTERVAL),
+            Err(TryLockError::WouldBlock) => return Err(Error::StoreLocked { path, timeout }),
+            Err(TryLockError::Error(source)) => return Err(Error::Io { path, source: source.into() }),
+        }
+    }
+}
