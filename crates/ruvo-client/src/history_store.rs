@@ -197,7 +197,7 @@ impl HistoryStore for SqliteHistoryStore<'_> {
             Direction::Forward => (
                 select_records!(
                     "history_operations AS operation CROSS JOIN history_streams ON key = stream_key
-                     WHERE operation.conversation_key = ?1 AND resolution >= 32 AND timestamp >= ?2
+                     WHERE operation.conversation_key = ?1 AND resolution >= 80 AND timestamp >= ?2
                        AND (timestamp > ?2 OR (stream, counter) > (?3, ?4))
                      ORDER BY timestamp, stream, counter"
                 ),
@@ -206,7 +206,7 @@ impl HistoryStore for SqliteHistoryStore<'_> {
             Direction::Backward => (
                 select_records!(
                     "history_operations AS operation CROSS JOIN history_streams ON key = stream_key
-                     WHERE operation.conversation_key = ?1 AND resolution >= 32 AND timestamp <= ?2
+                     WHERE operation.conversation_key = ?1 AND resolution >= 80 AND timestamp <= ?2
                        AND (timestamp < ?2 OR (stream, counter) < (?3, ?4))
                      ORDER BY timestamp DESC, stream DESC, counter DESC"
                 ),

@@ -140,3 +140,6 @@ fn parse_megolm_body(envelope: &Envelope) -> Option<(InboundSessionId, MegolmMes
     let id = InboundSessionId { sender: parse_sender(envelope)?, session_id: ciphertext.session_id };
     Some((id, MegolmMessage::from_bytes(&ciphertext.ciphertext).ok()?))
 }
+
+#[cfg(test)]
+mod tests;

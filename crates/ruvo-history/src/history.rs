@@ -3,6 +3,7 @@
 mod apply;
 mod create;
 mod outbox;
+mod prune;
 mod query;
 mod state;
 mod sync;
@@ -11,6 +12,7 @@ use std::collections::BTreeSet;
 
 pub use create::{Change, Created, Draft, StateScope};
 pub use outbox::{Recipients, Sealed};
+pub use prune::PrunedPage;
 pub use query::{ConversationSummary, Digest, Member, Message};
 use ruvo_protocol::{AccountId, DeviceAddress};
 use state::WorkingSet;

@@ -44,7 +44,7 @@ pub use content::Content;
 pub use error::{HistoryError, OperationError, StoreError};
 pub use history::{
     Change, Changes, Conflict, ConversationSummary, Created, Digest, Draft, History, LocalDevice, Member, Message,
-    Recipients, Sealed, StateScope, SyncCursor, SyncFilter, SyncPage, SyncRequest,
+    PrunedPage, Recipients, Sealed, StateScope, SyncCursor, SyncFilter, SyncPage, SyncRequest,
 };
 pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Position, Stream};
 pub use membership::MembershipCache;

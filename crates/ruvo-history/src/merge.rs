@@ -168,18 +168,19 @@ fn resolve_message(
     let is_by_author = |header: &Header| header.payload.identity.author == identity.author;
     let is_delete = |header: &Header| matches!(header.payload.action, Action::Delete { .. }) && is_by_author(header);
     let is_edit = |header: &Header| matches!(header.payload.action, Action::Edit { .. });
+    let is_complete = |record: &Record| record.has_content || record.resolution.is_pruned;
     let is_deleted = records.iter().any(|record| is_delete(&record.header));
 
     for (index, record) in records.iter_mut().enumerate() {
         let needs_content = matches!(record.header.payload.action, Action::Message | Action::Edit { .. })
             && withheld.binary_search(&index).is_err();
-        if needs_content && !record.has_content && !is_deleted {
+        if needs_content && !is_complete(record) && !is_deleted {
             record.resolution.status = Status::AwaitsContent;
         } else if !is_by_author(&record.header) {
             record.resolution.status = Status::Inactive;
         }
     }
-    candidates.retain(|&index| is_by_author(&records[index].header) && (records[index].has_content || is_deleted));
+    candidates.retain(|&index| is_by_author(&records[index].header) && (is_complete(&records[index]) || is_deleted));
     let (mut edits, originals): (Vec<usize>, Vec<usize>) =
         candidates.iter().partition(|&&index| is_edit(&records[index].header));
 
@@ -195,7 +196,9 @@ fn resolve_message(
     };
 
     let latest_index = select_latest_edit(records, &edits);
+    let shown_index = latest_index.filter(|_| !is_deleted).unwrap_or(original_index);
     records[original_index].resolution.status = match latest_index {
+        _ if records[shown_index].resolution.is_pruned => Status::Pruned,
         _ if is_deleted => Status::Deleted,
         Some(index) => {
             records[index].resolution.status = Status::Latest;

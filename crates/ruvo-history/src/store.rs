@@ -149,7 +149,9 @@ pub struct Resolution {
     pub lacks_membership: bool,
     /// Whether another operation with the same dot has a lower hash.
     pub is_outranked: bool,
-    /// For a displayed record, the message's contribution to the digest.
+    /// Whether this device or another of its account has erased the content to save space.
+    pub is_pruned: bool,
+    /// For a displayed or pruned record, the message's contribution to the digest.
     pub digest_term: u128,
 }
 
@@ -172,19 +174,21 @@ pub enum Status {
     AwaitsContent = 2,
     /// The edit that a message shows, or a register's current value.
     Latest = 3,
+    /// A message that is hidden, because the revision that it would show is pruned.
+    Pruned = 4,
     /// A message that shows its own content.
-    Original = 4,
+    Original = 5,
     /// A message that shows the content of its `Latest` edit.
-    Edited = 5,
+    Edited = 6,
     /// A deleted message.
-    Deleted = 6,
+    Deleted = 7,
 }
 
 impl Status {
     /// Returns the status whose discriminant is `number`.
     pub fn from_number(number: u8) -> Option<Self> {
         use Status::*;
-        [Inactive, Buffered, AwaitsContent, Latest, Original, Edited, Deleted].get(usize::from(number)).copied()
+        [Inactive, Buffered, AwaitsContent, Latest, Pruned, Original, Edited, Deleted].get(usize::from(number)).copied()
     }
 
     /// Whether the operation is in the causal buffer.

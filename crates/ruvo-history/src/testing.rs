@@ -129,11 +129,20 @@ impl<S: HistoryStore> TestDevice<S> {
 
     /// Encodes, decodes and applies `operations` as one batch from their authors.
     pub fn receive<'a>(&mut self, operations: impl IntoIterator<Item = &'a Operation>) -> Changes {
+        self.receive_from(None, operations)
+    }
+
+    /// Like [`Self::receive`], from the account `supplier` if there is one.
+    fn receive_from<'a>(
+        &mut self,
+        supplier: Option<AccountId>,
+        operations: impl IntoIterator<Item = &'a Operation>,
+    ) -> Changes {
         let account_id = self.account_id();
         let operations = operations.into_iter().map(|operation| {
-            let author = operation.header.payload.identity.author;
+            let supplier = supplier.unwrap_or(operation.header.payload.identity.author);
             let decoded = Operation::decode(operation.encode()).expect("the operation is well-formed");
-            decoded.authenticate(account_id, author, |_| None).expect("the operation is addressed to this account")
+            decoded.authenticate(account_id, supplier, |_| None).expect("the operation is addressed to this account")
         });
         let mut history = self.open_history();
         history.apply(&operations.collect::<Vec<_>>()).expect("the store works");
@@ -165,7 +174,7 @@ impl<S: HistoryStore> TestDevice<S> {
             let operations =
                 responder.read_missing(&SyncRequest { conversation_id, account_id, known, filter: SyncFilter::All });
             operation_count += operations.len();
-            self.receive(&operations);
+            self.receive_from(Some(responder.account_id()).filter(|&supplier| supplier == account_id), &operations);
         }
         operation_count
     }

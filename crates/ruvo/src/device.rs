@@ -23,6 +23,7 @@ use progress::{print_notice, show_progress};
 use ruvo_client::{
     AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, Receipt, StoreOptions,
 };
+use ruvo_protocol::Now;
 use serde_json::{Value, json};
 pub use views::HistoryView;
 
@@ -76,6 +77,9 @@ impl Invocation {
             DeviceCommand::SetDeliveryReceipts { is_enabled } => {
                 self.open_client()?.set_delivery_receipts(is_enabled)?;
                 json!({"delivery_receipts": is_enabled})
+            }
+            DeviceCommand::Prune { conversation_id, older_than } => {
+                json!({"pruned_count": prune_history(&self.open_client()?, conversation_id, older_than)?})
             }
             _ if self.is_offline => {
                 return Err(Failure {
@@ -313,6 +317,17 @@ fn print_warning(event: Event) {
         _ => return,
     };
     print_notice(&format!("warning: {}", text::Escaped(&warning)));
+}
+
+/// Prunes one conversation or all, and returns the number of messages.
+fn prune_history(client: &Client, conversation_id: Option<ConversationId>, age: Duration) -> Result<u64, Error> {
+    let before_ms =
+        Now::read_system_clocks().wall_time_ms.saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX));
+    let conversation_ids = match conversation_id {
+        Some(id) => vec![id],
+        None => client.list_conversations()?.iter().map(|conversation| conversation.id).collect(),
+    };
+    conversation_ids.into_iter().map(|id| client.prune_history(id, before_ms)).sum()
 }
 
 fn read_config(path: &Path) -> Result<ClientConfig, Failure> {

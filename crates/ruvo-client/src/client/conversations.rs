@@ -96,6 +96,20 @@ impl Client {
         self.shared.lock_device().get_state(conversation_id, scope, key)
     }
 
+    /// Erases from this device the messages that were sent before `before_ms`, in Unix milliseconds on the relay's clock,
+    /// and returns their number. Other devices keep them, and the digest does not change. Messages with an unacknowledged
+    /// operation stay. Other calls can run meanwhile.
+    pub fn prune_history(&self, conversation_id: ConversationId, before_ms: u64) -> Result<u64> {
+        let (mut message_count, mut after) = (0, None);
+        loop {
+            let page = self.change_device(|device| device.prune_messages(conversation_id, before_ms, after))?;
+            (message_count, after) = (message_count + page.message_count, page.next_position);
+            if after.is_none() {
+                return Ok(message_count);
+            }
+        }
+    }
+
     fn submit_draft(&self, draft: Draft) -> Result<Receipt> {
         Ok(self.submit_drafts([draft])?.remove(0))
     }

@@ -21,7 +21,7 @@ mod sends;
 mod step;
 mod sync;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod transaction;
 
 use std::collections::BTreeSet;

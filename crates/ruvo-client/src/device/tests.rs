@@ -17,7 +17,7 @@ use ruvo_session::{Action, Session};
 
 use super::*;
 use crate::Error;
-use crate::profile::Incarnation;
+use crate::profile::{Enrollment, Incarnation, Profile};
 use crate::store::tests::create_store;
 use crate::wire::{
     Body, CipherSuite, ConversationVersion, DeviceMessage, MegolmKey, OlmCiphertext, OperationBatch, ReportedGaps,
@@ -27,18 +27,18 @@ use crate::wire::{
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 
 /// The only device of an account, with a conversation with itself.
-struct ScriptedDevice {
-    device: Device,
+pub struct ScriptedDevice {
+    pub device: Device,
     session: Session,
     conversation_id: ConversationId,
     now: Instant,
     /// The greatest sequence that the device has acknowledged.
     acknowledged_sequence: u64,
-    directory: tempfile::TempDir,
+    pub directory: tempfile::TempDir,
 }
 
 impl ScriptedDevice {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let ((store, directory), identity, now) = (create_store(), Identity::generate(0), Instant::now());
         let entry = DeviceListChange::create_account(identity.public_keys().to_wire(), None)
             .sign(|text| identity.sign_text(text));
@@ -52,7 +52,9 @@ impl ScriptedDevice {
             ca_certificate: String::new(),
             sign_up_token: None,
         };
-        let mut device = Device::open(store, config, Membership { address, recovery_record_key: [0; 32] }).unwrap();
+        let membership = Membership { address, recovery_record_key: [0; 32] };
+        Profile { config: config.clone(), enrollment: Enrollment::Complete(membership) }.save(&store).unwrap();
+        let mut device = Device::open(store, config, membership).unwrap();
         device.extend_device_list(address.account_id, 0, &[entry]).unwrap();
         let conversation_id =
             device.submit([Draft::OpenDirect { peer: address.account_id }], 0).unwrap()[0].conversation_id;
@@ -73,7 +75,7 @@ impl ScriptedDevice {
     }
 
     /// Starts a new session in which the relay has accepted nothing, and returns the sends that it transmits.
-    fn log_in(&mut self) -> Vec<Send> {
+    pub fn log_in(&mut self) -> Vec<Send> {
         self.session = self.device.start_session(self.now).unwrap();
         self.session.subscribe();
         self.run_step();
@@ -90,7 +92,7 @@ impl ScriptedDevice {
         }))
     }
 
-    fn receive(&mut self, kind: server_message::Kind) -> Vec<Send> {
+    pub fn receive(&mut self, kind: server_message::Kind) -> Vec<Send> {
         let frame = ServerFrame { messages: vec![ServerMessage { kind: Some(kind) }] };
         self.session.handle_frame(frame.encode_to_vec().into(), self.now);
         self.run_step()

@@ -203,7 +203,7 @@ impl<'a> Operations<'a> {
     /// Counts the records of `handles` whose status is readable.
     pub fn count_readable(&mut self, handles: &[OperationHandle]) -> Result<u64, StoreError> {
         self.write_rows()?;
-        let mut statement = self.database.prepare("SELECT resolution >> 3 FROM history_operations WHERE handle = ?")?;
+        let mut statement = self.database.prepare("SELECT resolution >> 4 FROM history_operations WHERE handle = ?")?;
         let count_record = |handle: &OperationHandle| {
             let status = statement.query_row([handle.0], |row| row.get(0)).map_err(StoreError::new)?;
             Ok(u64::from(Status::from_number(status).is_some_and(Status::is_readable)))
@@ -298,7 +298,8 @@ impl<'a> Operations<'a> {
             header: Arc::new(header.map_err(StoreError::new)?),
             has_content: row.content_location.is_some(),
             resolution: Resolution {
-                status: Status::from_number(row.resolution >> 3).ok_or_else(build_error)?,
+                status: Status::from_number(row.resolution >> 4).ok_or_else(build_error)?,
+                is_pruned: row.resolution & 8 != 0,
                 lacks_membership: row.resolution & 2 != 0,
                 is_outranked: row.resolution & 1 != 0,
                 digest_term: row.digest_term.map_or(0, u128::from_be_bytes),
@@ -320,7 +321,7 @@ impl StoredRow {
 }
 
 fn encode_resolution(resolution: Resolution) -> u8 {
-    let flags = [resolution.is_waiting(), resolution.lacks_membership, resolution.is_outranked];
+    let flags = [resolution.is_pruned, resolution.is_waiting(), resolution.lacks_membership, resolution.is_outranked];
     flags.into_iter().fold(resolution.status as u8, |bits, flag| (bits << 1) | u8::from(flag))
 }
 

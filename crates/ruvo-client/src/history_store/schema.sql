@@ -23,7 +23,8 @@ CREATE TABLE history_streams (
 -- several rows would then journal each page that it changes.
 CREATE TABLE history_operations (
     handle INTEGER PRIMARY KEY,
-    -- 8 * ruvo_history::Status + 4 * is_waiting + 2 * lacks_membership + is_outranked. From 32, the status is displayed.
+    -- 16 * ruvo_history::Status + 8 * is_pruned + 4 * is_waiting + 2 * lacks_membership + is_outranked.
+    -- From 80, the status is displayed.
     resolution INTEGER NOT NULL,
     digest_term BLOB,
     conversation_key INTEGER NOT NULL,
@@ -36,7 +37,7 @@ CREATE TABLE history_operations (
     content_location INTEGER
 );
 CREATE INDEX history_operations_by_subject ON history_operations (subject_key);
-CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp) WHERE resolution >= 32;
+CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp) WHERE resolution >= 80;
 CREATE INDEX history_operations_waiting ON history_operations (conversation_key) WHERE resolution & 4;
 
 -- The handles of a stream's operations, by buckets of counters. dots.rs has the format.

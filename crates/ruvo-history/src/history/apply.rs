@@ -59,9 +59,16 @@ impl History<'_> {
         let (conversation_id, subject) = (header.payload.conversation_id, Subject::from_payload(&header.payload));
         let records = self.load_dot(conversation_id, header.dot())?;
         match (records.iter().find(|record| record.header.encoded == header.encoded), &operation.content) {
-            (Some(record), Some(content)) if record.resolution.status == Status::AwaitsContent => {
+            (Some(record), Some(content))
+                if record.resolution.status == Status::AwaitsContent || record.resolution.is_pruned =>
+            {
                 self.store.put_content(record.handle, content)?;
+                self.store.put_resolution(record.handle, Resolution { is_pruned: false, ..record.resolution })?;
                 self.changes.new_operations.push(record.handle);
+                self.resolve_subject(&subject)
+            }
+            (Some(record), None) if record.resolution.status == Status::AwaitsContent && operation.is_pruned => {
+                self.prune_record(record)?;
                 self.resolve_subject(&subject)
             }
             (Some(_), _) => Ok(()),
@@ -248,7 +255,7 @@ fn build_new_record(operation: &Operation) -> Record {
         handle: OperationHandle::default(),
         header: operation.header.clone(),
         has_content: operation.content.is_some(),
-        resolution: Resolution::default(),
+        resolution: Resolution { is_pruned: operation.is_pruned, ..Resolution::default() },
     }
 }
 

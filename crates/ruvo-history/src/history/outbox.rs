@@ -127,7 +127,7 @@ impl History<'_> {
         content: Option<Bytes>,
     ) -> Result<OperationHandle, StoreError> {
         let subject = Subject::from_payload(&payload);
-        let operation = Operation { header: Arc::new(Header::new(payload, placement)), content };
+        let operation = Operation { header: Arc::new(Header::new(payload, placement)), content, is_pruned: false };
         self.register_header(&operation.header)?;
         let records = self.update_subject(&subject, [&operation])?;
         Ok(records[records.len() - 1].handle)

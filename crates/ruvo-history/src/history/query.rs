@@ -157,7 +157,7 @@ impl History<'_> {
 
     pub(super) fn build_operation(&self, record: Record) -> Result<Operation, StoreError> {
         let content = if record.has_content { self.store.get_content(record.handle)? } else { None };
-        Ok(Operation { header: record.header, content })
+        Ok(Operation { header: record.header, content, is_pruned: record.resolution.is_pruned })
     }
 
     fn summarize(

@@ -14,7 +14,7 @@ fn alter(operation: &Operation, change: impl FnOnce(&mut Payload, &mut Placement
     let content = operation.content.clone().filter(|_| payload.content_hash.is_some());
     let header = Header::new(payload, placement);
     let signing_key = TestDevice::derive_signing_key(header.device());
-    Operation { header: Arc::new(header.sign(|text| signing_key.sign(text).to_bytes())), content }
+    Operation { header: Arc::new(header.sign(|text| signing_key.sign(text).to_bytes())), content, is_pruned: false }
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn only_a_third_account_must_supply_a_valid_signature() {
     let ([mut author, receiver, third], id) = create_group(3);
     let message = author.send_text(id, "m", 10);
     let header = Header::new(message.header.payload.clone(), message.header.placement.clone()).sign(|_| [0; 64]);
-    let unsigned = Operation { header: Arc::new(header), content: message.content.clone() };
+    let unsigned = Operation { header: Arc::new(header), ..message.clone() };
     let authenticate = |operation: &Operation, supplier: &TestDevice| {
         let find_key = |device| Some(TestDevice::derive_signing_key(device).verifying_key().to_bytes());
         operation.clone().authenticate(receiver.account_id(), supplier.account_id(), find_key)

@@ -6,6 +6,7 @@ mod forgery;
 mod groups;
 mod messages;
 mod outbox;
+mod pruning;
 mod scenarios;
 
 use ruvo_history::testing::TestDevice;

@@ -116,7 +116,7 @@ pub fn describe_minimal_case(account_number: u32, mut operations: Vec<Operation>
         return "the difference depends on batches or restarts".to_owned();
     };
     let mut text = format!("minimal case for account {}:\n", TestDevice::derive_account_id(account_number));
-    for Operation { header, content } in &operations {
+    for Operation { header, content, .. } in &operations {
         let membership_id = is_membership_operation(header).then(|| header.compute_membership_id());
         let (payload, placement, has_content) = (&header.payload, &header.placement, content.is_some());
         let _ = writeln!(text, "- {membership_id:?} {payload:?} {placement:?} has_content: {has_content}");

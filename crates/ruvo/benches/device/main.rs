@@ -20,21 +20,14 @@ const TIMEOUT: Duration = Duration::from_secs(1_800);
 
 #[derive(Parser)]
 struct Arguments {
-    /// The operations that wait for the measured account.
-    #[arg(long, default_value_t = 300_000)]
-    operations: usize,
+    #[command(flatten)]
+    traffic: traffic::Traffic,
     /// The runs of each catch-up and of the link, each with a device of its own.
     #[arg(long, default_value_t = 3)]
     repeat: usize,
-    /// The percentage of the operations that are messages. Of the others, three quarters are edits and the rest deletes.
-    #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u32).range(1..=100))]
-    message_percent: u32,
     /// The measurements to make. All by default.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Scenario>,
-    /// The relay's nodes. With 3, it stores 12 KB per operation, most of it for the senders, which do not receive.
-    #[arg(long, default_value_t = 3)]
-    nodes: usize,
     /// Encrypts the stores of the measured account.
     #[arg(long)]
     encrypt: bool,
@@ -100,9 +93,7 @@ fn main() -> Result<()> {
     let programs: Vec<_> = [&own_program].into_iter().chain(&other_program).collect();
     let runs = programs.repeat(arguments.repeat);
 
-    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_ruvo"));
-    options.node_count = arguments.nodes;
-    let cluster = LocalCluster::create_temporary(options)?;
+    let cluster = LocalCluster::create_temporary(ClusterOptions::new(env!("CARGO_BIN_EXE_ruvo")))?;
     let locate_store = |name: &str| build_options(cluster.directory().join(name));
     cluster.start()?;
     cluster.wait_until_ready(TIMEOUT)?;
@@ -120,7 +111,7 @@ fn main() -> Result<()> {
         Client::open(&store, TIMEOUT)?.sync(TIMEOUT)?;
         stores.push(store);
     }
-    traffic::generate_backlog(&cluster, &reader, arguments.operations, arguments.message_percent)?;
+    traffic::generate_backlog(&cluster, &reader, arguments.traffic)?;
     let expected = reader.list_conversations()?;
     drop(reader);
 

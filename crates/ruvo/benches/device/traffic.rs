@@ -15,7 +15,6 @@ use crate::TIMEOUT;
 
 const GROUP_SENDER_COUNT: usize = 50;
 const GROUP_COUNT: usize = 50;
-const SENDERS_PER_GROUP: usize = 8;
 /// The operations that a group's sender submits at once. The sender of the direct conversation submits 25 times as
 /// many, so that all senders finish together.
 const BATCH_LENGTH: usize = 8;
@@ -23,16 +22,23 @@ const BATCH_LENGTH: usize = 8;
 const TARGET_COUNT: usize = 100;
 const READ_MARKER_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Sends about `operation_count` operations to the account of `reader`, which receives them and marks them as read.
-///
-/// A third are from one sender in a direct conversation, and the rest from the members of groups.
-/// `message_percent` are messages of 20 to 380 bytes. Of the others, three quarters are edits and the rest deletes.
-pub fn generate_backlog(
-    cluster: &LocalCluster,
-    reader: &Client,
-    operation_count: usize,
+/// The backlog. A third is from one sender in a direct conversation, and the rest from the members of groups.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Traffic {
+    /// The operations that wait for the measured account.
+    #[arg(long, default_value_t = 300_000)]
+    operations: usize,
+    /// The percentage that are messages, of 20 to 380 bytes. Of the others, three quarters are edits and the rest deletes.
+    #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u32).range(1..=100))]
     message_percent: u32,
-) -> Result<()> {
+    /// The senders never receive, so with 8 in each group the cluster stores 12 KB per operation.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=50))]
+    senders_per_group: u8,
+}
+
+/// Sends `traffic` to the account of `reader`, which receives it and marks it as read.
+pub fn generate_backlog(cluster: &LocalCluster, reader: &Client, traffic: Traffic) -> Result<()> {
+    let Traffic { operations: operation_count, message_percent, senders_per_group } = traffic;
     let create_sender = |index| {
         let directory = cluster.directory().join(format!("sender-{index}"));
         Ok(Client::create_account(directory, cluster.client_config(), None, TIMEOUT)?.0)
@@ -41,7 +47,7 @@ pub fn generate_backlog(
     let mut conversations = vec![Vec::new(); senders.len()];
     conversations[0].push(senders[0].open_direct_conversation(reader.account_id())?.conversation_id);
     for group_index in 0..GROUP_COUNT {
-        let indexes = (0..SENDERS_PER_GROUP).map(|offset| 1 + (group_index + offset) % GROUP_SENDER_COUNT);
+        let indexes = (0..usize::from(senders_per_group)).map(|offset| 1 + (group_index + offset) % GROUP_SENDER_COUNT);
         let members: Vec<_> = indexes.clone().map(|index| senders[index].account_id()).collect();
         let conversation_id = reader.create_group(&members)?.conversation_id;
         indexes.for_each(|index| conversations[index].push(conversation_id));

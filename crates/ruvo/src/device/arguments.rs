@@ -91,6 +91,14 @@ pub enum DeviceCommand {
         #[arg(value_name = "on|off", action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
         is_enabled: bool,
     },
+    /// Erase old messages from this device only.
+    Prune {
+        /// The default is all conversations.
+        conversation_id: Option<ConversationId>,
+        /// The age from which messages are erased, such as 90d.
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        older_than: Duration,
+    },
     #[command(flatten)]
     Change(ChangeCommand),
     #[command(flatten)]

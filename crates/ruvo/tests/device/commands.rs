@@ -309,6 +309,19 @@ fn closed_standard_output_is_not_an_error() {
 }
 
 #[test]
+fn prune_erases_acknowledged_messages_by_age() {
+    let cluster = TestCluster::start();
+    let (device, account) = CommandDevice::create_account(&cluster);
+    let id = &get_text(&device.run(&["create-conversation", &get_text(&account, "account_id")]), "conversation_id");
+    device.run(&["send", id, "old"]);
+    device.run(&["--offline", "send", id, "pending"]);
+    assert_eq!(device.run(&["prune", "--older-than", "1h", id]), json!({"pruned_count": 0}));
+    assert_eq!(device.run(&["prune", "--older-than", "0s"]), json!({"pruned_count": 1}));
+    assert_eq!(device.read_texts(id), json!(["pending"]));
+    device.expect_failure(&["prune", "--older-than", "1h", UNKNOWN_ID], "unknown_conversation");
+}
+
+#[test]
 fn store_key_comes_from_a_file_or_the_environment() {
     let cluster = TestCluster::start();
     let (device, key) = (CommandDevice::new(&cluster), "5a".repeat(32));

@@ -1,5 +1,6 @@
 //! The relay never has a message's text, and a delete erases it from devices.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
@@ -7,7 +8,9 @@ use ruvo_client::{Change, Client, Content, Direction, Event, StateScope, StoreOp
 use ruvo_cluster::LocalNode;
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::sdk_device::{SdkDevice, create_directory_path, generate_texts, list_files, run_sync_rounds};
+use crate::sdk_device::{
+    SdkDevice, assert_converged, create_directory_path, generate_texts, list_files, run_sync_rounds,
+};
 
 const SECRET: &str = "ZolotayaRybka";
 
@@ -59,6 +62,31 @@ fn delete_erases_every_revision_from_the_files_of_open_devices() {
     run_sync_rounds(&[&phone, &tablet, &laptop, &friend]);
     assert_eq!(find_files_with_secret(cluster.directory()), [] as [PathBuf; 0]);
     assert_eq!(tablet.read_texts(conversation_id).len(), 601);
+}
+
+#[test]
+fn pruning_frees_disk_space_and_keeps_the_digest_through_an_audit_and_a_link() {
+    let cluster = TestCluster::start();
+    let (phone, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let laptop = phone.link_device(&cluster);
+    let conversation_id = friend.open_conversation(&phone);
+    friend.send_all(conversation_id, &generate_texts(&SECRET.repeat(30), 3_000));
+    run_sync_rounds(&[&laptop, &phone]);
+    let count_blocks = || std::fs::metadata(phone.directory.join("contents")).unwrap().blocks();
+    let old_block_count = count_blocks();
+    assert_eq!(phone.prune_history(conversation_id, u64::MAX).unwrap(), 3_000);
+    assert!(count_blocks() < old_block_count / 20, "{} of {old_block_count} blocks remain", count_blocks());
+
+    friend.send(conversation_id, "new");
+    phone.schedule_history_audit().unwrap();
+    let tablet = phone.link_device(&cluster);
+    run_sync_rounds(&[&tablet, &phone]);
+    assert_converged(&[&phone, &tablet], conversation_id, &["new"]);
+    run_sync_rounds(&[&tablet, &phone, &laptop]);
+    assert_eq!(find_files_with_secret(&phone.directory), [] as [PathBuf; 0]);
+    assert_eq!(laptop.read_texts(conversation_id).len(), 3_001);
+    let digests = [&phone, &laptop, &tablet].map(|device| device.get_conversation(conversation_id).unwrap().digest);
+    assert_eq!(digests, [digests[0]; 3]);
 }
 
 /// Returns the device's keys, ratchets and sends as they are in its tables, and the keys of its payload files.

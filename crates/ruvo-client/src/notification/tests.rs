@@ -1,0 +1,118 @@
+use ruvo_history::testing::TestDevice;
+use ruvo_history::{Change, Direction, Draft};
+use ruvo_protocol::wire::{Deliver, DeviceListChange, server_message};
+use vodozemac::megolm::{GroupSession, SessionConfig};
+
+use super::*;
+use crate::crypto::identity::Identity as Keys;
+use crate::device::tests::ScriptedDevice;
+use crate::store::tests::create_store;
+use crate::wire::{MegolmCiphertext, MegolmKey};
+
+/// Another account's device, which encrypts for one recipient.
+struct Sender {
+    history: TestDevice,
+    megolm: GroupSession,
+    /// The header that the next envelope carries.
+    key_header: Bytes,
+}
+
+impl Sender {
+    fn new(recipient: &mut ScriptedDevice, is_known: bool) -> Self {
+        let ((store, _directory), keys, mut history) = (create_store(), Keys::generate(0), TestDevice::new(1, 1));
+        let entry =
+            DeviceListChange::create_account(keys.public_keys().to_wire(), None).sign(|text| keys.sign_text(text));
+        history.local_device.address.account_id = entry.derive_account_id();
+        if is_known {
+            recipient.device.extend_device_list(history.account_id(), 0, &[entry]).unwrap();
+        }
+        let (peer, peer_keys) = (recipient.device.membership().address, recipient.device.identity());
+        let channel = OlmChannel { store: &store, own_address: history.local_device.address, peer };
+        assert!(channel.create_session(&keys, &peer_keys.public_keys(), &peer_keys.sign_fallback_key()).unwrap());
+        let megolm = GroupSession::new(SessionConfig::version_1());
+        let key = MegolmKey { session_id: 1, key: megolm.session_key().to_bytes().into() };
+        let key_header = channel.encrypt(device_message::Kind::MegolmKey(key)).unwrap().unwrap().encode_to_vec().into();
+        Self { history, megolm, key_header }
+    }
+
+    fn encrypt(&mut self, operation: &Operation) -> Envelope {
+        let plaintext = OperationBatch { operations: vec![operation.encode()] }.encode_to_vec();
+        let ciphertext =
+            MegolmCiphertext { session_id: 1, ciphertext: self.megolm.encrypt(plaintext).to_bytes().into() };
+        let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: Some(body::Kind::Megolm(ciphertext)) };
+        Envelope {
+            sender_account_id: self.history.account_id().to_bytes(),
+            sender_device_index: 1,
+            body: body.encode_to_vec().into(),
+            header: std::mem::take(&mut self.key_header),
+        }
+    }
+}
+
+fn build_expected_message(operation: &Operation, text: &str) -> Notification {
+    let (conversation_id, identity) = (operation.header.payload.conversation_id, operation.header.payload.identity);
+    Notification::Message { conversation_id, identity, content: Content::from_text(text) }
+}
+
+fn deliver(recipient: &mut ScriptedDevice, first_sequence: u64, envelopes: &[Envelope]) {
+    recipient.receive(server_message::Kind::Deliver(Deliver { first_sequence, envelopes: envelopes.to_vec() }));
+}
+
+#[test]
+fn notification_leaves_the_open_device_able_to_receive_the_same_envelopes() {
+    let mut recipient = ScriptedDevice::new();
+    let (mut sender, directory) = (Sender::new(&mut recipient, true), recipient.directory.path().to_owned());
+    let decrypt = |envelopes: &[Envelope]| decrypt_notification(&directory, envelopes).unwrap();
+    recipient.log_in();
+    let id = sender.history.open_direct(recipient.device.membership().address.account_id);
+    let messages = ["a", "b", "c"].map(|text| sender.history.send_text(id, text, 10));
+    let envelopes = messages.each_ref().map(|message| sender.encrypt(message));
+
+    let read_files = || ["device.sqlite", "device.sqlite-wal"].map(|name| std::fs::read(directory.join(name)).unwrap());
+    let old_files = read_files();
+    assert_eq!(decrypt(&envelopes[..1]), build_expected_message(&messages[0], "a"));
+    assert_eq!(decrypt(&envelopes[1..2]), Notification::Unavailable);
+    assert_eq!(decrypt(&envelopes[..2]), build_expected_message(&messages[1], "b"));
+    assert!(read_files() == old_files);
+
+    deliver(&mut recipient, 1, &envelopes[..2]);
+    assert_eq!(decrypt(&envelopes[..2]), Notification::Silent);
+    assert_eq!(decrypt(&envelopes[2..]), build_expected_message(&messages[2], "c"));
+    deliver(&mut recipient, 3, &envelopes[2..]);
+    let received = recipient.device.read_messages(id, Direction::Forward, None, 9).unwrap();
+    assert_eq!(received.iter().flat_map(crate::Message::text).collect::<Vec<_>>(), ["a", "b", "c"]);
+
+    let identity = messages[0].header.payload.identity;
+    let delete = sender.history.publish(id, Change::Delete { message_id: identity.id }, 20);
+    drop(recipient.device);
+    assert_eq!(decrypt(&[sender.encrypt(&delete[0])]), Notification::Deletion { conversation_id: id, identity });
+}
+
+#[test]
+fn notification_shows_only_what_the_history_would() {
+    let mut recipient = ScriptedDevice::new();
+    let (mut sender, directory) = (Sender::new(&mut recipient, true), recipient.directory.path().to_owned());
+    let decrypt = |envelopes: &[Envelope]| decrypt_notification(&directory, envelopes).unwrap();
+    let account_id = recipient.device.membership().address.account_id;
+    recipient.log_in();
+    let (id, creation) = sender.history.publish_draft(Draft::CreateGroup { members: vec![account_id] }, 1);
+    let message = sender.history.send_text(id, "text", 10);
+    let envelopes = [&creation[0], &message].map(|operation| sender.encrypt(operation));
+    assert_eq!(decrypt(&envelopes), Notification::Unavailable);
+    deliver(&mut recipient, 1, &envelopes[..1]);
+    assert_eq!(decrypt(&envelopes[1..]), build_expected_message(&message, "text"));
+
+    let removal = Change::RemoveMembers(vec![sender.history.account_id()]);
+    let mut earlier_self = TestDevice::new(1, 2);
+    earlier_self.local_device.address.account_id = sender.history.account_id();
+    earlier_self.receive(&creation);
+    deliver(&mut recipient, 2, &[sender.encrypt(&earlier_self.publish(id, removal, 5)[0])]);
+    assert_eq!(decrypt(&[sender.encrypt(&message)]), Notification::Silent, "the author has left the group");
+
+    let mut other_author = TestDevice::new(3, 1);
+    let other_id = other_author.open_direct(account_id);
+    let forwarded = other_author.send_text(other_id, "text", 10);
+    assert_eq!(decrypt(&[sender.encrypt(&forwarded)]), Notification::Silent);
+    assert_eq!(decrypt(&[Envelope::default()]), Notification::Silent);
+    assert_eq!(decrypt(&[Sender::new(&mut recipient, false).encrypt(&message)]), Notification::Unavailable);
+}

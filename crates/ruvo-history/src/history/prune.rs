@@ -1,0 +1,63 @@
+//! Frees the space of old messages on one device.
+//!
+//! Pruning erases contents and keeps headers. The version vector and the digest depend on headers alone, so they do not
+//! change, and a later edit or delete still finds its target.
+
+use super::History;
+use crate::merge::Subject;
+use crate::{ConversationId, Direction, HistoryError, OperationHandle, Position, Record, Resolution, StoreError};
+
+/// The messages that one call examines.
+const PAGE_LENGTH: usize = 2_048;
+
+/// The result of [`History::prune_messages`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PrunedPage {
+    /// The messages that are no longer displayed.
+    pub message_count: u64,
+    /// Where the next call continues, or `None` if there is nothing more to prune.
+    pub next_position: Option<Position>,
+}
+
+impl History<'_> {
+    /// Erases and hides a page of the messages beyond `after` that were sent before `before_ms` on the relay's clock.
+    ///
+    /// It spares each message that has an operation for which `is_in_outbox` holds, which may yet need its content.
+    pub fn prune_messages(
+        &mut self,
+        conversation_id: ConversationId,
+        before_ms: u64,
+        after: Option<Position>,
+        is_in_outbox: impl Fn(OperationHandle) -> bool,
+    ) -> Result<PrunedPage, HistoryError> {
+        self.require_conversation(conversation_id)?;
+        let mut messages = self.store.list_displayed(conversation_id, Direction::Forward, after, PAGE_LENGTH)?;
+        messages.retain(|record| record.header.position().time_ms().is_some_and(|time_ms| time_ms < before_ms));
+        let mut message_count = 0;
+        for message in &messages {
+            let subject = Subject::from_payload(&message.header.payload);
+            let records = self.load_subject(&subject)?;
+            if records.iter().any(|record| record.header.is_pending() || is_in_outbox(record.handle)) {
+                continue;
+            }
+            // A deleted message has no content, but is displayed.
+            for record in records.iter().filter(|record| record.has_content || record.handle == message.handle) {
+                self.prune_record(record)?;
+            }
+            self.resolve_subject(&subject)?;
+            message_count += 1;
+        }
+        self.flush()?;
+        let next_position = messages.get(PAGE_LENGTH - 1).map(|record| record.header.position());
+        Ok(PrunedPage { message_count, next_position })
+    }
+
+    /// Erases the content of a message or an edit, without asking for it again. Resolve its subject afterwards.
+    pub(super) fn prune_record(&mut self, record: &Record) -> Result<(), StoreError> {
+        if record.has_content {
+            self.store.erase_content(record.handle)?;
+            self.changes.has_erased_content = true;
+        }
+        self.store.put_resolution(record.handle, Resolution { is_pruned: true, ..record.resolution })
+    }
+}

@@ -1,0 +1,123 @@
+//! Pruning changes what one device shows, and nothing that devices compare.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use ruvo_history::testing::Simulation;
+use ruvo_history::{MemoryStore, OperationHandle};
+
+use super::*;
+
+fn prune(device: &mut TestDevice, conversation_id: ConversationId, before_ms: u64) -> u64 {
+    let (mut message_count, mut after) = (0, None);
+    loop {
+        let page = device.open_history().prune_messages(conversation_id, before_ms, after, |_| false).unwrap();
+        (message_count, after) = (message_count + page.message_count, page.next_position);
+        if after.is_none() {
+            return message_count;
+        }
+    }
+}
+
+/// Returns two devices of one account, their correspondent, the conversation, and its messages at times 10, 20 and 30.
+fn create_conversation() -> ([TestDevice; 3], ConversationId, [Operation; 3]) {
+    let [mut phone, mut laptop, mut friend] = [(1, 1), (1, 2), (2, 1)].map(|ids| TestDevice::new(ids.0, ids.1));
+    let id = friend.open_direct(phone.account_id());
+    let messages = [("a", 10), ("b", 20), ("c", 30)].map(|(text, time_ms)| friend.send_text(id, text, time_ms));
+    phone.sync_from(&mut friend);
+    laptop.sync_from(&mut friend);
+    ([phone, laptop, friend], id, messages)
+}
+
+#[track_caller]
+fn assert_equal_digests(first: &mut TestDevice, second: &mut TestDevice, id: ConversationId) {
+    assert_eq!(first.open_history().compute_digest(id).unwrap(), second.open_history().compute_digest(id).unwrap());
+    assert!(!get_summary(first, id).has_gap && !get_summary(second, id).has_gap);
+}
+
+#[test]
+fn pruned_messages_are_no_gap_and_take_later_edits_and_deletes() {
+    let ([mut phone, mut laptop, mut friend], id, messages) = create_conversation();
+    assert_eq!([30, 30].map(|before_ms| prune(&mut phone, id, before_ms)), [2, 0]);
+    assert_texts(&mut phone, id, &["c"]);
+    assert_eq!(get_summary(&mut phone, id).unread_count, 1);
+    assert_equal_digests(&mut phone, &mut laptop, id);
+    assert_eq!(phone.sync_from(&mut laptop) + phone.sync_from(&mut friend), 0);
+
+    let changes = [build_edit(&messages[0], "edited"), build_delete(&messages[1])];
+    deliver(&changes.map(|change| friend.publish(id, change, 40)).concat(), [&mut phone, &mut laptop]);
+    assert_texts(&mut phone, id, &["edited", "c"]);
+    assert_texts(&mut laptop, id, &["edited", "-", "c"]);
+    assert_eq!([&mut phone, &mut laptop].map(|device| prune(device, id, 30)), [1, 2]);
+    assert_eq!(phone.take_snapshots(), laptop.take_snapshots());
+}
+
+#[test]
+fn new_device_inherits_the_pruning_until_a_device_supplies_the_contents() {
+    let ([mut phone, mut laptop, _], id, messages) = create_conversation();
+    prune(&mut phone, id, 30);
+    let mut tablet = TestDevice::new(1, 3);
+    tablet.sync_from(&mut phone);
+    assert_texts(&mut tablet, id, &["c"]);
+    assert_equal_digests(&mut tablet, &mut laptop, id);
+    tablet.receive(&messages);
+    assert_eq!(tablet.take_snapshots(), laptop.take_snapshots());
+}
+
+#[test]
+fn another_accounts_pruning_is_an_explicit_gap() {
+    let ([mut phone, mut laptop, mut friend], id, messages) = create_conversation();
+    prune(&mut friend, id, 30);
+    prune(&mut phone, id, 30);
+    for (supplier, expected_texts) in [(&mut laptop, &["a", "b", "c"][..]), (&mut phone, &["c"])] {
+        let mut tablet = TestDevice::new(1, 3);
+        tablet.sync_from(&mut friend);
+        // Another account cannot claim that this one has pruned a message.
+        tablet.receive([&Operation { content: None, is_pruned: true, ..messages[0].clone() }]);
+        assert_eq!(get_summary(&mut tablet, id).buffered_count, 2);
+        tablet.sync_from(supplier);
+        assert_texts(&mut tablet, id, expected_texts);
+        assert_equal_digests(&mut tablet, supplier, id);
+    }
+}
+
+#[test]
+fn pruning_spares_the_outbox_and_continues_beyond_it() {
+    let mut phone = TestDevice::new(1, 1);
+    let id = phone.open_direct(TestDevice::derive_account_id(2));
+    let messages: Vec<_> = (0..5_000).map(|index| phone.send_text(id, &index.to_string(), 10)).collect();
+    phone.create(Draft::Change { conversation_id: id, change: build_edit(&messages[1], "pending") }, 20).unwrap();
+    let unacknowledged: OperationHandle = phone.read_messages(id)[0].handle;
+    let page = phone.open_history().prune_messages(id, 20, None, |handle| handle == unacknowledged).unwrap();
+    assert_eq!(phone.read_texts(id)[0].as_deref(), Some("0"));
+    assert_eq!(page.message_count + prune(&mut phone, id, 20), 4_999);
+    assert_texts(&mut phone, id, &["pending"]);
+}
+
+#[test]
+fn random_pruning_changes_no_digest_vector_or_gap() {
+    for seed in 0..100 {
+        let (mut simulation, mut rng) = (Simulation::new(seed, MemoryStore::default), StdRng::seed_from_u64(seed));
+        simulation.has_equivocation = seed % 2 == 0;
+        (0..400).for_each(|_| simulation.step());
+        let [mut complete, mut pruning, mut linked] = [7, 8, 9].map(|device_index| TestDevice::new(0, device_index));
+        let uploads = simulation.uploads.iter().filter(|upload| upload.1.contains(&complete.account_id()));
+        let mut operations: Vec<_> = uploads.map(|upload| &upload.0).collect();
+        while !operations.is_empty() {
+            let operation = operations.remove(rng.random_range(0..operations.len().min(8)));
+            deliver(std::slice::from_ref(operation), [&mut complete, &mut pruning]);
+            if rng.random_ratio(1, 10) {
+                prune(&mut pruning, operation.header.payload.conversation_id, rng.random_range(1_000..1_250));
+            }
+        }
+        linked.sync_from(&mut pruning);
+        let expected_snapshots = complete.take_snapshots();
+        for device in [&mut pruning, &mut linked] {
+            for (actual, expected) in device.take_snapshots().iter().zip(&expected_snapshots) {
+                assert_eq!(actual.digest, expected.digest, "seed {seed}");
+                assert_eq!(actual.version_vector, expected.version_vector, "seed {seed}");
+                assert_eq!(actual.summary.has_gap, expected.summary.has_gap, "seed {seed}");
+                assert!(actual.messages.iter().all(|message| expected.messages.contains(message)), "seed {seed}");
+            }
+        }
+    }
+}
