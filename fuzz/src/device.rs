@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_client::history_store::{SCHEMA, SqliteHistoryStore};
+use ruvo_client::history_store::SqliteHistoryStore;
+use ruvo_client::store::{Durability, Store};
 use ruvo_client::{LinkCode, RecoveryKey};
 use ruvo_history::testing::TestDevice;
 use ruvo_history::{Content, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector};
@@ -125,10 +126,21 @@ pub fn check_device_lists(steps: &[Step]) {
 
 /// Channel 0 is an operation from its author, and any other the version vector of a sync request.
 pub fn check_operations(steps: &[Step]) {
-    let connection = rusqlite::Connection::open_in_memory().unwrap();
-    connection.execute_batch(SCHEMA).unwrap();
-    connection.set_prepared_statement_cache_capacity(64);
-    let mut device = TestDevice::with_store(0, 9, SqliteHistoryStore::new(&connection));
+    thread_local! {
+        static STORE: (Store, tempfile::TempDir) = {
+            let directory = tempfile::tempdir().unwrap();
+            (Store::create_or_open(&directory, Duration::ZERO).unwrap(), directory)
+        };
+    }
+    STORE.with(|(store, _)| {
+        store.begin(Durability::Deferred).unwrap();
+        apply_steps(store, steps);
+        store.roll_back().unwrap();
+    });
+}
+
+fn apply_steps(store: &Store, steps: &[Step]) {
+    let mut device = TestDevice::with_store(0, 9, SqliteHistoryStore::new(store));
     let account_id = device.account_id();
     for step in steps {
         let _ = (Content::decode(step.data.clone()), SyncCursor::decode(&step.data));

@@ -22,7 +22,7 @@ use sql::{Database, to_integer};
 use crate::store::Store;
 
 /// The statements that create the store's tables.
-pub const SCHEMA: &str = include_str!("history_store/schema.sql");
+pub(crate) const SCHEMA: &str = include_str!("history_store/schema.sql");
 
 /// The history's tables in a device's database, for the duration of one transaction, which the caller owns.
 ///
@@ -34,7 +34,7 @@ pub struct SqliteHistoryStore<'a> {
 }
 
 impl<'a> SqliteHistoryStore<'a> {
-    /// Uses the tables of [`SCHEMA`] in `store`.
+    /// Uses the tables in `store`.
     pub fn new(store: &'a Store) -> Self {
         let database = Database(store.connection());
         Self { database, keys: Keys::new(database).into(), operations: Operations::new(store).into() }
