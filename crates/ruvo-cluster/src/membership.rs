@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ruvo_controller::{ClusterMap, Command, NodeInfo, NodeState, Policy};
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{FEATURE_VERSION, NodeId, ShardId};
 use ruvo_relay::admin::{AdminError, AdminNode};
 
 use crate::administrator::Administrator;
@@ -92,6 +92,12 @@ impl Administrator {
             Ok(cluster_map.find_shard(last_hash).is_splitting.then(|| "it splits once it has a leader".to_owned()))
         })?;
         Ok(cluster_map.find_shard(last_hash).shard_id)
+    }
+
+    /// Lets the nodes use the features of this build, and returns the cluster's feature version. No node can then run an
+    /// earlier one.
+    pub fn finalize_upgrade(&self) -> Result<u32> {
+        Ok(self.run_command(&Command::RaiseFeatureVersion { feature_version: FEATURE_VERSION })?.feature_version)
     }
 
     /// Replaces the controller's settings.

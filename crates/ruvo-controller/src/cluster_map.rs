@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ruvo_protocol::{ClusterId, HashRange, NodeId, ShardId};
+use ruvo_protocol::{ClusterId, FEATURE_VERSION, HashRange, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -31,6 +31,8 @@ pub struct ClusterMap {
     pub token_public_key: [u8; 32],
     /// 0 at bootstrap. It increases with every change.
     pub version: u64,
+    /// Every node understands this [`FEATURE_VERSION`], so any node may use it.
+    pub feature_version: u32,
     /// The controller's latest leader, to which nodes report.
     pub controller_leader: Option<NodeId>,
     /// The `version` at which that leader took over.
@@ -156,6 +158,7 @@ impl ClusterMap {
             retention,
             token_public_key,
             version: 0,
+            feature_version: FEATURE_VERSION,
             controller_leader: None,
             controller_term: 0,
             controller_epoch: 0,

@@ -29,6 +29,10 @@ pub enum Command {
     SetPolicy {
         policy: Policy,
     },
+    /// Every member must have reported that it understands `feature_version`.
+    RaiseFeatureVersion {
+        feature_version: u32,
+    },
 }
 
 /// Why a command is refused.
@@ -53,6 +57,10 @@ pub enum CommandError {
     ShardBusy { shard_id: ShardId },
     #[error("shard {shard_id} owns a single hash, and cannot be split")]
     ShardTooNarrow { shard_id: ShardId },
+    #[error(
+        "node {node_id} has not reported that it understands feature version {feature_version}; upgrade, start or remove it"
+    )]
+    OldNode { node_id: NodeId, feature_version: u32 },
     #[error(transparent)]
     InvalidPolicy(#[from] ClusterMapError),
 }
@@ -65,12 +73,16 @@ impl Command {
             Self::AddNodes { nodes } => add_nodes(map, nodes, &mut delta)?,
             Self::SetNodeState { node_ids, state } => set_node_state(map, node_ids, *state, &mut delta)?,
             &Self::SplitShard { shard_id, last_hash } => split_shard(map, shard_id, last_hash, &mut delta)?,
+            &Self::RaiseFeatureVersion { feature_version } => {
+                delta.feature_version = feature_version.max(map.feature_version)
+            }
             Self::SetPolicy { policy } => {
                 policy.validate()?;
                 delta.policy = policy.clone();
             }
         }
-        Ok((delta.has_rows() || delta.policy != map.policy).then_some(delta))
+        Ok((delta.has_rows() || delta.policy != map.policy || delta.feature_version != map.feature_version)
+            .then_some(delta))
     }
 }
 

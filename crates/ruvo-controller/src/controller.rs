@@ -77,6 +77,13 @@ impl Controller {
     /// Makes the change that `command` requests, unless the map already has it.
     pub fn handle_command(&mut self, command: &Command) -> Result<(), CommandError> {
         if let Some(delta) = command.build_delta(&self.map)? {
+            let feature_version = delta.feature_version;
+            let is_old = |node: &&NodeInfo| self.liveness.get_feature_version(node.node_id) < Some(feature_version);
+            if feature_version > self.map.feature_version
+                && let Some(node) = self.map.list_members().find(is_old)
+            {
+                return Err(CommandError::OldNode { node_id: node.node_id, feature_version });
+            }
             self.apply_delta(delta);
         }
         Ok(())

@@ -11,6 +11,7 @@ use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, Policy, ShardInfo};
 pub struct MapDelta {
     pub base_version: u64,
     pub version: u64,
+    pub feature_version: u32,
     pub controller_leader: Option<NodeId>,
     pub controller_term: u64,
     pub controller_epoch: u64,
@@ -26,6 +27,7 @@ impl ClusterMap {
         MapDelta {
             base_version,
             version: self.version,
+            feature_version: self.feature_version,
             controller_leader: self.controller_leader,
             controller_term: self.controller_term,
             controller_epoch: self.controller_epoch,
@@ -41,6 +43,8 @@ impl ClusterMap {
             return false;
         }
         self.version = delta.version;
+        // Not even a restored controller lowers it: the shards may have used it.
+        self.feature_version = self.feature_version.max(delta.feature_version);
         self.controller_leader = delta.controller_leader;
         self.controller_term = delta.controller_term;
         self.controller_epoch = delta.controller_epoch;

@@ -77,6 +77,10 @@ impl Liveness {
         self.has_reported(node_id) && !self.probes.contains_key(&node_id)
     }
 
+    pub fn get_feature_version(&self, node_id: NodeId) -> Option<u32> {
+        self.reports.get(&node_id).filter(|_| self.is_available(node_id)).map(|report| report.feature_version)
+    }
+
     pub fn is_disk_low(&self, node_id: NodeId) -> bool {
         self.reports.get(&node_id).is_some_and(|report| report.is_disk_low)
     }

@@ -18,6 +18,8 @@ const MIN_STORED_BYTES: u64 = 1 << 20;
 /// The state of one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// The latest feature version that its build understands.
+    pub feature_version: u32,
     /// The Raft groups that the node leads.
     pub shards: Vec<ShardReport>,
     /// The replication peers from which it has not heard for some seconds.

@@ -8,7 +8,7 @@ use ruvo_controller::{
     CONTROLLER_SHARD_ID, Command, CommandError, ConfigurationReport, Controller, MapGossip, Message, NodeReport,
     Outbox, Reporter, ShardReport, decode_json, encode_json,
 };
-use ruvo_protocol::{HashRange, NodeId, Now, ShardId};
+use ruvo_protocol::{FEATURE_VERSION, HashRange, NodeId, Now, ShardId};
 use ruvo_replication::{Configuration, Event};
 use ruvo_storage::StorageError;
 
@@ -251,6 +251,7 @@ impl Node {
         }
         let silences = self.replication.list_follower_silences();
         NodeReport {
+            feature_version: FEATURE_VERSION,
             shards,
             silent_peers: silences.filter(|&(_, silence)| silence >= SILENCE_TIMEOUT).map(|(id, _)| id).collect(),
             is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,

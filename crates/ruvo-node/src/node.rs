@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use ruvo_controller::{ClusterMap, ClusterMapError};
-use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_protocol::{FEATURE_VERSION, NodeId, Now, ShardId};
 use ruvo_replication::{ForceRecoveryError, OpenError, RecoveryPlan, Replication};
 use ruvo_shard::ShardEvent;
 use ruvo_storage::{DiskCondition, Storage, StorageError};
@@ -95,6 +95,8 @@ pub enum NodeError {
     UnknownNode { node_id: NodeId },
     #[error("node {node_id} was removed from the cluster; add the machine as a new node")]
     RemovedNode { node_id: NodeId },
+    #[error("the cluster uses feature version {feature_version}, but this build has {FEATURE_VERSION}; upgrade it")]
+    LaterFeatureVersion { feature_version: u32 },
     #[error("the cluster already exists, since its map has version {version}; start this node without --bootstrap")]
     ExistingCluster { version: u64 },
     #[error(transparent)]
@@ -237,6 +239,7 @@ impl Node {
         if let Some(error) = self.failure.take() {
             return Err(error.into());
         }
+        check_feature_version(&self.cluster_map)?;
         // The first pass proposes the round's input and applies its commits. The second one proposes what they caused.
         for _ in 0..2 {
             self.route_commands()?;
@@ -285,8 +288,13 @@ impl Node {
     }
 }
 
+fn check_feature_version(&ClusterMap { feature_version, .. }: &ClusterMap) -> Result<(), NodeError> {
+    if feature_version <= FEATURE_VERSION { Ok(()) } else { Err(NodeError::LaterFeatureVersion { feature_version }) }
+}
+
 fn check_cluster_map(cluster_map: &ClusterMap, node_id: NodeId) -> Result<(), NodeError> {
     cluster_map.validate()?;
+    check_feature_version(cluster_map)?;
     cluster_map.find_node(node_id).ok_or(NodeError::UnknownNode { node_id })?;
     if cluster_map.has_member(node_id) { Ok(()) } else { Err(NodeError::RemovedNode { node_id }) }
 }

@@ -27,5 +27,11 @@ pub mod wire {
 /// The version of the device protocol that this build speaks.
 pub const PROTOCOL_VERSION: u32 = 1;
 
+/// The latest set of log entries and stored values that this build understands.
+///
+/// A build that adds one raises this number, and uses the addition only once the cluster map's `feature_version` has
+/// reached it. It then puts a `require_feature_version` command ahead of each new log command.
+pub const FEATURE_VERSION: u32 = 1;
+
 /// The path of the relay's WebSocket endpoint.
 pub const WEBSOCKET_PATH: &str = "/v1";

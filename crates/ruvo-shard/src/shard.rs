@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::wire::Response;
-use ruvo_protocol::{AccountId, DeviceAddress, HashRange, NodeId};
+use ruvo_protocol::{AccountId, DeviceAddress, FEATURE_VERSION, HashRange, NodeId};
 use ruvo_replication::StateReader;
 use ruvo_storage::{StorageError, prefetch};
 use smallvec::SmallVec;
@@ -139,6 +139,10 @@ impl Shard {
                     let response = self.execute_request(request)?;
                     self.events.push(ShardEvent::RequestCompleted { node_id, response });
                 }
+                Some(Kind::RequireFeatureVersion(version)) if version > FEATURE_VERSION => {
+                    return Err(StorageError::UnsupportedVersion { version, supported_version: FEATURE_VERSION });
+                }
+                Some(Kind::RequireFeatureVersion(_)) => {}
                 None => tracing::error!("ignoring a log command of an unknown kind"),
             }
         }

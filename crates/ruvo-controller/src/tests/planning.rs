@@ -202,6 +202,21 @@ fn uneven_load_is_balanced_although_new_replicas_report_none() {
 }
 
 #[test]
+fn feature_version_rises_only_when_every_node_understands_it() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    for node_id in [0, 1, 2].map(NodeId) {
+        let result = model.run_command(Command::RaiseFeatureVersion { feature_version: 2 });
+        assert_eq!(result, Err(CommandError::OldNode { node_id, feature_version: 2 }));
+        let report = NodeReport { feature_version: 2, ..NodeReport::default() };
+        model.controller.handle_report(node_id, 0, report, &mut Vec::new());
+    }
+    for feature_version in [2, 1] {
+        model.run_command(Command::RaiseFeatureVersion { feature_version }).unwrap();
+        assert_eq!(model.map.feature_version, 2);
+    }
+}
+
+#[test]
 fn split_command_takes_effect_once() {
     let mut model = Model::new(build_map(3, 3, 1));
     let command = Command::SplitShard { shard_id: ShardId(0), last_hash: model.map.find_range(0).last };

@@ -69,6 +69,8 @@ pub enum MembershipCommand {
         #[arg(value_name = "KEY=VALUE", value_parser = parse_setting)]
         settings: Vec<(String, toml::Value)>,
     },
+    /// Let the nodes use the features of this version, once all run it. No node can be downgraded afterwards.
+    FinalizeUpgrade,
     /// Print the current cluster map, in the format of cluster.toml.
     GetMap,
 }
@@ -105,6 +107,10 @@ pub fn run_command(command: MembershipCommand, administrator: &Administrator, ou
             output.print_result(&result, || format!("Shard {child_id} now has the upper half of shard {shard}"))
         }
         MembershipCommand::SetPolicy { settings } => set_policy(administrator, settings, output),
+        MembershipCommand::FinalizeUpgrade => {
+            let version = administrator.finalize_upgrade().map_err(convert_error)?;
+            output.print_result(&json!({ "feature_version": version }), || format!("The feature version is {version}"))
+        }
         MembershipCommand::GetMap => {
             let cluster_map = administrator.fetch_current_map().map_err(convert_error)?;
             let text = toml::to_string(&cluster_map)?;

@@ -38,14 +38,19 @@ pub struct Device {
 
 impl Device {
     pub async fn sign_up(client_config: &ClientConfig, account: TestAccount) -> Self {
+        let mut device = Self::prepare(client_config, account);
+        device.catch_up().await;
+        device
+    }
+
+    /// Returns the first device of `account` without connecting. It signs up unless the account exists.
+    pub fn prepare(client_config: &ClientConfig, account: TestAccount) -> Self {
         let mut credentials = Credentials::new(account.build_identity(FIRST_DEVICE_INDEX), 1);
         credentials.sign_up =
             Some(account.build_sign_up(client_config.sign_up_token.as_ref().unwrap().parse().unwrap()));
         let options = SessionOptions { credit_bytes: CREDIT_BYTES, ..SessionOptions::default() };
         let config = Arc::new(SessionConfig::new(client_config, options));
-        let mut device = Self::new(config, Connector::new(client_config).unwrap(), credentials);
-        device.catch_up().await;
-        device
+        Self::new(config, Connector::new(client_config).unwrap(), credentials)
     }
 
     /// Returns the device as it would restart if it had not stored the outcome of any send.

@@ -10,3 +10,4 @@ mod recovery;
 mod restarts;
 mod routing;
 mod scenarios;
+mod stored_formats;
