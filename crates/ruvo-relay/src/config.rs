@@ -100,7 +100,7 @@ impl Default for TransportOptions {
     fn default() -> Self {
         Self {
             io_thread_count: None,
-            max_flush_interval: Duration::from_millis(4),
+            max_flush_interval: Duration::from_millis(5),
             handshake_timeout: Duration::from_secs(10),
             peer_timeout: Duration::from_secs(2),
             max_buffered_bytes: 96 << 20,

@@ -1,9 +1,9 @@
 //! Adaptive batching: the least time between the starts of two rounds of an event loop.
 //!
 //! A round has a fixed cost, whatever it carries: a wake-up, a write to each peer, a WAL sync. A loop that starts a
-//! round at each input spends all of its spare CPU time on that cost. So the interval grows with the square of the share
-//! of time for which the thread is busy: an idle node adds no latency, and one that is half busy waits for a quarter of
-//! `max_interval`. The journal entry adaptive-batching.md has the measurements.
+//! round at each input spends all of its spare CPU time on that cost. So the interval grows with the fourth power of the
+//! share of time for which the thread is busy: one that is half busy waits for a sixteenth of `max_interval`, and one
+//! that is 90% busy for two thirds. The journal entry adaptive-batching.md has the measurements.
 
 use std::time::{Duration, Instant};
 
@@ -34,7 +34,7 @@ impl RoundPacer {
     /// Returns the earliest start of the next round.
     pub fn end_round(&mut self, now: Instant) -> Instant {
         self.busy_time = now - self.round_start;
-        self.round_start + self.max_interval.mul_f64(self.busy_share.powi(2))
+        self.round_start + self.max_interval.mul_f64(self.busy_share.powi(4))
     }
 }
 
@@ -63,8 +63,8 @@ mod tests {
     #[test]
     fn interval_follows_the_load_up_to_the_maximum() {
         assert!(simulate_rounds(0.0, Duration::from_millis(10)) < 0.001);
-        assert!((0.5..0.8).contains(&simulate_rounds(0.25, Duration::ZERO)));
-        assert!((2.0..3.0).contains(&simulate_rounds(0.75, Duration::ZERO)));
+        assert!((0.3..0.5).contains(&simulate_rounds(0.25, Duration::ZERO)));
+        assert!((1.5..2.0).contains(&simulate_rounds(0.75, Duration::ZERO)));
         assert!((3.9..=4.0).contains(&simulate_rounds(1.0, Duration::ZERO)));
     }
 }
