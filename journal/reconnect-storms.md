@@ -1,0 +1,70 @@
+# Reconnect storms
+
+## Problem
+
+In `storm.toml`, 20,000 devices return within 5 s, 1,020 backlogs drain, and a node crashes 3 s into that. The live p99
+was 104 to 307 ms before the crash, and in seconds for about 4 s after it. Once each node was pinned to its own core, a
+busy node could no longer borrow a neighbor's, so each node's own budget decides:
+
+| Work of one surviving node in the 3 s after the crash | CPU |
+|---|---|
+| 3,800 logins at about 0.45 ms, if the crashed node's devices spread over four nodes | 1.7 s |
+| Their short catch-ups, from a cold store | 0.3 s |
+| Live traffic, well batched | 1.0 s |
+
+That is the whole core, before any backlog. With the old placement, two nodes had 6,000 logins each.
+
+## Method
+
+Most runs used a scaled copy with the same load per node: 3 nodes on 3 cores of an 8-core machine, with the generators on
+the other 5, where they lagged by 50 to 180 ms. Its host was noisy: the p99 without any fault varied from 10 to 40 ms.
+With 4 nodes the replicas are unbalanced over 3 zones, and those runs were discarded.
+
+## Changes
+
+| Change | Evidence |
+|---|---|
+| A node's second shard takes the previous two nodes of the ring as followers, and each device gets the followers in a random order | The copysets are the same, but a crash adds 25% to four nodes instead of 50% to two. By arithmetic; it has no effect on 3 nodes, and was not run by itself |
+| A device that lost its connection waits 3 s for a handshake, not 0.5 s | Timeouts after a crash at 11,000 operations/s: 16,889 before and 2,080 after, together with the row above |
+| Backlogs read a page only while rounds are short; logins get 6 ms of a round instead of half | See below |
+| A catch-up with live envelopes behind it is urgent up to 8,192 envelopes | See below |
+| Read threads at the loop's priority, 8 instead of 4 | See below |
+| Chunks are read in place instead of decoded | Not measured by itself |
+| Followers redirect 80 devices per second to a leader that is back | No effect on the p99 was visible. Before, a recovered node stayed almost empty of devices |
+
+### The catch-up budget
+
+The live p99 in ms in the first two seconds of the return, and the drain of the large backlogs. Each cell is one run.
+
+| Variant | p99 | Drain, s |
+|---|---|---|
+| Before: 16 pages in progress, short catch-ups first | 868, 475 | 10.8 |
+| At most 2 backlog pages in progress | 136, 178; 177, 1,466 | 22.8; 23.1 |
+| Pages start only while rounds take under 4 ms, and live traffic promotes a catch-up | 100, 76; 104, 111; 99, 79 | 14.0; 18.5; 18.7 |
+
+**Limiting the pages in progress was the wrong budget.** It bounds concurrency, so the drain followed the disk's latency
+and not the spare CPU. It also starved the wrong devices: the members of busy conversations are more than 256 envelopes
+behind after 10 s, so they queued with the backlogs, and they receive most of the live envelopes.
+
+### Read threads
+
+On 6 real nodes, the variant above had a login p50 of 1.8 s and a p99 of 3.6 s before the crash, with few timeouts. So
+devices had their `Welcome` and waited for pages. The likely cause is that a thread at nice +5 on a saturated core waits
+for the loop's scheduler slice after each disk access. The worst second of the return, without a crash, two runs each:
+
+| Read threads | Urgent pages in progress | Worst p99, ms | Login p50, ms | Peak RSS, MiB |
+|---|---|---|---|---|
+| 4 at nice +5 | 8 | 201, 127 | 95, 73 | 275, 323 |
+| 16 at nice +5 | 32 | 216, 168 | 91, 75 | 365, 341 |
+| **8 at nice 0** | 32 | 135, 145 | 68, 64 | 300, 290 |
+
+### Not built
+
+- **TLS resumption** saves 15% of the cryptography of a handshake, 17 µs of a 450 µs login, and needs shared ticket keys.
+- **Refusing logins** costs a handshake, which is most of a login. They wait in the transport instead, newest first.
+
+## Three overloaded nodes on one core
+
+That run, at 20,000 operations/s, had not ended after 300 s. Nothing hung. The generator is open-loop and waits for every
+send, and the core completes 3,750 operations/s, so 70 s of that load take 370 s on an idle machine. A repeat with 22 s of
+load ended after 78 s, without a violation.
