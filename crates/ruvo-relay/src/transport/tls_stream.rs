@@ -140,6 +140,11 @@ impl TlsStream {
         }
     }
 
+    /// The socket, for its options.
+    pub fn socket(&self) -> socket2::SockRef<'_> {
+        (&self.socket).into()
+    }
+
     /// Whether a read may return data or the end of the stream.
     pub fn is_readable(&self) -> bool {
         self.is_readable

@@ -8,13 +8,13 @@ use ruvo_protocol::NodeId;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restarts::Conversation;
 
-const NODE_COUNT: usize = 9;
+const CLUSTER_SIZE: usize = 9;
 /// The preferred leader of the sender's shard.
 const SOURCE_INDEX: usize = 0;
 
 fn start_cluster(has_partition_proxies: bool) -> TestCluster {
     TestCluster::start_with(|options| {
-        (options.node_count, options.has_partition_proxies) = (NODE_COUNT, has_partition_proxies);
+        (options.node_count, options.has_partition_proxies) = (CLUSTER_SIZE, has_partition_proxies);
         options.spec.policy.shards_per_node = 1;
         options.spec.node.routing = Routing::Grid;
     })
@@ -23,11 +23,11 @@ fn start_cluster(has_partition_proxies: bool) -> TestCluster {
 /// Sends messages to every shard, and returns the node other than the source that relayed the most of them.
 async fn find_intermediate_node<'a>(cluster: &'a TestCluster, conversation: &mut Conversation) -> &'a LocalNode {
     let count_relayed = |index| cluster.get_node_state(index).unwrap().counters.relayed_message_count;
-    let earlier_counts: Vec<_> = (0..NODE_COUNT).map(count_relayed).collect();
+    let earlier_counts: Vec<_> = (0..CLUSTER_SIZE).map(count_relayed).collect();
     for _ in 0..20 {
         conversation.send_messages(1).await;
     }
-    let indexes = (0..NODE_COUNT).filter(|&index| index != SOURCE_INDEX);
+    let indexes = (0..CLUSTER_SIZE).filter(|&index| index != SOURCE_INDEX);
     let (count, index) = indexes.map(|index| (count_relayed(index) - earlier_counts[index], index)).max().unwrap();
     assert!(count >= 20, "no node relayed more than {count} messages");
     &cluster.nodes()[index]
@@ -52,7 +52,7 @@ async fn forwards_bypass_failed_intermediate_nodes_and_a_lost_zone() {
     cluster.start_stopped_nodes();
 
     for zone in 0..3 {
-        cluster.partition(&(zone..NODE_COUNT).step_by(3).collect::<Vec<_>>());
+        cluster.partition(&(zone..CLUSTER_SIZE).step_by(3).collect::<Vec<_>>());
         conversation.send_messages(50).await;
     }
     cluster.heal_partition();

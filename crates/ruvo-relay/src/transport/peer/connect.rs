@@ -96,6 +96,7 @@ impl Peers {
         node_id: Option<NodeId>,
         timeout: Duration,
     ) -> Result<usize, LinkError> {
+        stream.socket().set_tcp_user_timeout(Some(self.settings.peer_timeout))?;
         stream.register(&self.registry, Token(FIRST_PEER_TOKEN.0 + self.links.vacant_key()))?;
         self.scan_time = find_earliest([self.scan_time, Some(self.now + timeout)]);
         Ok(self.links.insert(Link::new(stream, node_id, self.now + timeout, self.now)))
@@ -173,6 +174,7 @@ impl Peers {
         peer.logged_failure.clear();
         let link = &mut self.links[link_index];
         (link.phase, link.node_id, link.receive_deadline) = (Phase::Established(hello), Some(node_id), None);
+        link.is_suspended = false;
         if !peer.queue.is_empty() {
             link.record_send(Some(self.settings.peer_timeout), self.now);
         }

@@ -6,6 +6,9 @@
 //!
 //! A keepalive also says that its sender waits for no answer. On a link that was opened on demand, one follows each frame
 //! that is itself an answer, in the same packet. A request and its response thus cost two packets instead of three.
+//!
+//! Such a link is reported at its timeout, but stays open while the other machine's kernel acknowledges. That peer may
+//! only be overloaded, and a new handshake with each of hundreds of nodes would keep it so.
 
 use std::time::{Duration, Instant};
 
@@ -33,6 +36,8 @@ pub struct Link {
     /// The peer whose frames this link carries or will carry. An accepted link has none until its hello is verified.
     pub node_id: Option<NodeId>,
     pub is_active: bool,
+    /// It was reported as disconnected for its silence, but is still open.
+    pub is_suspended: bool,
     decoder: FrameDecoder,
     /// The end of the handshake, or of the wait for an answer to sent data.
     pub receive_deadline: Option<Instant>,
@@ -88,6 +93,7 @@ impl Link {
             phase: if node_id.is_some() { Phase::Connecting } else { Phase::AwaitingHello },
             node_id,
             is_active: false,
+            is_suspended: false,
             decoder: FrameDecoder::default(),
             receive_deadline: Some(receive_deadline),
             keepalive_deadline: None,
@@ -130,6 +136,16 @@ impl Link {
             }
         }
         Ok(frame)
+    }
+
+    /// If neither side owes an answer, sends any pending TCP acknowledgement, and makes the kernel delay the next one.
+    /// After a pause it would otherwise acknowledge a request at once, in a packet of its own before the answer.
+    pub fn prepare_next_request(&self) -> std::io::Result<()> {
+        if self.deadline().is_none() {
+            self.stream.socket().set_tcp_quickack(true)?;
+            self.stream.socket().set_tcp_quickack(false)?;
+        }
+        Ok(())
     }
 
     /// Whether the next frame answers received data, while this side waits for nothing.

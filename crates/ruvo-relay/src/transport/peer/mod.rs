@@ -34,6 +34,8 @@ use super::{FIRST_PEER_TOKEN, PEER_LISTENER_TOKEN};
 const MAX_ROUND_READ_COUNT: usize = 8;
 /// The time without frames after which a connection that was opened on demand is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A suspended link is closed after this multiple of `peer_timeout`.
+const SUSPENSION_TIMEOUT_FACTOR: u32 = 15;
 /// The least time between two scans of the links for expired deadlines.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(10);
 
@@ -42,7 +44,7 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(10);
 pub enum PeerEvent {
     Connected,
     Frame(Bytes),
-    /// The connection ended, or frames were dropped because none could be opened. So it may repeat without `Connected`.
+    /// The connection ended or fell silent, or none could be opened. So it may repeat without `Connected`.
     /// The end of an idle connection that was opened on demand loses nothing, and is not reported.
     Disconnected,
 }
@@ -199,6 +201,12 @@ impl Peers {
         mut input: &[u8],
         is_stream_usable: bool,
     ) -> Result<(), LinkError> {
+        if let link @ &mut Link { phase: Phase::Established(_), node_id: Some(node_id), .. } =
+            &mut self.links[link_index]
+            && std::mem::take(&mut link.is_suspended)
+        {
+            self.events.push((node_id, PeerEvent::Connected));
+        }
         while let Some(frame) = self.links[link_index].decode_frame(&mut input, self.settings.peer_timeout, self.now)? {
             match &self.links[link_index] {
                 &Link { phase: Phase::Established(_), node_id: Some(node_id), .. } => {
@@ -244,12 +252,15 @@ impl Peers {
             let link = &mut self.links[link_index];
             link.is_active = false;
             let peer = link.node_id.filter(|_| link.is_established()).and_then(|node_id| self.peers.get_mut(&node_id));
+            let is_on_demand = peer.as_ref().is_some_and(|peer| !peer.is_persistent);
             let mut empty_queue = FrameQueue::default();
             let queue = peer.map_or(&mut empty_queue, |peer| &mut peer.queue);
             let result = link.flush(queue, &mut self.write_buffers, &self.settings.counters.peer_write_count);
             self.scan_time = find_earliest([self.scan_time, link.deadline()]);
             match result {
                 Ok(has_more_output) if has_more_output || link.stream.is_readable() => self.activate_link(link_index),
+                // A socket that cannot take the options has failed, which its next event reports.
+                Ok(_) if is_on_demand => drop(link.prepare_next_request()),
                 Ok(_) => {}
                 Err(error) => self.close_link(link_index, &error.into()),
             }
@@ -269,7 +280,14 @@ impl Peers {
             let peer = link.node_id.and_then(|node_id| self.peers.get_mut(&node_id));
             let idle_deadline =
                 peer.as_ref().filter(|peer| !peer.is_persistent).map(|_| link.last_use_time + IDLE_TIMEOUT);
-            if link.receive_deadline.is_some_and(|deadline| deadline <= self.now) {
+            let is_silent = link.receive_deadline.is_some_and(|deadline| deadline <= self.now);
+            let can_suspend = idle_deadline.is_some() && link.phase != Phase::Connecting && !link.is_suspended;
+            if let Some(node_id) = link.node_id.filter(|_| is_silent && can_suspend) {
+                link.is_suspended = true;
+                link.receive_deadline = Some(self.now + self.settings.peer_timeout * SUSPENSION_TIMEOUT_FACTOR);
+                self.events.push((node_id, PeerEvent::Disconnected));
+                scan_time = find_earliest([scan_time, link.deadline()]);
+            } else if is_silent {
                 self.close_link(link_index, &LinkError::Timeout);
             } else if idle_deadline.is_some_and(|deadline| deadline <= self.now) {
                 self.close_link(link_index, &LinkError::Idle);

@@ -144,7 +144,9 @@ fn silent_peer_is_disconnected_but_one_that_only_listens_is_not() {
     nodes[0].send(1, "during the pause");
     run_until(&mut nodes[..1], |nodes| nodes[0].has_event(&PeerEvent::Disconnected));
     nodes[0].send(1, "after the pause");
-    run_until(&mut nodes, |nodes| nodes[1].has_frame("after the pause"));
+    run_until(&mut nodes, |nodes| nodes[1].has_frame("after the pause") && nodes[0].events.peers.len() == 2);
+    assert_eq!(nodes[0].take_events(), [PeerEvent::Disconnected, PeerEvent::Connected]);
+    assert_eq!(nodes[0].transport.load_counters().peer_connection_count, 1, "the paused peer had to shake hands again");
 }
 
 #[test]
