@@ -86,7 +86,11 @@ async fn split_keeps_connections_open_and_forwards_in_flight() {
         assert_eq!(split.join().unwrap().0, 0);
     }
     conversation.assert_delivered().await;
-    assert_eq!(count_logins(), login_count);
+    // The controller may give a child another leader, to which its devices then move.
+    let new_login_count = count_logins() - login_count;
+    let count_migrations = |index| cluster.get_node_state(index).unwrap().counters.migrated_connection_count;
+    let migration_count: u64 = (0..3).map(count_migrations).sum();
+    assert!(new_login_count <= migration_count, "{new_login_count} logins after {migration_count} migrations");
 }
 
 #[tokio::test]
