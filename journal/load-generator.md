@@ -14,10 +14,10 @@ recipients are usually in different ones.
 | Senders tell the recipients' generators about each operation | All-to-all traffic beside the traffic under test |
 | **Every generator computes the whole schedule from the seed** | Each generates every operation twice, before the phase and in the check. Only the IDs of unacknowledged operations are exchanged |
 
-The third was built. The schedule is generated before the phase starts, so that N generators do not each spend time on
+The third was built first, and later replaced (`distributed-benchmark.md`). The schedule is generated before the phase starts, so that N generators do not each spend time on
 the others' operations while the clock runs. It also tells a generator how many envelopes its online devices are still
 owed, so a probe of the capacity search ends as soon as it has settled, and an envelope that never arrives is counted.
-The limit is memory: each generator holds the whole population, and 12 bytes per operation during the check.
+The limit was memory: each generator held the whole population, and 12 bytes per operation during the check.
 
 The session rejects a `Deliver` with a wrong sequence and reconnects, which would hide exactly the faults that the
 checker looks for. The generator therefore reports each such rejection as a violation.

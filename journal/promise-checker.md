@@ -33,3 +33,8 @@ acknowledged operations first and then those without a known outcome, which keep
 
 An epoch change has no count. It excuses repeats, and missing operations sent before it, and is itself a violation unless
 the run could have destroyed a majority's data.
+
+## Sparse identifiers
+
+With one schedule per generator, a partition sees a thousandth of the operation IDs and device numbers, so the checker's
+vectors became hash maps. `distributed-benchmark.md` has the digests that decide which senders' records it needs.
