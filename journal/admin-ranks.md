@@ -51,6 +51,7 @@ audience. It also removed the rescan of a whole group after a reissue.
 | Leave before being removed, and keep the power to remove | An earlier admin confirms the departure by itself |
 | Leave a second time, with a new add as an ancestor | All of an account's own removals must spare a membership operation |
 | After a demotion, leave with an old view, which voids one's earlier adds | Own removals stop counting for those once another admin has ended the role |
+| As the creator, leave, and have a backdated second promotion confirmed. Found by a test that merging terminates | That exception needs all named grants to be ended |
 | Promote an earlier admin again, to lower its rank | An admin names only its eldest grants |
 | Remove an earlier admin as a member, without naming its admin grant | The operation is invalid |
 

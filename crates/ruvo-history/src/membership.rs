@@ -122,7 +122,7 @@ impl Membership {
 
     /// Whether the admin `author` may remove `account_id` or end its role as an admin.
     pub fn may_remove(&self, author: AccountId, account_id: AccountId) -> bool {
-        let author_grants = self.list_eldest_grants(author, Role::Admin);
+        let author_grants = self.list_rank_grants(author);
         let is_in_view = |index| self.expand_view(&self.heads).is_some_and(|view| view.contains(index));
         let grants = self.list_grants(account_id, Role::Admin);
         let mut grants = grants.filter(|grant| !self.is_ended(grant, &self.current) && is_in_view(grant.node_index));
@@ -142,7 +142,7 @@ impl Membership {
         if self.stale_admin_grants.is_empty() || !self.is_admin(author) {
             return Vec::new();
         }
-        let author_grants = self.list_eldest_grants(author, Role::Admin);
+        let author_grants = self.list_rank_grants(author);
         let grants = self.stale_admin_grants.iter().copied();
         grants
             .filter(|&(account_id, index)| account_id != author && self.outranks(&author_grants, index))
@@ -274,6 +274,15 @@ impl Membership {
             }
         }
         stale_grants
+    }
+
+    /// The indexes of the admin grants that [`Self::list_admin_authorization`] names, which determine the admin's rank.
+    /// They include an ended one if its operation also made the account a member.
+    fn list_rank_grants(&self, account_id: AccountId) -> Vec<usize> {
+        let authorization = self.list_admin_authorization(account_id);
+        let grants =
+            self.list_grants(account_id, Role::Admin).filter(|grant| authorization.contains(&self.get_id(grant)));
+        grants.map(|grant| grant.node_index).collect()
     }
 
     /// The indexes of the current grants of `role` to `account_id` that descend from none of the others.

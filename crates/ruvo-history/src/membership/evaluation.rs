@@ -73,7 +73,7 @@ impl Membership {
             let is_role_ended = !self.nodes[index].admin_grant_indexes.is_empty()
                 && self
                     .list_named_grants(payload, Role::Admin)
-                    .any(|grant| !self.split_removals(payload.identity.author, grant, &evaluation).1.is_empty());
+                    .all(|grant| !self.split_removals(payload.identity.author, grant, &evaluation).1.is_empty());
             evaluation.is_effective[index] = list_required_roles(payload).iter().all(|&role| {
                 self.list_named_grants(payload, role).any(|grant| {
                     let (own, others) = self.split_removals(payload.identity.author, grant, &evaluation);

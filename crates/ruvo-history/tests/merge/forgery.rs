@@ -152,6 +152,31 @@ fn admin_cannot_lower_the_rank_of_an_earlier_admin_or_rejoin_after_leaving() {
 }
 
 #[test]
+fn creator_cannot_return_through_the_confirmation_of_a_backdated_grant() {
+    let ([mut creator, mut admin, member], id) = create_group(3);
+    admin.receive(&creator.publish(id, Change::AddAdmins(vec![admin.account_id()]), 10));
+    let mut backup = TestDevice::with_store(0, 2, creator.store.clone());
+    admin.receive(&creator.publish(id, Change::RemoveMembers(vec![creator.account_id()]), 20));
+
+    // The removal stays in force, so the confirmation descends from both forgeries.
+    let template = backup.publish(id, Change::RemoveMembers(vec![member.account_id()]), 15).remove(0);
+    let forge = |parent: Option<&Operation>, action: Action| {
+        alter(&template, |payload, _| {
+            payload.authorization.extend(parent.map(|parent| parent.header.compute_membership_id()));
+            payload.action = action;
+        })
+    };
+    let grant_roles = |add_members, add_admins| Action::ChangeMembers { add_members, add_admins, removals: vec![] };
+    let promotion = forge(None, grant_roles(vec![], vec![creator.account_id()]));
+    let add = forge(Some(&promotion), grant_roles(vec![creator.account_id()], vec![]));
+    admin.receive([&promotion, &add, &forge(Some(&add), template.header.payload.action.clone())]);
+    assert!(admin.open_history().must_merge_membership(id).unwrap());
+    admin.publish_draft(Draft::MergeMembership { conversation_id: id }, 30);
+
+    assert_eq!(admin.open_history().list_members(id).unwrap().len(), 1);
+}
+
+#[test]
 fn only_a_third_account_must_supply_a_valid_signature() {
     let ([mut author, receiver, third], id) = create_group(3);
     let message = author.send_text(id, "m", 10);

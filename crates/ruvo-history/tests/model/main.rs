@@ -73,6 +73,27 @@ fn authoring_devices_match_the_model() {
     }
 }
 
+/// The SDK merges for as long as the engine asks for it, so a merge that changes nothing would fill the outbox.
+#[test]
+fn merging_membership_terminates_despite_forgeries() {
+    for seed in list_seeds() {
+        let shape = Shape { account_count: 4, operation_count: 60, forgery_probability: 0.3 };
+        let Scenario { conversation_id, operations, .. } = Scenario::generate(seed, shape);
+        for account_number in 1..=shape.account_count {
+            let mut device = Observer::new(account_number).device;
+            let account_id = device.account_id();
+            device.receive(&list_acceptable(&operations, account_id));
+            // A confirmation can restore an add of the admin that left, which the next merge reveals.
+            for _ in 0..2 {
+                if device.open_history().must_merge_membership(conversation_id).unwrap() {
+                    device.publish_draft(ruvo_history::Draft::MergeMembership { conversation_id }, 2_000);
+                }
+            }
+            assert!(!device.open_history().must_merge_membership(conversation_id).unwrap(), "seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn sync_serves_messages_only_to_their_audience() {
     for (seed, shape) in list_seeds().zip([DIRECT, GROUP, FORGED_GROUP].into_iter().cycle()) {

@@ -143,7 +143,7 @@ impl<'a> Membership<'a> {
             removals.into_iter().partition(|removal| removal.payload.identity.author == author);
         if others.is_empty() && is_membership_operation(header) {
             let is_demoted = list_required_roles(header).contains(&Role::Admin)
-                && self.list_named_grants(header, Role::Admin).iter().any(|(id, _)| {
+                && self.list_named_grants(header, Role::Admin).iter().all(|(id, _)| {
                     self.list_removals(*id, author, Role::Admin)
                         .iter()
                         .any(|removal| removal.payload.identity.author != author)

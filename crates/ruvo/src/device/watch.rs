@@ -98,7 +98,7 @@ impl Watcher {
                 return self.print_messages(conversation_id, &messages);
             }
             Event::Lagged => {
-                eprintln!("warning: the output is too slow, and may omit edits, deletes and late messages");
+                eprintln!("warning: too much changed at once; the output may omit edits, deletes and late messages");
                 return self.print_new_messages(client);
             }
             Event::Stopped(error) => return Err(error.into()),
