@@ -25,6 +25,8 @@ mod recovery;
 mod safety_number;
 #[doc(hidden)]
 pub mod store;
+#[cfg(test)]
+mod test_sender;
 
 pub use client::{Client, Subscription, SyncReport};
 pub use device::{Conversation, Delivery, DeviceInfo, Message, MessageState, Receipt, SyncProgress};

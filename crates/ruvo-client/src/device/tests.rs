@@ -18,7 +18,7 @@ use ruvo_session::{Action, Session};
 use super::*;
 use crate::Error;
 use crate::profile::{Enrollment, Incarnation, Profile};
-use crate::store::tests::create_store;
+use crate::store::{StoreKey, StoreOptions};
 use crate::wire::{
     Body, CipherSuite, ConversationVersion, DeviceMessage, MegolmKey, OlmCiphertext, OperationBatch, ReportedGaps,
     SyncComplete, SyncRequest, SyncRequestFragment, body, device_message,
@@ -30,7 +30,7 @@ const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub struct ScriptedDevice {
     pub device: Device,
     session: Session,
-    conversation_id: ConversationId,
+    pub conversation_id: ConversationId,
     now: Instant,
     /// The greatest sequence that the device has acknowledged.
     acknowledged_sequence: u64,
@@ -39,7 +39,12 @@ pub struct ScriptedDevice {
 
 impl ScriptedDevice {
     pub fn new() -> Self {
-        let ((store, directory), identity, now) = (create_store(), Identity::generate(0), Instant::now());
+        Self::create(None)
+    }
+
+    pub fn create(key: Option<StoreKey>) -> Self {
+        let (directory, identity) = (tempfile::tempdir().unwrap(), Identity::generate(0));
+        let store = Store::create_or_open(StoreOptions::new(&directory).with_key(key), Duration::ZERO).unwrap();
         let entry = DeviceListChange::create_account(identity.public_keys().to_wire(), None)
             .sign(|text| identity.sign_text(text));
         let address = DeviceAddress { account_id: entry.derive_account_id(), device_index: DeviceIndex(1) };
@@ -53,11 +58,18 @@ impl ScriptedDevice {
             sign_up_token: None,
         };
         let membership = Membership { address, recovery_record_key: [0; 32] };
-        Profile { config: config.clone(), enrollment: Enrollment::Complete(membership) }.save(&store).unwrap();
-        let mut device = Device::open(store, config, membership).unwrap();
-        device.extend_device_list(address.account_id, 0, &[entry]).unwrap();
-        let conversation_id =
-            device.submit([Draft::OpenDirect { peer: address.account_id }], 0).unwrap()[0].conversation_id;
+        Profile { config, enrollment: Enrollment::Complete(membership) }.save(&store).unwrap();
+        let mut scripted = Self::open(store, directory);
+        scripted.device.extend_device_list(address.account_id, 0, &[entry]).unwrap();
+        scripted.device.submit([Draft::OpenDirect { peer: address.account_id }], 0).unwrap();
+        scripted
+    }
+
+    pub fn open(store: Store, directory: tempfile::TempDir) -> Self {
+        let Profile { config, enrollment } = Profile::load(&store).unwrap().unwrap();
+        let Enrollment::Complete(membership) = enrollment else { panic!("the device has no account") };
+        let (mut device, now) = (Device::open(store, config, membership).unwrap(), Instant::now());
+        let conversation_id = ConversationId::derive_direct(device.account_id(), device.account_id());
         Self {
             session: device.start_session(now).unwrap(),
             device,
@@ -68,7 +80,7 @@ impl ScriptedDevice {
         }
     }
 
-    fn send_text(&mut self, text: &str) -> Receipt {
+    pub fn send_text(&mut self, text: &str) -> Receipt {
         let draft =
             Draft::Change { conversation_id: self.conversation_id, change: Change::Send(Content::from_text(text)) };
         self.device.submit([draft], 0).unwrap().remove(0)
@@ -92,10 +104,18 @@ impl ScriptedDevice {
         }))
     }
 
-    pub fn receive(&mut self, kind: server_message::Kind) -> Vec<Send> {
+    fn receive(&mut self, kind: server_message::Kind) -> Vec<Send> {
         let frame = ServerFrame { messages: vec![ServerMessage { kind: Some(kind) }] };
         self.session.handle_frame(frame.encode_to_vec().into(), self.now);
         self.run_step()
+    }
+
+    /// Delivers envelopes, and steps until they are stored.
+    pub fn store_envelopes(&mut self, deliver: Deliver) {
+        self.receive(server_message::Kind::Deliver(deliver));
+        while !self.device.session_state.inbox.is_drained() {
+            self.run_step();
+        }
     }
 
     fn acknowledge(&mut self, last_send: &Send, results: Vec<SendResult>) -> Vec<Send> {
@@ -115,6 +135,11 @@ impl ScriptedDevice {
                 .step(&mut self.session, StepInput { session_events, ..StepInput::default() }, self.now)
                 .unwrap()
         );
+        let decrypted_batches: Vec<_> = self.device.take_decryption_jobs().into_iter().map(|job| job.run()).collect();
+        if !decrypted_batches.is_empty() {
+            let input = StepInput { decrypted_batches, ..StepInput::default() };
+            assert!(self.device.step(&mut self.session, input, self.now).unwrap());
+        }
         let mut sends = Vec::new();
         while let Some(action) = self.session.poll_action(self.now) {
             let Action::Transmit(frame) = action else { continue };

@@ -1,53 +1,10 @@
 use ruvo_history::testing::TestDevice;
 use ruvo_history::{Change, Direction, Draft};
-use ruvo_protocol::wire::{Deliver, DeviceListChange, server_message};
-use vodozemac::megolm::{GroupSession, SessionConfig};
+use ruvo_protocol::wire::Deliver;
 
 use super::*;
-use crate::crypto::identity::Identity as Keys;
 use crate::device::tests::ScriptedDevice;
-use crate::store::tests::create_store;
-use crate::wire::{MegolmCiphertext, MegolmKey};
-
-/// Another account's device, which encrypts for one recipient.
-struct Sender {
-    history: TestDevice,
-    megolm: GroupSession,
-    /// The header that the next envelope carries.
-    key_header: Bytes,
-}
-
-impl Sender {
-    fn new(recipient: &mut ScriptedDevice, is_known: bool) -> Self {
-        let ((store, _directory), keys, mut history) = (create_store(), Keys::generate(0), TestDevice::new(1, 1));
-        let entry =
-            DeviceListChange::create_account(keys.public_keys().to_wire(), None).sign(|text| keys.sign_text(text));
-        history.local_device.address.account_id = entry.derive_account_id();
-        if is_known {
-            recipient.device.extend_device_list(history.account_id(), 0, &[entry]).unwrap();
-        }
-        let (peer, peer_keys) = (recipient.device.membership().address, recipient.device.identity());
-        let channel = OlmChannel { store: &store, own_address: history.local_device.address, peer };
-        assert!(channel.create_session(&keys, &peer_keys.public_keys(), &peer_keys.sign_fallback_key()).unwrap());
-        let megolm = GroupSession::new(SessionConfig::version_1());
-        let key = MegolmKey { session_id: 1, key: megolm.session_key().to_bytes().into() };
-        let key_header = channel.encrypt(device_message::Kind::MegolmKey(key)).unwrap().unwrap().encode_to_vec().into();
-        Self { history, megolm, key_header }
-    }
-
-    fn encrypt(&mut self, operation: &Operation) -> Envelope {
-        let plaintext = OperationBatch { operations: vec![operation.encode()] }.encode_to_vec();
-        let ciphertext =
-            MegolmCiphertext { session_id: 1, ciphertext: self.megolm.encrypt(plaintext).to_bytes().into() };
-        let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: Some(body::Kind::Megolm(ciphertext)) };
-        Envelope {
-            sender_account_id: self.history.account_id().to_bytes(),
-            sender_device_index: 1,
-            body: body.encode_to_vec().into(),
-            header: std::mem::take(&mut self.key_header),
-        }
-    }
-}
+use crate::test_sender::TestSender;
 
 fn build_expected_message(operation: &Operation, text: &str) -> Notification {
     let (conversation_id, identity) = (operation.header.payload.conversation_id, operation.header.payload.identity);
@@ -55,13 +12,13 @@ fn build_expected_message(operation: &Operation, text: &str) -> Notification {
 }
 
 fn deliver(recipient: &mut ScriptedDevice, first_sequence: u64, envelopes: &[Envelope]) {
-    recipient.receive(server_message::Kind::Deliver(Deliver { first_sequence, envelopes: envelopes.to_vec() }));
+    recipient.store_envelopes(Deliver { first_sequence, envelopes: envelopes.to_vec() });
 }
 
 #[test]
 fn notification_leaves_the_open_device_able_to_receive_the_same_envelopes() {
     let mut recipient = ScriptedDevice::new();
-    let (mut sender, directory) = (Sender::new(&mut recipient, true), recipient.directory.path().to_owned());
+    let (mut sender, directory) = (TestSender::new(&mut recipient, true), recipient.directory.path().to_owned());
     let decrypt = |envelopes: &[Envelope]| decrypt_notification(&directory, envelopes).unwrap();
     recipient.log_in();
     let id = sender.history.open_direct(recipient.device.membership().address.account_id);
@@ -91,7 +48,7 @@ fn notification_leaves_the_open_device_able_to_receive_the_same_envelopes() {
 #[test]
 fn notification_shows_only_what_the_history_would() {
     let mut recipient = ScriptedDevice::new();
-    let (mut sender, directory) = (Sender::new(&mut recipient, true), recipient.directory.path().to_owned());
+    let (mut sender, directory) = (TestSender::new(&mut recipient, true), recipient.directory.path().to_owned());
     let decrypt = |envelopes: &[Envelope]| decrypt_notification(&directory, envelopes).unwrap();
     let account_id = recipient.device.membership().address.account_id;
     recipient.log_in();
@@ -114,5 +71,5 @@ fn notification_shows_only_what_the_history_would() {
     let forwarded = other_author.send_text(other_id, "text", 10);
     assert_eq!(decrypt(&[sender.encrypt(&forwarded)]), Notification::Silent);
     assert_eq!(decrypt(&[Envelope::default()]), Notification::Silent);
-    assert_eq!(decrypt(&[Sender::new(&mut recipient, false).encrypt(&message)]), Notification::Unavailable);
+    assert_eq!(decrypt(&[TestSender::new(&mut recipient, false).encrypt(&message)]), Notification::Unavailable);
 }

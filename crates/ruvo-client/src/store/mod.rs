@@ -1,6 +1,8 @@
 //! The device's directory: a SQLite database, two payload files, and a lock that admits one writer at a time.
 
 mod background;
+#[cfg(test)]
+mod fixture_tests;
 mod open;
 mod options;
 mod payload_file;

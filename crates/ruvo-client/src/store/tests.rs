@@ -10,6 +10,12 @@ pub fn create_store() -> (Store, tempfile::TempDir) {
     (Store::create_or_open(directory.path(), Duration::ZERO).unwrap(), directory)
 }
 
+pub fn copy_files(source_directory: &Path, target_directory: &Path) {
+    for entry in fs::read_dir(source_directory).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), target_directory.join(entry.file_name())).unwrap();
+    }
+}
+
 fn append_content(store: &Store, content: &[u8]) -> Location {
     store.contents.borrow_mut().append(&[content]).unwrap()
 }
@@ -17,9 +23,7 @@ fn append_content(store: &Store, content: &[u8]) -> Location {
 /// Opens a copy of the files as they are now, like the next process after a kill.
 fn open_copy(directory: &Path) -> (Store, tempfile::TempDir) {
     let copy = tempfile::tempdir().unwrap();
-    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
-    }
+    copy_files(directory, copy.path());
     (Store::open(copy.path(), Duration::ZERO).unwrap(), copy)
 }
 

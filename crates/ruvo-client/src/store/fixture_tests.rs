@@ -1,0 +1,116 @@
+//! Opens the checked-in stores of `fixtures/`, which every later version must be able to use.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use prost::Message as _;
+use ruvo_history::{Change, Content, ConversationId, Direction, Draft, StateScope};
+use ruvo_protocol::wire::{ClientFrame, ClientMessage, Deliver, Send, client_message};
+
+use super::tests::{copy_files, create_store};
+use super::{FORMAT_VERSION, Store, StoreKey, StoreOptions};
+use crate::device::tests::ScriptedDevice;
+use crate::test_sender::TestSender;
+
+const WRITE_COMMAND: &str = "RUVO_WRITE_FIXTURES=1 cargo test -p ruvo-client --lib fixture";
+/// Files beside a store: the envelopes that it receives next, the sends that it must repeat, and its digest.
+const ENVELOPES_FILE_NAME: &str = "next-envelopes.pb";
+const SENDS_FILE_NAME: &str = "sends.pb";
+const DIGEST_FILE_NAME: &str = "digest.txt";
+
+fn list_variants() -> [(&'static str, Option<StoreKey>); 2] {
+    [("plain", None), ("encrypted", Some("17".repeat(32).parse().unwrap()))]
+}
+
+fn encode_sends(sends: Vec<Send>) -> Vec<u8> {
+    let messages = sends.into_iter().map(|send| ClientMessage { kind: Some(client_message::Kind::Send(send)) });
+    ClientFrame { messages: messages.collect() }.encode_to_vec()
+}
+
+/// Writes a device with ratchets in both directions, an outbox, and a message in every state.
+fn write_fixture(directory: &Path, key: Option<StoreKey>) {
+    let mut device = ScriptedDevice::create(key);
+    let mut sender = TestSender::new(&mut device, true);
+    let id = sender.history.open_direct(device.device.membership().address.account_id);
+    let messages = [("pruned", 10), ("kept", 20), ("original", 30), ("deleted", 40), ("late", 50)]
+        .map(|(text, time_ms)| sender.history.send_text(id, text, time_ms));
+    let get_id = |index: usize| messages[index].header.payload.identity.id;
+    let changes = [
+        Change::Edit { message_id: get_id(2), content: Content::from_text("edited") },
+        Change::Delete { message_id: get_id(3) },
+        Change::Edit { message_id: get_id(4), content: Content::from_text("buffered edit") },
+        Change::SetState { scope: StateScope::Conversation, key: "title".to_owned(), value: "Title".into() },
+    ];
+    let operations = changes.map(|change| sender.history.publish(id, change, 60)).concat();
+    let envelopes = messages[..4].iter().chain(&operations).map(|operation| sender.encrypt(operation)).collect();
+    device.send_text("unacknowledged");
+    let sends = device.log_in();
+    device.store_envelopes(Deliver { first_sequence: 1, envelopes });
+    device.device.prune_messages(id, 20, None).unwrap();
+    device.send_text("unsent");
+
+    let mut envelopes = vec![sender.encrypt(&messages[4])];
+    sender.rotate_key();
+    let message = sender.history.send_text(id, "under a new key", 70);
+    envelopes.push(sender.encrypt(&message));
+    let digest = device.device.get_conversation(id).unwrap().digest;
+    drop(device.device);
+    fs::create_dir_all(directory).unwrap();
+    copy_files(device.directory.path(), directory);
+    fs::remove_file(directory.join("lock")).unwrap();
+    fs::write(directory.join(ENVELOPES_FILE_NAME), Deliver { first_sequence: 9, envelopes }.encode_to_vec()).unwrap();
+    fs::write(directory.join(SENDS_FILE_NAME), encode_sends(sends)).unwrap();
+    fs::write(directory.join(DIGEST_FILE_NAME), format!("{digest}\n")).unwrap();
+}
+
+fn read_texts(device: &mut ScriptedDevice, conversation_id: ConversationId) -> Vec<String> {
+    let messages = device.device.read_messages(conversation_id, Direction::Forward, None, 9).unwrap();
+    messages.iter().map(|message| message.text().unwrap_or("-").to_owned()).collect()
+}
+
+fn read_schema(store: &Store) -> Vec<String> {
+    // Comments inside a statement are stored with it.
+    let remove_comments = |sql: String| sql.lines().filter(|line| !line.trim().starts_with("--")).collect();
+    let sql = "SELECT sql FROM sqlite_schema WHERE sql NOT NULL ORDER BY name";
+    store.query_all(sql, (), |row| row.get(0).map(remove_comments)).unwrap()
+}
+
+fn check_fixture(directory: &Path, key: Option<StoreKey>) {
+    let copy = tempfile::tempdir().unwrap();
+    copy_files(directory, copy.path());
+    let store = Store::open(StoreOptions::new(&copy).with_key(key), Duration::ZERO).unwrap();
+    assert_eq!(read_schema(&store), read_schema(&create_store().0), "migrate the store, or run: {WRITE_COMMAND}");
+    let mut device = ScriptedDevice::open(store, copy);
+    let own_id = device.conversation_id;
+    let conversation = device.device.list_conversations().unwrap().into_iter().find(|it| it.id != own_id).unwrap();
+    let id = conversation.id;
+    assert_eq!(conversation.digest.to_string(), fs::read_to_string(directory.join(DIGEST_FILE_NAME)).unwrap().trim());
+    assert_eq!((conversation.unread_count, conversation.has_gap), (2, true));
+    assert_eq!(read_texts(&mut device, id), ["kept", "edited", "-"]);
+    assert_eq!(read_texts(&mut device, own_id), ["unacknowledged", "unsent"]);
+    assert_eq!(device.device.get_state(id, StateScope::Conversation, "title").unwrap().unwrap(), "Title");
+
+    let mut sends = device.log_in();
+    assert!(sends.pop().is_some(), "the unsent message is uploaded");
+    assert_eq!(encode_sends(sends), fs::read(directory.join(SENDS_FILE_NAME)).unwrap());
+    let deliver = Deliver::decode(&fs::read(directory.join(ENVELOPES_FILE_NAME)).unwrap()[..]).unwrap();
+    device.store_envelopes(deliver);
+    assert_eq!(read_texts(&mut device, id), ["kept", "edited", "-", "buffered edit", "under a new key"]);
+    device.device.submit([Draft::Change { conversation_id: id, change: Change::MarkRead }], 0).unwrap();
+    assert_eq!(device.device.get_conversation(id).unwrap().unread_count, 0);
+}
+
+#[test]
+fn every_fixture_reads_sends_and_receives() {
+    let root = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("fixtures");
+    let current_directory = root.join(format!("store-{FORMAT_VERSION}"));
+    if std::env::var_os("RUVO_WRITE_FIXTURES").is_some() {
+        list_variants().into_iter().for_each(|(name, key)| write_fixture(&current_directory.join(name), key));
+    }
+    assert!(current_directory.exists(), "version {FORMAT_VERSION} has no fixture; run: {WRITE_COMMAND}");
+    for entry in fs::read_dir(root).unwrap().map(Result::unwrap) {
+        println!("opening {}; until its format is released, replace it with: {WRITE_COMMAND}", entry.path().display());
+        list_variants().into_iter().for_each(|(name, key)| check_fixture(&entry.path().join(name), key));
+    }
+}
