@@ -252,8 +252,11 @@ impl Invocation {
     fn run_query(&self, command: QueryCommand) -> Result<(), Failure> {
         let client = self.open_client()?;
         match command {
-            QueryCommand::History { conversation_id } => {
-                let history = HistoryView::load(&client, conversation_id)?;
+            QueryCommand::History { conversation_id, last } => {
+                let history = match last {
+                    Some(count) => HistoryView::load_last(&client, conversation_id, count)?,
+                    None => HistoryView::load(&client, conversation_id)?,
+                };
                 drop(client);
                 self.output.print_result(&history, || history.to_string())
             }

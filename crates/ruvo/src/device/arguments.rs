@@ -154,7 +154,12 @@ pub enum ChangeCommand {
 #[derive(Subcommand)]
 pub enum QueryCommand {
     /// Print a conversation's messages, oldest first.
-    History { conversation_id: ConversationId },
+    History {
+        conversation_id: ConversationId,
+        /// Print only this many of the latest messages.
+        #[arg(long, value_name = "COUNT")]
+        last: Option<usize>,
+    },
     /// Print the conversations, the one with the latest message first.
     ListConversations,
     /// Print a conversation's members.

@@ -42,9 +42,28 @@ pub struct MessageView {
 
 impl HistoryView {
     pub fn load(client: &Client, conversation_id: ConversationId) -> ruvo_client::Result<Self> {
+        Self::load_after(client, conversation_id, None)
+    }
+
+    /// Loads only the latest `message_count` messages.
+    pub fn load_last(
+        client: &Client,
+        conversation_id: ConversationId,
+        message_count: usize,
+    ) -> ruvo_client::Result<Self> {
+        let messages =
+            client.read_messages(conversation_id, Direction::Backward, None, message_count.saturating_add(1))?;
+        Self::load_after(client, conversation_id, messages.get(message_count).map(|message| message.position))
+    }
+
+    fn load_after(
+        client: &Client,
+        conversation_id: ConversationId,
+        after: Option<Position>,
+    ) -> ruvo_client::Result<Self> {
         let Conversation { unread_count, has_gap, digest, .. } = client.get_conversation(conversation_id)?;
         let mut messages = Vec::new();
-        for page in read_pages(client, conversation_id, None) {
+        for page in read_pages(client, conversation_id, after) {
             messages.extend(page?.iter().map(MessageView::from));
         }
         Ok(Self { messages, unread_count, has_gap, digest: digest.to_string() })

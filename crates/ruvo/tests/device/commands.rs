@@ -315,6 +315,8 @@ fn prune_erases_acknowledged_messages_by_age() {
     let id = &get_text(&device.run(&["create-conversation", &get_text(&account, "account_id")]), "conversation_id");
     device.run(&["send", id, "old"]);
     device.run(&["--offline", "send", id, "pending"]);
+    let read_last = |count| device.run(&["history", id, "--last", count])["messages"].as_array().unwrap().clone();
+    assert_eq!([read_last("0"), read_last("1")], [&[], &read_last("9")[1..]]);
     assert_eq!(device.run(&["prune", "--older-than", "1h", id]), json!({"pruned_count": 0}));
     assert_eq!(device.run(&["prune", "--older-than", "0s"]), json!({"pruned_count": 1}));
     assert_eq!(device.read_texts(id), json!(["pending"]));
