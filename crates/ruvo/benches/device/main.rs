@@ -3,6 +3,7 @@
 
 #[path = "../../src/allocator.rs"]
 mod allocator;
+mod calls;
 mod measured;
 mod traffic;
 
@@ -51,6 +52,7 @@ enum Scenario {
     Link,
     Sending,
     LocalCalls,
+    AllCalls,
 }
 
 /// A build of this benchmark. Each task runs in a new process, so that its peak memory is its own.
@@ -146,6 +148,10 @@ fn main() -> Result<()> {
     }
     for program in select_runs(Scenario::LocalCalls, &programs) {
         program.run_task("local calls", Task::LocalCalls, &reader_store)?;
+    }
+    if !select_runs(Scenario::AllCalls, &programs).is_empty() {
+        println!("commands{}", calls::time_commands(&cluster, &reader_store)?.format_latencies());
+        println!("SDK calls{}", calls::time_sdk_calls(&cluster, &reader_store)?.format_latencies());
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use clap::ValueEnum;
 use rustix::time::{ClockId, clock_gettime};
-use ruvo_client::{Client, ConversationId, Direction, StoreOptions};
+use ruvo_client::{Client, Conversation, ConversationId, Direction, StoreOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::TIMEOUT;
@@ -48,11 +48,21 @@ pub struct Measurement {
 }
 
 impl Measurement {
-    fn time_call<T>(&mut self, name: &str, call: impl FnOnce() -> ruvo_client::Result<T>) -> Result<T> {
+    pub fn time_call<T>(&mut self, name: &str, call: impl FnOnce() -> ruvo_client::Result<T>) -> Result<T> {
         let start = Instant::now();
         let result = call()?;
         self.latencies.entry(name.to_owned()).or_default().push(start.elapsed());
         Ok(result)
+    }
+
+    /// Returns a line for each kind of call, each after a line break.
+    pub fn format_latencies(&self) -> String {
+        let format_line = |(name, mut durations): (String, Vec<Duration>)| {
+            durations.sort();
+            let (median, max) = (durations[durations.len() / 2], durations[durations.len() - 1]);
+            format!("\n        {name}: median {median:.1?}, max {max:.1?} of {}", durations.len())
+        };
+        self.latencies.clone().into_iter().map(format_line).collect()
     }
 
     /// Uses the account's conversation with itself, and waits for the acknowledgement.
@@ -78,12 +88,7 @@ impl fmt::Display for Measurement {
         let Self { duration, cpu_time, peak_rss_bytes, written_bytes, applied_count, .. } = self;
         write!(formatter, "{duration:.2?}, CPU {cpu_time:.2?}, RSS {} MiB, ", peak_rss_bytes >> 20)?;
         write!(formatter, "{} MiB written, {applied_count} applied", written_bytes >> 20)?;
-        for (name, mut durations) in self.latencies.clone() {
-            durations.sort();
-            let (median, max) = (durations[durations.len() / 2], durations[durations.len() - 1]);
-            write!(formatter, "\n        {name}: median {median:.1?}, max {max:.1?} of {}", durations.len())?;
-        }
-        Ok(())
+        formatter.write_str(&self.format_latencies())
     }
 }
 
@@ -122,11 +127,13 @@ fn sync_while_sending(client: &Client, measurement: &mut Measurement) -> Result<
 fn make_local_calls(store: &StoreOptions, measurement: &mut Measurement) -> Result<()> {
     let client = measurement.time_call("open", || Client::open(store, TIMEOUT))?;
     let conversations = measurement.time_call("list conversations", || client.list_conversations())?;
-    let is_largest = |conversation: &&ruvo_client::Conversation| {
-        conversation.direct_peer.is_some_and(|peer| peer != client.account_id())
-    };
-    let conversation = conversations.iter().find(is_largest).context("the direct conversation is missing")?;
-    measurement.use_conversation(&client, conversation.id).map(drop)
+    measurement.use_conversation(&client, find_largest_conversation(&client, conversations)?.id).map(drop)
+}
+
+/// Returns the direct conversation with another account, which has a third of the operations.
+pub fn find_largest_conversation(client: &Client, conversations: Vec<Conversation>) -> Result<Conversation> {
+    let is_largest = |it: &Conversation| it.direct_peer.is_some_and(|peer| peer != client.account_id());
+    conversations.into_iter().find(is_largest).context("the direct conversation is missing")
 }
 
 /// Returns the number that follows `label` in a file of `/proc/self`.

@@ -34,11 +34,14 @@ pub struct Traffic {
     /// The senders never receive, so with 8 in each group the cluster stores 12 KB per operation.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=50))]
     senders_per_group: u8,
+    /// Further groups, each with one sender and one message.
+    #[arg(long, default_value_t = 0)]
+    quiet_groups: usize,
 }
 
 /// Sends `traffic` to the account of `reader`, which receives it and marks it as read.
 pub fn generate_backlog(cluster: &LocalCluster, reader: &Client, traffic: Traffic) -> Result<()> {
-    let Traffic { operations: operation_count, message_percent, senders_per_group } = traffic;
+    let Traffic { operations: operation_count, message_percent, senders_per_group, quiet_groups } = traffic;
     let create_sender = |index| {
         let directory = cluster.directory().join(format!("sender-{index}"));
         Ok(Client::create_account(directory, cluster.client_config(), None, TIMEOUT)?.0)
@@ -51,6 +54,10 @@ pub fn generate_backlog(cluster: &LocalCluster, reader: &Client, traffic: Traffi
         let members: Vec<_> = indexes.clone().map(|index| senders[index].account_id()).collect();
         let conversation_id = reader.create_group(&members)?.conversation_id;
         indexes.for_each(|index| conversations[index].push(conversation_id));
+    }
+    for index in 0..quiet_groups {
+        let sender = &senders[index % senders.len()];
+        sender.send_text(sender.create_group(&[reader.account_id()])?.conversation_id, "Hello")?;
     }
     reader.sync(TIMEOUT)?;
     for sender in &senders {
