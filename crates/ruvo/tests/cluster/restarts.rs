@@ -153,3 +153,21 @@ async fn old_disk_does_not_vote_after_a_reboot() {
 async fn corrupt_disk_does_not_vote() {
     check_lost_disk_beside_a_lagging_node(LocalNode::corrupt_disk).await;
 }
+
+#[tokio::test]
+async fn device_returns_to_a_restarted_leader() {
+    let cluster = start_cluster();
+    let mut conversation = Conversation::create(&cluster).await;
+    let leader_index = cluster.list_replicas(cluster.list_shard_ids()[0])[0];
+    let leader_address = cluster.cluster_map().nodes[leader_index].device_address.as_str();
+    let is_on_leader =
+        |device: &Device| device.session.is_established() && device.session.current_address() == Some(leader_address);
+    cluster.nodes()[leader_index].kill().unwrap();
+    conversation.send_messages(10).await;
+    assert!(!is_on_leader(&conversation.sender));
+
+    cluster.start_stopped_nodes();
+    conversation.sender.run_until(is_on_leader).await;
+    conversation.send_messages(10).await;
+    conversation.assert_delivered().await;
+}
