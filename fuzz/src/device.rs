@@ -57,6 +57,7 @@ pub fn queue_traffic(session: &mut Session) {
         device_list_version: 1,
         headers: vec![DeviceHeader { device_index: 1, header: "header".into() }],
         explicit_devices: false,
+        ..Recipient::default()
     };
     for body in ["first", "second"] {
         let _ = session.send_operation(ACCOUNTS.iter().map(build_recipient).collect(), body.into());

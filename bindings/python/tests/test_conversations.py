@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import datetime
+import os
 from pathlib import Path
 
 import pytest
@@ -137,3 +138,39 @@ async def test_both_users_see_one_safety_number(laptop: Client, friend: Client) 
     number = await laptop.compute_safety_number(friend.account_id())
     assert number == await friend.compute_safety_number(laptop.account_id())
     assert number != await laptop.compute_safety_number(laptop.account_id())
+
+
+async def test_blocking_and_deletion(laptop: Client, friend: Client, conversation_id: str) -> None:
+    await friend.set_push_token("apns:6f1e")
+    await friend.set_blocked(laptop.account_id(), True)
+    assert await friend.list_blocked_accounts() == [laptop.account_id()]
+    await laptop.wait_for_acknowledgement(laptop.send_text(conversation_id, "Withheld"))
+    assert (await friend.sync()).applied_count == 0
+    await friend.delete_account()
+    with pytest.raises(RuvoError.AccountDeleted):
+        await friend.sync()
+
+
+async def test_encrypted_store_is_read_by_a_notification_and_pruned(
+    laptop: Client, config: str, tmp_path: Path
+) -> None:
+    directory, store_key = tmp_path / "encrypted", os.urandom(32)
+    with (await ruvo.create_account(directory, config, store_key=store_key)).client as client:
+        await client.verify_accounts([laptop.account_id()])
+        conversation_id = laptop.open_direct_conversation(client.account_id()).conversation_id
+        await laptop.wait_for_acknowledgement(receipt := laptop.send_text(conversation_id, "Hello"))
+        reference = ruvo.MessageReference(laptop.account_id(), receipt.message_id)
+        # The first envelope opens the conversation.
+        assert await ruvo.fetch_notification(directory, 1, store_key) == ruvo.Notification.Silent()
+        notification = await ruvo.fetch_notification(directory, 2, store_key)
+        assert notification == ruvo.Notification.NewMessage(conversation_id, reference, "Hello", None)
+    with pytest.raises(RuvoError.WrongStoreKey):
+        await ruvo.open_device(directory)
+    with pytest.raises(RuvoError.InvalidStoreKey):
+        await ruvo.open_device(directory, store_key=b"short")
+    with await ruvo.open_device(directory, store_key=store_key) as client:
+        client.update_relay_config(config)
+        await client.sync()
+        now, hour = datetime.datetime.now(datetime.UTC), datetime.timedelta(hours=1)
+        assert [await client.prune_history(conversation_id, time) for time in [now - hour, now + hour]] == [0, 1]
+        assert read_texts(client, conversation_id) == []

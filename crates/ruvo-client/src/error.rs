@@ -68,6 +68,8 @@ pub enum Error {
     Send(#[from] SendError),
     #[error("this device was revoked")]
     DeviceRevoked,
+    #[error("this account was deleted")]
+    AccountDeleted,
     #[error("another copy of this device has replaced it; resume this copy to replace the other, or link it anew")]
     DeviceSuperseded,
     #[error("the relay no longer has this account, as after its restore from a backup; register it again")]
@@ -113,6 +115,7 @@ impl Error {
             Self::History(error) => classify_history_error(error),
             Self::Send(_) => "limit_exceeded",
             Self::DeviceRevoked => "device_revoked",
+            Self::AccountDeleted => "account_deleted",
             Self::DeviceSuperseded => "device_superseded",
             Self::AccountLost => "account_lost",
             Self::DeviceUnlisted => "device_unlisted",
@@ -152,6 +155,7 @@ impl From<wire::Error> for Error {
     fn from(error: wire::Error) -> Self {
         match error.code() {
             ErrorCode::DeviceRevoked => Self::DeviceRevoked,
+            ErrorCode::AccountDeleted => Self::AccountDeleted,
             ErrorCode::DeviceSuperseded => Self::DeviceSuperseded,
             _ => Self::Refused(error),
         }

@@ -5,7 +5,7 @@ use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
-use ruvo_node::{AccountStatus, ShardStatus};
+use ruvo_node::{AccountStatus, ShardStatus, TraceEntry};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_relay::admin::{AdminClient, AdminConfig, AdminError, AdminNode, RelayStatus};
 use ruvo_relay::{CertificateAuthority, Credential, read_toml_file};
@@ -94,6 +94,13 @@ impl Administrator {
         let leader = &select_nodes(&self.get_known_map(), |node_id| node_id == leader_id)[0];
         let account = self.client.inspect_account(leader, account_id)?;
         account.ok_or(ClusterError::UnknownAccount { account_id, shard_id })
+    }
+
+    /// Asks every node what it remembers of the sends with `trace_id`.
+    pub fn trace_sends(&self, trace_id: u64) -> NodeResults<Vec<TraceEntry>> {
+        query_nodes(&select_nodes(&self.fetch_cluster_map(), |_| true), |node| {
+            (node.node_id, self.client.trace_sends(node, trace_id))
+        })
     }
 
     /// Makes the waiting replicas of `shard_id` resume without the unreachable ones, and returns their plans.

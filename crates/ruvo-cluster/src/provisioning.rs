@@ -9,8 +9,8 @@ use ruvo_controller::{ClusterMap, NodeInfo, Policy, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
 use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{
-    CertificateAuthority, Credential, ListenAddresses, NodeOptions, RelayConfig, TlsFiles, TransportOptions,
-    read_toml_file,
+    CertificateAuthority, Credential, ListenAddresses, NodeOptions, PushConfig, RateLimits, RelayConfig, TlsFiles,
+    TransportOptions, read_toml_file,
 };
 use ruvo_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,10 @@ pub struct ClusterSpec {
     pub storage: StorageOptions,
     /// Copied to each node's configuration.
     pub node: NodeOptions,
+    /// Copied to each node's configuration.
+    pub rate_limits: RateLimits,
+    /// Copied to each node's configuration. The operator puts its files on each node.
+    pub push: Option<PushConfig>,
     /// The node with index N gets the node ID N.
     pub nodes: Vec<NodeSpec>,
 }
@@ -88,6 +92,8 @@ impl Default for ClusterSpec {
             transport: TransportOptions::default(),
             storage: StorageOptions::default(),
             node: NodeOptions::default(),
+            rate_limits: RateLimits::default(),
+            push: None,
             nodes: Vec::new(),
         }
     }
@@ -264,6 +270,8 @@ fn write_node_directory(
         transport: spec.transport.clone(),
         storage: spec.storage.clone(),
         node: spec.node.clone(),
+        rate_limits: spec.rate_limits,
+        push: spec.push.clone(),
     };
     create_toml_file(&directory.join(RELAY_CONFIG_NAME), &config)
 }

@@ -10,7 +10,7 @@ use tokio::sync::broadcast;
 use crate::error::{Result, RuvoError};
 use crate::events::{EVENT_CAPACITY, Event, Subscription, publish_event};
 use crate::records::{DeviceInfo, Receipt, SyncProgress, SyncReport};
-use crate::scalars::{Timeout, resolve_timeout};
+use crate::scalars::{Timeout, parse_config, resolve_timeout};
 
 /// One device of an account. Any number of threads may share it.
 ///
@@ -95,6 +95,12 @@ impl Client {
     /// After `DeviceSuperseded`, makes this copy of the device replace the other one at its next connection.
     pub fn resume(&self) -> Result<()> {
         self.call(sdk::Client::resume)
+    }
+
+    /// Disconnects, and stores the text of the cluster's new `client.toml`.
+    pub fn update_relay_config(&self, config: &str) -> Result<()> {
+        let config = parse_config(config)?;
+        self.call(|client| client.update_relay_config(&config))
     }
 
     /// Makes the next sync compare the history with that of the account's other devices, and repair any difference.

@@ -1,5 +1,7 @@
 //! Reads and changes conversations. Every call is local: a change takes effect at once and waits in the outbox.
 
+use std::time::SystemTime;
+
 use ruvo_client::{self as sdk, AccountId, Change, ConversationId, Direction, Member, Position, StateScope};
 
 use crate::client::{Client, convert_items};
@@ -111,6 +113,14 @@ impl Client {
         value: Vec<u8>,
     ) -> Result<Receipt> {
         self.submit(conversation_id, Change::SetState { scope, key, value: value.into() })
+    }
+
+    /// Erases from this device the messages that were sent before `before`, and returns their number. Other devices
+    /// keep them. It runs on another thread, since a long history takes seconds.
+    pub async fn prune_history(&self, conversation_id: ConversationId, before: SystemTime) -> Result<u64> {
+        let before_ms = before.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+        let before_ms = before_ms.try_into().unwrap_or(u64::MAX);
+        self.call_on_thread(None, move |client, _| client.prune_history(conversation_id, before_ms)).await
     }
 
     /// Returns the value that `set_state` wrote last, if any.

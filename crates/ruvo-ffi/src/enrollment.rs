@@ -19,51 +19,69 @@ pub struct NewAccount {
 }
 
 /// Creates an account and its first device. `config` is the text of `client.toml`, and `token` overrides its sign-up
-/// token. After a failure, the same call continues with the same account. Do not cancel it: the recovery key would be
-/// lost.
-#[uniffi::export(default(token = None, timeout = None))]
+/// token. `store_key` is 32 random bytes that encrypt the directory.
+///
+/// After a failure, the same call continues with the same account. Do not cancel it: the recovery key would be lost.
+#[uniffi::export(default(token = None, store_key = None, timeout = None))]
 pub async fn create_account(
     directory: Directory,
     config: String,
     token: Option<String>,
+    store_key: Option<Vec<u8>>,
     timeout: Option<Timeout>,
 ) -> Result<NewAccount> {
+    let options = directory.with_key(store_key)?;
     let (config, timeout) = (parse_config(&config)?, resolve_timeout(timeout));
     let (client, recovery_key) =
-        unblock(move || sdk::Client::create_account(directory.0, &config, token.as_deref(), timeout)).await?;
+        unblock(move || sdk::Client::create_account(options, &config, token.as_deref(), timeout)).await?;
     Ok(NewAccount { client: Arc::new(Client::new(client)), recovery_key })
 }
 
 /// Creates a device, and returns the code that an existing device passes to `approve_link` within 15 minutes.
-#[uniffi::export(default(timeout = None))]
-pub async fn request_link(directory: Directory, config: String, timeout: Option<Timeout>) -> Result<LinkCode> {
+#[uniffi::export(default(store_key = None, timeout = None))]
+pub async fn request_link(
+    directory: Directory,
+    config: String,
+    store_key: Option<Vec<u8>>,
+    timeout: Option<Timeout>,
+) -> Result<LinkCode> {
+    let options = directory.with_key(store_key)?;
     let config = parse_config(&config)?;
-    Ok(unblock(move || sdk::Client::request_link(directory.0, &config, resolve_timeout(timeout))).await?)
+    Ok(unblock(move || sdk::Client::request_link(options, &config, resolve_timeout(timeout))).await?)
 }
 
 /// Opens a device after `request_link`. It waits for the approval, and fails with `LinkPending` after `timeout`. The
 /// device's next sync requests the account's history.
-#[uniffi::export(default(timeout = None))]
-pub async fn complete_link(directory: Directory, timeout: Option<Timeout>) -> Result<Client> {
-    open_on_thread(move || sdk::Client::wait_for_link(directory.0, resolve_timeout(timeout))).await
+#[uniffi::export(default(store_key = None, timeout = None))]
+pub async fn complete_link(
+    directory: Directory,
+    store_key: Option<Vec<u8>>,
+    timeout: Option<Timeout>,
+) -> Result<Client> {
+    let options = directory.with_key(store_key)?;
+    open_on_thread(move || sdk::Client::wait_for_link(options, resolve_timeout(timeout))).await
 }
 
 /// Creates a device and adds it to the account of `recovery_key`. Revoke the lost devices afterwards.
-#[uniffi::export(default(timeout = None))]
+#[uniffi::export(default(store_key = None, timeout = None))]
 pub async fn recover_account(
     directory: Directory,
     config: String,
     recovery_key: RecoveryKey,
+    store_key: Option<Vec<u8>>,
     timeout: Option<Timeout>,
 ) -> Result<Client> {
+    let options = directory.with_key(store_key)?;
     let (config, timeout) = (parse_config(&config)?, resolve_timeout(timeout));
-    open_on_thread(move || sdk::Client::recover_account(directory.0, &config, &recovery_key, timeout)).await
+    open_on_thread(move || sdk::Client::recover_account(options, &config, &recovery_key, timeout)).await
 }
 
-/// Opens an existing device without connecting. It waits for another client to release the directory.
-#[uniffi::export(default(timeout = None))]
-pub async fn open_device(directory: Directory, timeout: Option<Timeout>) -> Result<Client> {
-    open_on_thread(move || sdk::Client::open(directory.0, resolve_timeout(timeout))).await
+/// Opens an existing device without connecting. It waits for another client to release the directory. `store_key` must
+/// be the one with which the device was created.
+#[uniffi::export(default(store_key = None, timeout = None))]
+pub async fn open_device(directory: Directory, store_key: Option<Vec<u8>>, timeout: Option<Timeout>) -> Result<Client> {
+    let options = directory.with_key(store_key)?;
+    open_on_thread(move || sdk::Client::open(options, resolve_timeout(timeout))).await
 }
 
 async fn open_on_thread(open: impl FnOnce() -> sdk::Result<sdk::Client> + Send + 'static) -> Result<Client> {

@@ -73,6 +73,8 @@ define_errors! {
     InvalidDeviceChange = "invalid_device_change",
     /// This device was revoked.
     DeviceRevoked = "device_revoked",
+    /// The account was deleted. Remove the directory.
+    AccountDeleted = "account_deleted",
     /// Another copy of this device has replaced it. `resume` reverses that.
     DeviceSuperseded = "device_superseded",
     /// The relay no longer has the account. `register_again` repairs that.

@@ -3,11 +3,13 @@
 //! This crate only adapts `ruvo-client`: identifiers become strings, errors become one class per cause, and calls that
 //! wait for the relay become asynchronous. `docs/bindings.md` is the manual.
 
+mod account;
 mod client;
 mod conversations;
 mod enrollment;
 mod error;
 mod events;
+mod notifications;
 mod records;
 mod scalars;
 

@@ -68,18 +68,18 @@ pub struct Message {
 
 impl From<sdk::Message> for Message {
     fn from(message: sdk::Message) -> Self {
-        let text = message.text().map(str::to_owned);
         let sdk::Message { id, author, position, content, is_edited, is_unread, state, .. } = message;
+        let (is_deleted, relates_to) = (content.is_none(), content.as_ref().and_then(|content| content.relates_to));
+        let (text, content) = content.map(Content::split_text).unwrap_or_default();
         Self {
             id,
             author,
             position,
             time: position.time_ms().map(|time_ms| SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms)),
-            relates_to: content.as_ref().and_then(|content| content.relates_to),
-            is_deleted: content.is_none(),
-            content: (content.filter(|_| text.is_none()))
-                .map(|content| Content { content_type: content.content_type, body: content.body.into() }),
             text,
+            content,
+            relates_to,
+            is_deleted,
             is_edited,
             is_unread,
             state,
@@ -97,6 +97,14 @@ pub struct Content {
 }
 
 impl Content {
+    /// Returns either the text or the typed bytes.
+    pub fn split_text(content: sdk::Content) -> (Option<String>, Option<Self>) {
+        match content.as_text() {
+            Some(text) => (Some(text.to_owned()), None),
+            None => (None, Some(Self { content_type: content.content_type, body: content.body.into() })),
+        }
+    }
+
     pub fn into_sdk_content(self, relates_to: Option<MessageReference>) -> sdk::Content {
         sdk::Content { content_type: self.content_type, body: self.body.into(), relates_to }
     }

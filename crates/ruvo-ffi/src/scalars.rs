@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use ruvo_client::{AccountId, ClientConfig, ConversationId, DeviceId, LinkCode, OperationId, Position, RecoveryKey};
+use ruvo_client::{
+    AccountId, ClientConfig, ConversationId, DeviceId, LinkCode, OperationId, Position, RecoveryKey, StoreKey,
+    StoreOptions,
+};
 use ruvo_history::{Dot, Stream};
 
 use crate::error::RuvoError;
@@ -82,7 +85,7 @@ uniffi::custom_type!(
     lower: |receipt| serde_json::to_string(&receipt).expect("a receipt has only identifiers and integers"),
 });
 
-pub struct Directory(pub PathBuf);
+pub struct Directory(PathBuf);
 
 uniffi::custom_type!(
     /// The directory that stores one device.
@@ -90,6 +93,12 @@ uniffi::custom_type!(
     try_lift: |path| Ok(Directory(path.into())),
     lower: |directory| directory.0.display().to_string(),
 });
+
+impl Directory {
+    pub fn with_key(self, store_key: Option<Vec<u8>>) -> Result<StoreOptions, RuvoError> {
+        Ok(StoreOptions::new(self.0).with_key(store_key.as_deref().map(StoreKey::try_from).transpose()?))
+    }
+}
 
 pub struct Timeout(Duration);
 

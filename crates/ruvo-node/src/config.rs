@@ -6,6 +6,7 @@ use ruvo_controller::ClusterMap;
 use ruvo_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::RateLimits;
 use crate::Routing;
 
 /// Everything that a node needs to know at start.
@@ -53,6 +54,11 @@ pub struct NodeOptions {
     /// several messages in that time, and adds up to that time to each hop. See `journal/forwarding-at-scale.md`.
     #[serde(with = "humantime_serde")]
     pub peer_batch_delay: Duration,
+    /// The latest steps of traced sends that the node remembers. Each takes 56 bytes.
+    pub trace_capacity: usize,
+    /// What one account may submit.
+    #[serde(skip)]
+    pub rate_limits: RateLimits,
     /// The `host:port` through which devices reach all nodes, if they cannot reach the nodes' own addresses.
     #[serde(skip)]
     pub load_balancer_address: Option<String>,
@@ -75,6 +81,8 @@ impl Default for NodeOptions {
             max_drain_duration: Duration::from_secs(30),
             routing: Routing::Auto,
             peer_batch_delay: Duration::ZERO,
+            trace_capacity: 1 << 18,
+            rate_limits: RateLimits::default(),
             load_balancer_address: None,
             replication: ruvo_replication::Options::default(),
         }

@@ -59,6 +59,7 @@ pub struct Session {
     pub shard_id: ShardId,
     pub device: DeviceAddress,
     pub incarnation: u64,
+    pub is_peek_only: bool,
     pub device_list_version: u32,
     pub sends: SendTracker,
     pub delivery: Delivery,
@@ -88,8 +89,9 @@ impl Session {
         build_origin(self.device, self.incarnation)
     }
 
-    pub fn is_recovery(&self) -> bool {
-        self.device.device_index.0 == 0
+    /// Such a session is not the device's connection: it is not registered with the replica.
+    pub fn is_requests_only(&self) -> bool {
+        self.device.device_index.0 == 0 || self.is_peek_only
     }
 }
 
@@ -319,11 +321,11 @@ impl Node {
         for message in frame.messages {
             let Some(connection) = self.connections.by_id.get(&connection_id) else { break };
             ruvo_shard::check_limit("unread message count", connection.messages.len(), MAX_QUEUED_MESSAGE_COUNT)?;
-            let is_recovery = match &connection.state {
-                ConnectionState::LoggedIn(session) => Some(session.is_recovery()),
+            let is_requests_only = match &connection.state {
+                ConnectionState::LoggedIn(session) => Some(session.is_requests_only()),
                 _ => None,
             };
-            match (message.kind, is_recovery) {
+            match (message.kind, is_requests_only) {
                 (None, _) => return Err(Error::new(ErrorCode::Malformed, "the message has no known kind").into()),
                 (Some(Kind::Ping(_)), _) => {
                     let pong = Pong { relay_time_ms: self.now.wall_time_ms };
@@ -333,7 +335,7 @@ impl Node {
                 (Some(Kind::Request(request)), _) => self.handle_request(connection_id, request)?,
                 (_, None) => return Err(Error::new(ErrorCode::Unauthenticated, "the message needs a login").into()),
                 (_, Some(true)) => {
-                    return Err(Error::new(ErrorCode::PermissionDenied, "a recovery login only makes requests").into());
+                    return Err(Error::new(ErrorCode::PermissionDenied, "this login only makes requests").into());
                 }
                 (Some(Kind::Send(send)), _) => self.handle_send(connection_id, send)?,
                 (Some(Kind::Ack(ack)), _) => self.handle_ack(connection_id, ack)?,

@@ -115,8 +115,11 @@ impl Node {
             let device = shard
                 .load_account(session.device.account_id)?
                 .and_then(|it| it.find_device(session.device.device_index));
-            let sequence = device.expect("a connected device is active").mailbox.last_sequence();
-            delivery.caught_up = Some(CaughtUp { sequence, check_id });
+            let device = device.expect("a connected device is active");
+            delivery.caught_up = Some(CaughtUp { sequence: device.mailbox.last_sequence(), check_id });
+            if device.push_token.is_some() {
+                self.output.effects.push_back(Effect::CancelWakeUp { device: session.device });
+            }
             self.connections.schedule_write(connection_id);
             self.resubmit_trim(connection_id)?;
         }

@@ -1,9 +1,11 @@
 //! What a node asks its runtime to do.
 
 use bytes::Bytes;
-use ruvo_protocol::NodeId;
-use ruvo_shard::Page;
+use ruvo_protocol::{DeviceAddress, NodeId};
+use ruvo_shard::{Page, WakeUp};
 use ruvo_storage::Job;
+
+use crate::peeks::PendingPeek;
 
 /// A device connection. The runtime chooses the number and never reuses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,6 +25,10 @@ pub enum Effect {
     SendToPeer { node_id: NodeId, frame: Bytes },
     /// Read [`crate::Node::cluster_map`] for the peers' addresses, and [`crate::Node::list_replication_peers`], again.
     UpdatePeers,
+    /// Ask the push gateway, if there is one, to wake a device. It may be dropped.
+    WakeDevice(WakeUp),
+    /// Discard the device's waiting wake-up, because it is reading its mailbox.
+    CancelWakeUp { device: DeviceAddress },
     /// Run the job on its queue, and pass its result to [`crate::Node::handle_job_result`].
     RunJob(Job<JobResult>),
 }
@@ -33,5 +39,6 @@ pub struct JobResult(pub(crate) JobOutput);
 pub(crate) enum JobOutput {
     Replication(ruvo_replication::JobResult),
     Page { connection_id: ConnectionId, page: Page },
+    PeekPage { pending: Box<PendingPeek>, page: Page },
     MapStored,
 }

@@ -24,7 +24,10 @@ mod migration;
 mod node;
 mod output;
 mod paths;
+mod peeks;
 mod peers;
+mod push;
+mod rate_limits;
 mod read_checks;
 mod reconciliation;
 mod replicas;
@@ -37,14 +40,18 @@ mod splits;
 mod status;
 mod submissions;
 mod timers;
+mod traces;
 
 pub use config::{NodeConfig, NodeOptions};
 pub use effect::{ConnectionId, Effect, JobResult};
 pub use map_store::write_map;
 pub use node::{Node, NodeError};
 pub use output::MAX_PEER_FRAME_BYTES;
+pub use rate_limits::RateLimits;
 pub use routing::Routing;
+pub use ruvo_shard::WakeUp;
 pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};
+pub use traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
 
 /// The messages between nodes. The simulator decodes them to aim its faults.
 #[allow(missing_docs, clippy::large_enum_variant)]

@@ -6,7 +6,7 @@ use ed25519_dalek::VerifyingKey;
 use ruvo_protocol::wire::{AppendDeviceList, Error, ErrorCode, Login, SignUp, Welcome, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
 use ruvo_shard::format::{CreateAccount, RedeemToken, StartIncarnation, shard_request};
-use ruvo_shard::{build_revoked_error, build_unknown_account_error};
+use ruvo_shard::{build_deleted_error, build_revoked_error, build_unknown_account_error};
 use ruvo_storage::StorageError;
 
 use crate::connection::{ConnectionState, MessageError, Session, build_origin};
@@ -60,7 +60,7 @@ impl Node {
             let message = format!("protocol_version is {}, expected {PROTOCOL_VERSION}", login.protocol_version);
             return Err(Error::new(ErrorCode::UnsupportedVersion, message));
         }
-        if login.incarnation == 0 && login.device_index != 0 {
+        if login.incarnation == 0 && login.device_index != 0 && !login.is_peek_only {
             return Err(Error::new(ErrorCode::Malformed, "incarnation must not be 0"));
         }
         let account_id = AccountId::try_from(&login.account_id[..])?;
@@ -119,6 +119,7 @@ impl Node {
         let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
         let ConnectionState::LoggingIn(pending) = &mut connection.state else { return Ok(()) };
         let (shard_id, device, incarnation) = (pending.shard_id, pending.device, pending.login.incarnation);
+        let is_peek_only = pending.login.is_peek_only;
         let shard = &mut self.replicas.get_mut(&shard_id).expect("a login's shard is local").shard;
         let epoch = shard.epoch();
         if let Some(sign_up) = pending.login.sign_up.as_ref().filter(|sign_up| !sign_up.later_entries.is_empty())
@@ -135,6 +136,9 @@ impl Node {
                 pending.login.sign_up.clone().ok_or_else(|| build_unknown_account_error(device.account_id))?;
             return Ok(self.start_sign_up(connection_id, sign_up)?);
         };
+        if account.is_deleted() {
+            return Err(build_deleted_error(device.account_id).into());
+        }
         let mut welcome = Welcome {
             epoch,
             relay_time_ms: self.now.wall_time_ms,
@@ -155,10 +159,10 @@ impl Node {
             };
             let has_incarnation = (listed_device.sends.incarnation, listed_device.sends.epoch) == (incarnation, epoch);
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
-            welcome.send_state = Some(listed_device.sends.build_ack(|_| true));
+            welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(|_| true));
             let (signing_key, one_time_key_count) = shard.read_login_keys(device, incarnation)?;
             pending.verify(&signing_key)?;
-            if !has_incarnation {
+            if !has_incarnation && !is_peek_only {
                 let start = StartIncarnation { replaced_incarnation: pending.login.replaced_incarnation };
                 self.send_login_request(connection_id, shard_request::Kind::StartIncarnation(start));
                 return Ok(());
@@ -171,6 +175,7 @@ impl Node {
             shard_id,
             device,
             incarnation,
+            is_peek_only,
             device_list_version: welcome.device_list_version,
             sends: SendTracker::new(welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence)),
             delivery: Delivery::default(),
@@ -180,7 +185,7 @@ impl Node {
         self.connections.queue_message(connection_id, server_message::Kind::Welcome(welcome));
         self.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
         self.counters.login_count += 1;
-        if device.device_index.0 != 0 {
+        if device.device_index.0 != 0 && !is_peek_only {
             self.register_device(shard_id, device, connection_id);
             if let Some(subscribe) = subscribe {
                 self.subscribe_at_login(connection_id, subscribe)?;

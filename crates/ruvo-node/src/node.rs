@@ -21,6 +21,8 @@ use crate::map_store::{MapStore, set_map_confirmed};
 use crate::output::Output;
 use crate::paths::Paths;
 use crate::peer_wire::DiskLevel;
+use crate::push::DeferredWakeUps;
+use crate::rate_limits::RateLimiter;
 use crate::reconciliation::build_configuration;
 use crate::replicas::Replica;
 use crate::requests::Requests;
@@ -30,6 +32,7 @@ use crate::splits::Handover;
 use crate::status::Counters;
 use crate::submissions::Submissions;
 use crate::timers::{IDLE_SWEEP_INTERVAL, TICK_INTERVAL};
+use crate::traces::Traces;
 
 /// One relay node.
 ///
@@ -83,6 +86,10 @@ pub struct Node {
     pub(crate) sending_connections: Vec<ConnectionId>,
     pub(crate) catch_up: CatchUpQueue,
     pub(crate) next_idle_sweep_at: Instant,
+    pub(crate) rate_limiter: RateLimiter,
+    pub(crate) deferred_wake_ups: DeferredWakeUps,
+    pub(crate) reading_peek_count: usize,
+    pub(crate) traces: Traces,
 }
 
 /// Why a node cannot start or continue.
@@ -164,6 +171,10 @@ impl Node {
             sending_connections: Vec::new(),
             catch_up: CatchUpQueue::new(now.instant),
             next_idle_sweep_at: now.instant + IDLE_SWEEP_INTERVAL,
+            rate_limiter: RateLimiter::new(options.rate_limits, now.instant),
+            deferred_wake_ups: DeferredWakeUps::new(),
+            reading_peek_count: 0,
+            traces: Traces::new(),
             cluster_map,
             options,
             rng,
@@ -199,6 +210,9 @@ impl Node {
         match result {
             Ok(JobResult(JobOutput::Replication(result))) => self.replication.handle_job_result(result, now),
             Ok(JobResult(JobOutput::Page { connection_id, page })) => self.catch_up.add_page(connection_id, page),
+            Ok(JobResult(JobOutput::PeekPage { pending, page })) => {
+                self.failure = self.failure.take().or_else(|| self.advance_peek(pending, Some(page)).err());
+            }
             Ok(JobResult(JobOutput::MapStored)) => {}
             Err(error) => self.failure = self.failure.take().or(Some(error)),
         }

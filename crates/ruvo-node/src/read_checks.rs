@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_shard::format::ShardRequest;
+use ruvo_shard::format::{ShardRequest, shard_request};
 use ruvo_storage::StorageError;
 
 use crate::effect::ConnectionId;
@@ -68,6 +68,12 @@ impl Node {
             match waiter {
                 ReadWaiter::Login(connection_id) => self.checked_logins.push_back(connection_id),
                 ReadWaiter::Mailbox(connection_id) => self.complete_mailbox_check(connection_id)?,
+                ReadWaiter::Query(node_id, request)
+                    if let Some(shard_request::Kind::PeekEnvelope(peek)) = request.kind
+                        && let Some(device) = request.origin.as_ref().and_then(|origin| origin.parse_device()) =>
+                {
+                    self.start_peek(shard_id, (node_id, request.request_id), device, peek.sequence)?;
+                }
                 ReadWaiter::Query(node_id, request) => {
                     let response = self.get_replica(shard_id).shard.answer_query(*request)?;
                     self.send_to_node(node_id, peer_message::Kind::Response(response));

@@ -8,7 +8,7 @@ use ruvo_controller::{CONTROLLER_SHARD_ID, LoadMeter};
 use ruvo_protocol::wire::{DeviceListChanged, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange, NodeId, ShardId};
 use ruvo_replication::{Event, StateReader};
-use ruvo_shard::{Shard, ShardEvent, ShardOptions, build_revoked_error, build_superseded_error};
+use ruvo_shard::{Shard, ShardEvent, ShardOptions, build_deleted_error, build_revoked_error, build_superseded_error};
 use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
@@ -261,7 +261,12 @@ impl Node {
                 ShardEvent::RequestCompleted { node_id, response } if is_leader => {
                     self.send_to_node(node_id, peer_message::Kind::Response(response));
                 }
-                ShardEvent::ForwardApplied(_) | ShardEvent::RequestCompleted { .. } => {}
+                ShardEvent::WakeUpRequested(wake_up) if is_leader => self.request_wake_up(shard_id, wake_up),
+                ShardEvent::Traced { trace_id, step } if is_leader => self.record_trace_step(trace_id, step),
+                ShardEvent::ForwardApplied(_)
+                | ShardEvent::RequestCompleted { .. }
+                | ShardEvent::WakeUpRequested(_)
+                | ShardEvent::Traced { .. } => {}
             }
         }
         self.shard_events = events;
@@ -291,6 +296,7 @@ impl Node {
             let account = replica.shard.load_account(account_id)?.expect("a connected account exists");
             let session = self.connections.get_session(connection_id).expect("a registered connection has a session");
             match account.find_device(device_index) {
+                None if account.is_deleted() => self.close_with_error(connection_id, build_deleted_error(account_id)),
                 None => self
                     .close_with_error(connection_id, build_revoked_error(DeviceAddress { account_id, device_index })),
                 Some(device) if device.sends.incarnation != session.incarnation => {

@@ -7,7 +7,7 @@ use prost::Message;
 use ruvo_protocol::AccountId;
 use ruvo_protocol::limits::{
     MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES, MAX_LINK_RECORD_BYTES, MAX_ONE_TIME_KEY_COUNT,
-    MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_RECOVERY_RECORD_BYTES,
+    MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES, MAX_RECOVERY_RECORD_BYTES,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
 use ruvo_shard::check_limit;
@@ -17,6 +17,7 @@ use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
 use crate::effect::ConnectionId;
 use crate::node::Node;
 use crate::peer_wire::peer_message;
+use crate::rate_limits::Usage;
 use crate::router::RouteKey;
 
 /// A request without a response fails with `UNAVAILABLE` after this long.
@@ -25,6 +26,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_PENDING_BYTES: usize = 16 << 20;
 /// The memory of an unanswered request, apart from its fields.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
+/// What a peek counts toward the rate limit of bytes, since it reads earlier envelopes too.
+const PEEK_COST_BYTES: usize = 256 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -58,7 +61,13 @@ impl Requests {
 
 impl Node {
     pub(crate) fn handle_request(&mut self, connection_id: ConnectionId, request: Request) -> Result<(), Error> {
-        let origin = self.connections.get_session(connection_id).map(|session| session.build_origin());
+        let session = self.connections.get_session(connection_id);
+        // A revocation does not close such a connection, and only a peek checks that its device is still active.
+        let is_peek = matches!(request.kind, Some(request::Kind::PeekEnvelope(_)));
+        if session.as_ref().is_some_and(|session| session.is_peek_only) && !is_peek {
+            return Err(Error::new(ErrorCode::PermissionDenied, "this login only sends PeekEnvelope"));
+        }
+        let (account_id, origin) = session.map(|session| (session.device.account_id, session.build_origin())).unzip();
         if origin.is_none() && !matches!(request.kind, Some(request::Kind::GetLinkRecord(_))) {
             return Err(Error::new(ErrorCode::Unauthenticated, "the request needs a login"));
         }
@@ -66,7 +75,9 @@ impl Node {
         connection.pending_request_count += 1;
         check_limit("unanswered request count", connection.pending_request_count, MAX_PENDING_REQUEST_COUNT)?;
         let requester = Requester::Device { request_id: request.request_id };
-        match self.validate_request(request.kind) {
+        let usage = Usage::build_request(if is_peek { PEEK_COST_BYTES } else { request.encoded_len() });
+        let admission = account_id.map_or(Ok(()), |account_id| self.charge_account(account_id, usage));
+        match admission.and_then(|()| self.validate_request(request.kind)) {
             Ok(kind) => self.send_shard_request(connection_id, requester, origin, kind),
             Err(error) => self.answer_requester(connection_id, requester, Some(response::Kind::Error(error))),
         }
@@ -195,6 +206,17 @@ impl Node {
                 Kind::PutRecoveryRecord(put)
             }
             request::Kind::GetRecoveryRecord(get) => Kind::GetRecoveryRecord(get),
+            request::Kind::SetPushToken(set) => {
+                check_limit("push token size", set.token.len(), MAX_PUSH_TOKEN_BYTES)?;
+                Kind::SetPushToken(set)
+            }
+            request::Kind::PeekEnvelope(peek) => Kind::PeekEnvelope(peek),
+            request::Kind::SetBlocked(set) => {
+                AccountId::try_from(&set.account_id[..])?;
+                Kind::SetBlocked(set)
+            }
+            request::Kind::ListBlockedAccounts(list) => Kind::ListBlockedAccounts(list),
+            request::Kind::DeleteAccount(delete) => Kind::DeleteAccount(delete),
         })
     }
 }

@@ -15,6 +15,7 @@ use crate::admission::{MIN_RETRY_DELAY, SendLoad};
 use crate::effect::ConnectionId;
 use crate::node::Node;
 use crate::peer_wire::DiskLevel;
+use crate::rate_limits::Usage;
 use crate::timers::STALL_TIMEOUT;
 
 /// Submitted sends without progress for this long are presumed lost, although the leader is unchanged.
@@ -98,8 +99,12 @@ impl Node {
         }
 
         let unaccepted_count = tracker.unaccepted_sizes.len();
+        let recipient_count = send.recipients.len();
         let command = prepare_send(origin, send);
-        let admission = self.admit_send(shard_id, Recipients::new(&command.recipients), unaccepted_count);
+        let size = command.encoded_len();
+        let admission = self
+            .admit_send(shard_id, Recipients::new(&command.recipients), unaccepted_count)
+            .and_then(|()| self.charge_account(device.account_id, Usage::build_send(recipient_count, size)));
         let tracker = &mut self.connections.get_session(connection_id).expect("the session was found above").sends;
         if let Err(refusal) = admission {
             let message = tracker.request_retransmission(Some(refusal));
@@ -107,7 +112,6 @@ impl Node {
             self.counters.refused_send_count += 1;
             return Ok(());
         }
-        let size = command.encoded_len();
         let load = &mut self.replicas.get_mut(&shard_id).expect("a session's shard is local").send_load;
         load.unaccepted_count += 1;
         load.unaccepted_bytes += size;

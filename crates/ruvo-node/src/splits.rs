@@ -133,7 +133,7 @@ impl Node {
                     session.shard_id = shard_id;
                     session.delivery.forget_log_addresses();
                     session.sends.add_to_load(&mut self.replicas.get_mut(&shard_id).expect("it was loaded").send_load);
-                    if !session.is_recovery() {
+                    if !session.is_requests_only() {
                         let device = session.device;
                         self.register_device(shard_id, device, connection_id);
                     }

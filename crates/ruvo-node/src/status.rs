@@ -45,6 +45,8 @@ pub struct Counters {
     pub accepted_send_count: u64,
     /// Retryable refusals of sends.
     pub refused_send_count: u64,
+    /// Sends and requests that were refused for a rate limit.
+    pub rate_limited_count: u64,
     /// Envelopes written to devices.
     pub delivered_envelope_count: u64,
     /// `ResyncRequired` messages.
@@ -88,7 +90,9 @@ pub struct AccountStatus {
     pub shard_id: ShardId,
     /// The number of entries in the device list.
     pub device_list_version: u32,
-    /// One per active device.
+    /// The accounts that it blocks.
+    pub blocked_account_count: usize,
+    /// One per active device. A deleted account has none.
     pub mailboxes: Vec<MailboxStatus>,
 }
 
@@ -109,6 +113,8 @@ pub struct MailboxStatus {
     pub accepted_send_sequence: u64,
     /// Its accepted sends that wait for other shards.
     pub pending_send_count: usize,
+    /// Whether the device can be woken.
+    pub has_push_token: bool,
 }
 
 impl Node {
@@ -170,10 +176,12 @@ impl Node {
             waiting_count: device.mailbox.last_sequence() - device.mailbox.trimmed_sequence(),
             accepted_send_sequence: device.sends.accepted_sequence,
             pending_send_count: device.sends.pending_sequences.len(),
+            has_push_token: device.push_token.is_some(),
         });
         let mut status = AccountStatus {
             shard_id,
             device_list_version: account.device_list_version(),
+            blocked_account_count: account.blocked_account_count(),
             mailboxes: mailboxes.collect(),
         };
         for mailbox in &mut status.mailboxes {

@@ -40,6 +40,8 @@ impl Node {
         self.advance_migrations();
         self.submit_time_entries();
         self.close_expired_connections();
+        self.rate_limiter.forget_idle_accounts(self.now.instant);
+        self.wake_unresponsive_devices();
         self.advance_shutdown();
         self.run_control_timers();
     }

@@ -101,6 +101,11 @@ impl AccountId {
     }
 }
 
+/// Returns the trace ID of the sends of a message: the last 8 bytes of its ID, which are random.
+pub fn derive_trace_id(message_id: [u8; 16]) -> u64 {
+    u128::from_be_bytes(message_id) as u64
+}
+
 macro_rules! define_number {
     ($(#[$attribute:meta])* $type_name:ident) => {
         $(#[$attribute])*

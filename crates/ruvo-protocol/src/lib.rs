@@ -14,7 +14,9 @@ pub use address::{build_node_name, format_proxied_address, parse_device_address,
 pub use client_config::ClientConfig;
 pub use device_list::{Device, DeviceList, DeviceListError};
 pub use frame::decode_client_frame;
-pub use ids::{AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId};
+pub use ids::{
+    AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId, derive_trace_id,
+};
 pub use signatures::{TokenError, build_login_text, verify_signature};
 pub use time::Now;
 

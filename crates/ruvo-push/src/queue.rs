@@ -9,7 +9,7 @@ use ruvo_protocol::DeviceAddress;
 use crate::{Priority, PushConfig, WakeUp};
 
 /// Counts since the dispatcher started. Each submitted wake-up is waiting, in flight, or in one of the six outcomes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Statistics {
     /// The calls of [`Dispatcher::submit`](crate::Dispatcher::submit).
     pub submitted_count: u64,

@@ -57,7 +57,7 @@ pub struct InvalidToken {
 
 impl Token {
     /// The greatest length, which bounds the queue's memory.
-    pub const MAX_BYTES: usize = 1_024;
+    pub const MAX_BYTES: usize = ruvo_protocol::limits::MAX_PUSH_TOKEN_BYTES;
 
     /// The text that the device registered.
     pub fn as_str(&self) -> &str {

@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, ClusterMapError};
-use ruvo_node::NodeOptions;
+use ruvo_node::{NodeOptions, RateLimits};
 use ruvo_protocol::NodeId;
+use ruvo_push::PushConfig;
 use ruvo_storage::StorageOptions;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,12 @@ pub struct RelayConfig {
     /// The limits and intervals of the node's state machine.
     #[serde(default, skip_serializing_if = "is_default")]
     pub node: NodeOptions,
+    /// What one account may submit to this node.
+    #[serde(default)]
+    pub rate_limits: RateLimits,
+    /// The gateway that wakes offline devices. Without it, the node wakes none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub push: Option<PushConfig>,
 }
 
 /// The addresses that a node binds.
@@ -158,6 +165,12 @@ impl RelayConfig {
             resolve_path(named_path, path);
         }
         config.tls.resolve_paths(path);
+        for push in config.push.iter_mut() {
+            push.ca_certificate
+                .iter_mut()
+                .chain([&mut push.secret_file])
+                .for_each(|named_path| resolve_path(named_path, path));
+        }
         config.transport.validate()?;
         Ok(config)
     }

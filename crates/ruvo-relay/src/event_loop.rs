@@ -5,13 +5,15 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use ruvo_node::{Effect, JobResult, Node, ShardStatus};
-use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
+use ruvo_push::Dispatcher;
 use ruvo_storage::DiskSpace;
 use serde_json::Value;
 
 use crate::RelayError;
 use crate::admin::{AdminRequest, AdminResponse, RelayStatus};
 use crate::jobs::JobRunner;
+use crate::push::submit_wake_up;
 use crate::transport::{DeviceCommand, DeviceEvent, PeerEvent, Transport, TransportEvents, list_peer_addresses};
 
 /// The time that a node has to hand over its leaderships after SIGTERM.
@@ -22,6 +24,7 @@ pub(crate) enum ControlMessage {
     Admin(AdminRequest, mpsc::Sender<AdminResponse>),
     DiskSpace(DiskSpace),
     StoreSize(u64),
+    InvalidPushToken(DeviceAddress, String),
     Shutdown,
 }
 
@@ -31,6 +34,7 @@ pub(crate) struct EventLoop {
     pub transport: Transport,
     pub peer_address_overrides: BTreeMap<NodeId, String>,
     pub jobs: JobRunner<JobResult>,
+    pub push: Option<Dispatcher>,
     pub control_receiver: mpsc::Receiver<ControlMessage>,
     pub shutdown_deadline: Option<Instant>,
 }
@@ -92,6 +96,9 @@ impl EventLoop {
                     self.node.handle_disk_space(space.available_bytes, space.total_bytes)
                 }
                 ControlMessage::StoreSize(stored_bytes) => self.node.handle_store_size(stored_bytes),
+                ControlMessage::InvalidPushToken(device, token) => {
+                    self.node.handle_invalid_push_token(device, token, now)
+                }
                 ControlMessage::Shutdown => self.begin_shutdown("a signal", now),
             }
         }
@@ -112,6 +119,7 @@ impl EventLoop {
                 pid: std::process::id(),
                 node: self.node.status(),
                 transport: self.transport.load_counters(),
+                push: self.push.as_ref().map(Dispatcher::get_statistics),
             }),
             AdminRequest::GetMapDelta { base_version } => {
                 serde_json::to_value(self.node.cluster_map().build_delta(base_version))
@@ -122,6 +130,9 @@ impl EventLoop {
             AdminRequest::InspectShard { shard_id } => serde_json::to_value(self.find_shard_status(shard_id)?),
             AdminRequest::InspectAccount { account_id } => {
                 serde_json::to_value(self.node.inspect_account(account_id).map_err(|error| error.to_string())?)
+            }
+            AdminRequest::TraceSends { trace_id } => {
+                serde_json::to_value(self.node.trace_sends(trace_id).map_err(|error| error.to_string())?)
             }
             AdminRequest::RecoverShard { shard_id, dry_run } => serde_json::to_value(
                 self.node.force_recovery(shard_id, dry_run, now).map_err(|error| error.to_string())?,
@@ -158,6 +169,8 @@ impl EventLoop {
                     list_peer_addresses(self.node_id, self.node.cluster_map(), &self.peer_address_overrides),
                     &self.node.list_replication_peers(),
                 ),
+                Effect::WakeDevice(wake_up) => self.push.iter().for_each(|push| submit_wake_up(push, &wake_up)),
+                Effect::CancelWakeUp { device } => self.push.iter().for_each(|push| push.cancel(device)),
                 Effect::RunJob(job) => self.jobs.submit(job),
             }
         }

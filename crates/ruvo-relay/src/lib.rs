@@ -9,6 +9,7 @@ mod certificates;
 mod config;
 mod event_loop;
 mod jobs;
+mod push;
 mod startup;
 #[cfg(test)]
 mod testing;
@@ -18,6 +19,7 @@ mod transport;
 
 pub use certificates::{CertificateAuthority, CertificateError, Credential, write_private_file};
 pub use config::{ConfigError, ListenAddresses, RelayConfig, TlsFiles, TransportOptions, read_toml_file};
-pub use ruvo_node::NodeOptions;
+pub use ruvo_node::{NodeOptions, RateLimits};
+pub use ruvo_push::PushConfig;
 pub use startup::{RelayError, bootstrap_node, check_config, run_relay};
 pub use tls_config::TlsConfigError;

@@ -14,6 +14,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use crate::admin::{AdminRequest, AdminResponse, AdminServer};
 use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
+use crate::push::start_dispatcher;
 use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::tls_config::TlsIdentity;
 use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener};
@@ -35,6 +36,8 @@ pub enum RelayError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     Node(#[from] NodeError),
+    #[error(transparent)]
+    Push(#[from] ruvo_push::StartError),
     #[error("cannot bind listen.{key} to {address}")]
     Bind { key: &'static str, address: SocketAddr, source: io::Error },
     #[error("{} exists, so this node has been used; only a new node can be bootstrapped", path.display())]
@@ -48,7 +51,7 @@ pub enum RelayError {
 /// Checks the cluster map and the certificates as [`run_relay`] would, without touching the disk or the network.
 pub fn check_config(config: &RelayConfig) -> Result<(), RelayError> {
     TransportSettings::new(config, &config.read_cluster_map()?, &TlsIdentity::read(&config.tls)?)?;
-    Ok(())
+    Ok(config.push.iter().try_for_each(ruvo_push::PushConfig::validate)?)
 }
 
 /// Writes the initial state of a new cluster's node to its disk.
@@ -74,6 +77,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     let settings = TransportSettings::new(config, &cluster_map, &identity)?;
     let admin_tls_config = identity.build_mutual_server_config()?;
     let mut options = config.node.clone();
+    options.rate_limits = config.rate_limits;
     options.max_connection_count = options.max_connection_count.min(settings.max_connection_count());
     tracing::info!(
         node_id = config.node_id.0,
@@ -94,6 +98,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     let transport = Transport::new(settings, device_listener, peer_listener).map_err(RelayError::Runtime)?;
 
     let (control_sender, control_receiver) = transport.poller.create_channel();
+    let push = config.push.as_ref().map(|push| start_dispatcher(push, control_sender.clone())).transpose()?;
     let admin_sender = control_sender.clone();
     let admin_server = AdminServer::new(admin_tls_config, &config.server_name, storage.store.clone(), move |request| {
         forward_admin_request(request, &admin_sender)
@@ -111,6 +116,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         transport,
         peer_address_overrides: config.peer_address_overrides.clone(),
         jobs,
+        push,
         control_receiver,
         shutdown_deadline: None,
     };

@@ -92,6 +92,8 @@ impl TestCluster {
             tls: self.issue_node_files(node_index),
             peer_address_overrides: Default::default(),
             node: Default::default(),
+            rate_limits: Default::default(),
+            push: None,
             transport: TransportOptions {
                 io_thread_count: Some(0),
                 handshake_timeout: TEST_TIMEOUT,

@@ -108,6 +108,8 @@ pub struct Credentials {
     pub cursor: Option<Cursor>,
     /// False for a session that only sends and makes requests, until [`crate::Session::subscribe`].
     pub subscribe: bool,
+    /// True for a session that only sends `PeekEnvelope`, beside the device's main session.
+    pub is_peek_only: bool,
 }
 
 impl Credentials {
@@ -115,6 +117,7 @@ impl Credentials {
     pub fn new(identity: Identity, incarnation: u64) -> Self {
         Self {
             subscribe: identity.device_index != 0,
+            is_peek_only: false,
             identity,
             incarnation,
             replaced_incarnation: 0,

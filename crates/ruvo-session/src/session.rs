@@ -55,6 +55,7 @@ struct LoginState {
     replaced_incarnation: u64,
     epoch: Option<u64>,
     sign_up: Option<Box<SignUp>>,
+    is_peek_only: bool,
 }
 
 enum State {
@@ -80,9 +81,9 @@ enum State {
 impl Session {
     /// Creates an offline session. `seed` must be random: it determines the send IDs, by which clones are detected.
     pub fn new(config: Arc<SessionConfig>, credentials: Credentials, now: Instant, seed: u64) -> Self {
-        let Credentials { identity, incarnation, replaced_incarnation, epoch, sign_up, .. } = credentials;
+        let Credentials { identity, incarnation, replaced_incarnation, epoch, sign_up, is_peek_only, .. } = credentials;
         Self {
-            login: Some(LoginState { identity, incarnation, replaced_incarnation, epoch, sign_up }),
+            login: Some(LoginState { identity, incarnation, replaced_incarnation, epoch, sign_up, is_peek_only }),
             outbox: Outbox::new(credentials.confirmed_sequence, credentials.confirmed_send_id),
             inbox: Inbox::new(credentials.cursor, credentials.subscribe),
             ..Self::without_login(config, now, seed)
@@ -144,7 +145,7 @@ impl Session {
             previous_send_id: self.outbox.last_send_id(),
             recipients,
             body,
-            confirmed_sequence: 0,
+            ..Send::default()
         }
     }
 

@@ -1,5 +1,7 @@
 //! The in-memory state of an account and its devices.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use ruvo_protocol::wire::{RecipientResult, SendAck, SendResult};
 use ruvo_protocol::{AccountId, DeviceIndex};
@@ -18,6 +20,8 @@ pub struct Account {
     pub(crate) outbox_bytes: u64,
     /// The active devices, in index order. They are inline, which saves a cache miss per append.
     pub(crate) devices: SmallVec<[Device; 3]>,
+    /// Ascending.
+    pub(crate) blocked_account_ids: Vec<AccountId>,
 }
 
 /// An active device.
@@ -28,6 +32,8 @@ pub struct Device {
     pub sends: Box<SendState>,
     /// Its envelopes.
     pub mailbox: Mailbox,
+    /// It is kept with the account, so that a wake-up needs no read of the store.
+    pub push_token: Option<Arc<String>>,
 }
 
 /// An account as it was when a checkpoint began.
@@ -49,6 +55,20 @@ impl Account {
         &self.devices
     }
 
+    /// Whether the account was deleted. Any other account has an active device.
+    pub fn is_deleted(&self) -> bool {
+        self.devices.is_empty()
+    }
+
+    /// The number of accounts that it blocks.
+    pub fn blocked_account_count(&self) -> usize {
+        self.blocked_account_ids.len()
+    }
+
+    pub(crate) fn blocks(&self, sender_account_id: &[u8]) -> bool {
+        self.blocked_account_ids.binary_search_by(|account_id| account_id.0[..].cmp(sender_account_id)).is_ok()
+    }
+
     /// Returns the device with `index`, unless it is revoked or unknown.
     pub fn find_device(&self, index: DeviceIndex) -> Option<&Device> {
         self.devices.iter().find(|device| device.index == index)
@@ -59,19 +79,21 @@ impl Account {
     }
 
     /// Appends `operation` to the mailboxes that `recipient` addresses, except that of `sender_device_index`, and
-    /// returns whether there are any.
+    /// returns whether there are any. It calls `on_append` with each of their devices.
     pub(crate) fn append_operation(
         &mut self,
         log: &mut EnvelopeLog,
         operation: LoggedOperation,
         recipient: &RecipientView<'_>,
         sender_device_index: Option<u32>,
+        mut on_append: impl FnMut(&Device),
     ) -> bool {
         let mut is_extended = false;
         for device in self.devices.iter_mut().filter(|device| Some(device.index.0) != sender_device_index) {
             let header = recipient.find_header(device.index.0);
             if header.is_some() || !recipient.explicit_devices {
                 device.mailbox.append(log, operation, header.unwrap_or_default());
+                on_append(device);
                 is_extended = true;
             }
         }
@@ -83,11 +105,21 @@ impl Account {
             let mut sends = Box::new(record.sends?);
             sends.results = sends.results.iter().map(copy_result).collect();
             let mailbox = Mailbox::new(record.mailbox.filter(is_valid_mailbox)?);
-            Some(Device { index: DeviceIndex(record.device_index), sends, mailbox })
+            let push_token = (!record.push_token.is_empty()).then(|| Arc::new(record.push_token));
+            Some(Device { index: DeviceIndex(record.device_index), sends, mailbox, push_token })
         };
         let devices: Option<_> = record.devices.into_iter().map(parse_device).collect();
-        let devices = devices.ok_or_else(|| StorageError::corrupt(format!("account {account_id} is malformed")))?;
-        Ok(Self { device_list_version: record.device_list_version, outbox_bytes: record.outbox_bytes, devices })
+        let blocked_account_ids: Option<_> =
+            record.blocked_account_ids.iter().map(|id| id[..].try_into().ok()).collect();
+        let (devices, blocked_account_ids) = devices
+            .zip(blocked_account_ids)
+            .ok_or_else(|| StorageError::corrupt(format!("account {account_id} is malformed")))?;
+        Ok(Self {
+            device_list_version: record.device_list_version,
+            outbox_bytes: record.outbox_bytes,
+            devices,
+            blocked_account_ids,
+        })
     }
 
     pub(crate) fn capture(&mut self) -> AccountCapture {
@@ -95,10 +127,15 @@ impl Account {
             device_index: device.index.0,
             sends: Some(SendState::clone(&device.sends)),
             mailbox: None,
+            push_token: device.push_token.as_deref().cloned().unwrap_or_default(),
         };
         let devices = self.devices.iter().map(build_device_record).collect();
-        let record =
-            AccountRecord { device_list_version: self.device_list_version, outbox_bytes: self.outbox_bytes, devices };
+        let record = AccountRecord {
+            device_list_version: self.device_list_version,
+            outbox_bytes: self.outbox_bytes,
+            devices,
+            blocked_account_ids: self.blocked_account_ids.iter().map(|account_id| account_id.to_bytes()).collect(),
+        };
         AccountCapture { record, tails: self.devices.iter_mut().map(|device| device.mailbox.capture_tail()).collect() }
     }
 }

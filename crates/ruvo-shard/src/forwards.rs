@@ -109,7 +109,7 @@ impl Shard {
                 body: &item.body,
                 header: &[],
             };
-            return self.append_operation(operation, recipients);
+            return self.append_operation(operation, item.trace_id, recipients);
         }
         let mut results = Vec::new();
         for recipient in recipients {
@@ -148,7 +148,7 @@ impl Shard {
     }
 }
 
-fn parse_sender(operation: &PendingOperation) -> DeviceAddress {
+pub fn parse_sender(operation: &PendingOperation) -> DeviceAddress {
     let account_id = operation.item.sender_account_id[..].try_into().expect("an accepted send has a valid sender");
     DeviceAddress { account_id, device_index: DeviceIndex(operation.item.sender_device_index) }
 }

@@ -18,7 +18,7 @@ use crate::partition::parse_shard_hash;
 use crate::shard::{Shard, ShardEvent};
 
 /// A refusal goes to the requester. A storage error ends the process.
-enum RequestError {
+pub enum RequestError {
     Refused(Error),
     Storage(StorageError),
 }
@@ -31,29 +31,45 @@ impl<E: Into<Error>> From<E> for RequestError {
 
 use RequestError::Storage;
 
-type RequestResult<T = Option<response::Kind>> = Result<T, RequestError>;
+pub type RequestResult<T = Option<response::Kind>> = Result<T, RequestError>;
 
 impl ShardRequest {
     /// Whether the request changes nothing, and so needs a read-index check instead of a log entry.
     pub fn is_query(&self) -> bool {
-        matches!(self.kind, Some(Kind::GetDeviceList(_) | Kind::GetLinkRecord(_) | Kind::GetRecoveryRecord(_)))
+        matches!(
+            self.kind,
+            Some(
+                Kind::GetDeviceList(_)
+                    | Kind::GetLinkRecord(_)
+                    | Kind::GetRecoveryRecord(_)
+                    | Kind::ListBlockedAccounts(_)
+                    | Kind::PeekEnvelope(_)
+            )
+        )
     }
 
     /// The hash whose shard serves the request.
     pub fn shard_hash(&self) -> u64 {
-        parse_shard_hash(match &self.kind {
+        let origin_id = || self.origin.as_ref().map_or(&[][..], |origin| &origin.account_id);
+        parse_shard_hash(self.find_foreign_id().unwrap_or_else(origin_id))
+    }
+
+    /// Returns the ID that the request is about, unless it is about its origin's account.
+    fn find_foreign_id(&self) -> Option<&[u8]> {
+        Some(match &self.kind {
             Some(Kind::RedeemToken(request)) => &request.token_id,
             Some(Kind::ClaimPrekeys(request)) => &request.account_id,
             Some(Kind::GetDeviceList(request)) => &request.account_id,
             Some(Kind::GetLinkRecord(request)) => &request.link_id,
             Some(Kind::StoreLinkRecord(StoreLinkRecord { put: Some(put), .. })) => &put.link_id,
-            _ => self.origin.as_ref().map_or(&[], |origin| &origin.account_id),
+            _ => return None,
         })
     }
 }
 
 impl Origin {
-    pub(crate) fn parse_device(&self) -> Option<DeviceAddress> {
+    /// Returns the device, unless the account ID is malformed.
+    pub fn parse_device(&self) -> Option<DeviceAddress> {
         let account_id = self.account_id[..].try_into().ok()?;
         Some(DeviceAddress { account_id, device_index: DeviceIndex(self.device_index) })
     }
@@ -108,8 +124,12 @@ impl Shard {
             return Err(Error::new(ErrorCode::Unavailable, "the request reached a shard that does not own it").into());
         }
         let malformed = || Error::new(ErrorCode::Malformed, "the request lacks a required field");
+        let is_about_origin = request.find_foreign_id().is_none();
         let origin = request.origin.unwrap_or_default();
         let device = origin.parse_device().ok_or_else(malformed);
+        if is_about_origin {
+            self.refuse_deleted_account(device.clone()?.account_id)?;
+        }
         match request.kind.ok_or_else(malformed)? {
             Kind::CreateAccount(create) => {
                 let entry = create.first_entry.ok_or_else(malformed)?;
@@ -139,6 +159,14 @@ impl Shard {
             Kind::PutRecoveryRecord(put) => {
                 let key = Table::Recovery.build_account_key(device?.account_id);
                 self.records.put_bytes(key, Bytes::copy_from_slice(&put.record));
+            }
+            Kind::SetPushToken(set) => self.set_push_token(device?, origin.incarnation, set.token)?,
+            Kind::RemovePushToken(remove) => self.remove_push_token(device?, &remove.token)?,
+            Kind::SetBlocked(set) => self.set_blocked(device?, origin.incarnation, &set)?,
+            Kind::DeleteAccount(_) => self.delete_account(device?, origin.incarnation)?,
+            Kind::ListBlockedAccounts(_) => return self.list_blocked_accounts(device?.account_id),
+            Kind::PeekEnvelope(_) => {
+                return Err(Error::new(ErrorCode::Malformed, "a peek needs Shard::advance_peek").into());
             }
             Kind::GetDeviceList(get) => return self.list_device_entries(&get),
             Kind::GetLinkRecord(get) => {
@@ -195,23 +223,28 @@ impl Shard {
         let account = self.accounts.modify(account_id).map_err(Storage)?.expect("an account with a device list exists");
         account.device_list_version = list.version();
         let is_revoked = |device: &Device| list.find_device(device.index).is_some_and(|listed| listed.revoked);
-        if let Some(index) = account.devices.iter().position(is_revoked) {
-            let revoked = account.devices.remove(index);
-            let device = DeviceAddress { account_id, device_index: revoked.index };
-            self.records.delete(Table::Keys.build_device_key(device));
-            self.records.delete(Table::OneTimeKeys.build_device_key(device));
-            self.revoked_mailboxes.push((device, revoked.mailbox));
-        }
+        let revoked = account.devices.iter().position(is_revoked).map(|index| account.devices.remove(index));
         if let Some(&ruvo_protocol::Device { index, signing_key, .. }) = added_device {
             let mailbox = Mailbox::new(MailboxRecord { created_epoch: self.epoch, ..MailboxRecord::default() });
             account.devices.reserve_exact(1);
-            account.devices.push(Device { index, sends: Box::default(), mailbox });
+            account.devices.push(Device { index, sends: Box::default(), mailbox, push_token: None });
             let key = Table::Keys.build_device_key(DeviceAddress { account_id, device_index: index });
             let signing_key = Bytes::copy_from_slice(&signing_key);
             self.records.put(key, &KeyRecord { signing_key, fallback_key, ..KeyRecord::default() });
         }
-        self.events.push(ShardEvent::DevicesChanged { account_id });
+        self.discard_devices(account_id, revoked);
         Ok(())
+    }
+
+    /// Deletes the keys and mailboxes of `devices`, which were removed from the account, and reports the change.
+    pub(crate) fn discard_devices(&mut self, account_id: AccountId, devices: impl IntoIterator<Item = Device>) {
+        for Device { index, mailbox, .. } in devices {
+            let device = DeviceAddress { account_id, device_index: index };
+            self.records.delete(Table::Keys.build_device_key(device));
+            self.records.delete(Table::OneTimeKeys.build_device_key(device));
+            self.revoked_mailboxes.push((device, mailbox));
+        }
+        self.events.push(ShardEvent::DevicesChanged { account_id });
     }
 
     fn start_incarnation(&mut self, address: DeviceAddress, incarnation: u64, replaced: u64) -> RequestResult<()> {

@@ -6,6 +6,7 @@
 
 mod account;
 mod account_cache;
+mod account_settings;
 mod checkpoint;
 mod chunk;
 mod chunk_view;
@@ -18,6 +19,7 @@ mod mailbox;
 mod mailbox_reader;
 mod outbox;
 mod partition;
+mod peek;
 mod recipients;
 mod reclamation;
 mod record_overlay;
@@ -28,15 +30,17 @@ mod split;
 mod watermarks;
 
 pub use account::{Account, Device};
+pub use account_settings::build_deleted_error;
 pub use checkpoint::CheckpointWrite;
 pub use envelope_log::EnvelopeView;
 pub use identity::{build_revoked_error, build_superseded_error, build_unknown_account_error};
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
 pub use outbox::Outbox;
+pub use peek::{Peek, PeekStatus};
 pub use recipients::{RecipientView, Recipients};
 pub use sends::{check_limit, prepare_send};
-pub use shard::{Shard, ShardEvent, ShardOptions};
+pub use shard::{Shard, ShardEvent, ShardOptions, TraceStep, WakeUp};
 
 /// The messages of the log and store formats.
 #[allow(missing_docs, clippy::large_enum_variant)]

@@ -167,7 +167,7 @@ impl MailboxReader {
         (self.listed_addresses, self.newest_listed_sequence) = Default::default();
     }
 
-    fn new(device: DeviceAddress, cluster_id: ClusterId, delivered_sequence: u64) -> Self {
+    pub(crate) fn new(device: DeviceAddress, cluster_id: ClusterId, delivered_sequence: u64) -> Self {
         let listed_addresses = SmallVec::new();
         Self { device, cluster_id, delivered_sequence, gap: None, listed_addresses, newest_listed_sequence: 0 }
     }
@@ -177,7 +177,7 @@ impl MailboxReader {
         self.delivered_sequence
     }
 
-    fn next_sequence(&self) -> u64 {
+    pub(crate) fn next_sequence(&self) -> u64 {
         self.gap.as_ref().map_or(self.delivered_sequence, |gap| gap.last_sequence) + 1
     }
 

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::{AccountId, HashRange};
+use ruvo_protocol::{AccountId, DeviceAddress, HashRange};
 use ruvo_storage::StorageError;
 
 use crate::format::{ForwardItem, OutboxRecord, ProgressRecord};
+use crate::forwards::parse_sender;
 use crate::keys::Table;
 use crate::partition::{get_range, parse_shard_hash};
 use crate::recipients::{RecipientView, Recipients};
@@ -119,6 +120,13 @@ impl Outbox {
     /// Returns the number of operations at or below `position`.
     pub fn count_operations_through(&self, position: u64) -> usize {
         self.operations.range(..=position).count()
+    }
+
+    /// Whether the send of `device` with `send_sequence` is among the operations. It scans all of them.
+    pub fn contains_send(&self, device: DeviceAddress, send_sequence: u64) -> bool {
+        self.operations
+            .values()
+            .any(|operation| operation.send_sequence == send_sequence && parse_sender(operation) == device)
     }
 
     /// The size of all operations.

@@ -1,17 +1,21 @@
 //! The recipients of an operation in the log and in the outbox.
 //!
 //! Every replica reads them, so they are one flat byte string: reading allocates nothing, and the recipients in a hash
-//! range are a slice. Each has its account ID, device list version, `explicit_devices` and the length of its headers,
-//! and then the headers, each with its device index and length. Numbers are little-endian.
+//! range are a slice. Each has its account ID, device list version, flags and the length of its headers, then any
+//! collapse ID, and then the headers, each with its device index and length. Numbers are little-endian.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use ruvo_protocol::wire::Recipient;
+use ruvo_protocol::wire::{PushPriority, Recipient};
 use ruvo_protocol::{AccountId, HashRange};
 
 const RECIPIENT_PREFIX_BYTES: usize = size_of::<AccountId>() + 4 + 1 + 4;
 const HEADER_PREFIX_BYTES: usize = 4 + 4;
+const EXPLICIT_DEVICES_FLAG: u8 = 1;
+const COLLAPSE_ID_FLAG: u8 = 2;
+/// The flags' remaining bits are the push priority.
+const PUSH_PRIORITY_SHIFT: u8 = 2;
 
 /// Iterates over encoded recipients. It ends at the first incomplete one.
 #[derive(Clone)]
@@ -26,6 +30,8 @@ pub struct RecipientView<'a> {
     pub account_id: AccountId,
     pub(crate) device_list_version: u32,
     pub(crate) explicit_devices: bool,
+    pub(crate) push_priority: PushPriority,
+    pub(crate) push_collapse_id: u64,
     /// Where the recipient is in the encoded list.
     pub(crate) span: Range<usize>,
     headers: &'a [u8],
@@ -42,8 +48,15 @@ pub fn encode_recipients(recipients: &[Recipient]) -> Bytes {
         assert_eq!(recipient.account_id.len(), size_of::<AccountId>(), "account_id has the wrong length");
         encoded.extend_from_slice(&recipient.account_id);
         encoded.put_u32_le(recipient.device_list_version);
-        encoded.push(recipient.explicit_devices.into());
+        encoded.push(
+            (u8::from(recipient.explicit_devices) * EXPLICIT_DEVICES_FLAG)
+                | (u8::from(recipient.push_collapse_id != 0) * COLLAPSE_ID_FLAG)
+                | ((recipient.push_priority() as u8) << PUSH_PRIORITY_SHIFT),
+        );
         encoded.put_u32_le(count_header_bytes(recipient) as u32);
+        if recipient.push_collapse_id != 0 {
+            encoded.put_u64_le(recipient.push_collapse_id);
+        }
         for header in &recipient.headers {
             encoded.put_u32_le(header.device_index);
             encoded.put_u32_le(header.header.len() as u32);
@@ -85,12 +98,21 @@ impl<'a> Iterator for Recipients<'a> {
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let (account_id, remainder) = self.encoded[self.offset..].split_first_chunk()?;
-        let (mut fields, remainder) = remainder.split_at_checked(RECIPIENT_PREFIX_BYTES - account_id.len())?;
-        let (device_list_version, explicit_devices) = (fields.get_u32_le(), fields.get_u8() != 0);
+        let (mut fields, mut remainder) = remainder.split_at_checked(RECIPIENT_PREFIX_BYTES - account_id.len())?;
+        let (device_list_version, flags) = (fields.get_u32_le(), fields.get_u8());
+        let push_collapse_id = if flags & COLLAPSE_ID_FLAG == 0 { 0 } else { remainder.try_get_u64_le().ok()? };
         let headers = remainder.get(..fields.get_u32_le() as usize)?;
-        let span = self.offset..self.offset + RECIPIENT_PREFIX_BYTES + headers.len();
+        let span = self.offset..self.encoded.len() - remainder.len() + headers.len();
         self.offset = span.end;
-        Some(RecipientView { account_id: AccountId(*account_id), device_list_version, explicit_devices, span, headers })
+        Some(RecipientView {
+            account_id: AccountId(*account_id),
+            device_list_version,
+            explicit_devices: flags & EXPLICIT_DEVICES_FLAG != 0,
+            push_priority: PushPriority::try_from(i32::from(flags >> PUSH_PRIORITY_SHIFT)).unwrap_or_default(),
+            push_collapse_id,
+            span,
+            headers,
+        })
     }
 }
 
@@ -120,6 +142,8 @@ mod tests {
             device_list_version: byte.into(),
             headers: [2, 5].map(|device_index| DeviceHeader { device_index, header: vec![byte; 3].into() }).into(),
             explicit_devices: byte == 2,
+            push_priority: byte.into(),
+            push_collapse_id: u64::from(byte) % 4,
         };
         encode_recipients(&first_bytes.iter().map(build_recipient).collect::<Vec<_>>())
     }
@@ -134,6 +158,7 @@ mod tests {
         let recipient = Recipients::new(&encoded).nth(1).unwrap();
         assert_eq!(recipient.account_id, AccountId([2; 16]));
         assert_eq!((recipient.device_list_version, recipient.explicit_devices), (2, true));
+        assert_eq!((recipient.push_priority, recipient.push_collapse_id), (PushPriority::High, 2));
         assert_eq!([5, 3].map(|index| recipient.find_header(index)), [Some(&[2; 3][..]), None]);
     }
 

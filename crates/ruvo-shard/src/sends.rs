@@ -5,16 +5,16 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use prost::Message;
 use ruvo_protocol::limits::{MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES};
-use ruvo_protocol::wire::{Error, ErrorCode, RecipientResult, Send};
+use ruvo_protocol::wire::{Error, ErrorCode, PushPriority, RecipientResult, Send};
 use ruvo_protocol::{AccountId, DeviceAddress};
 use ruvo_storage::StorageError;
 
-use crate::account::Account;
+use crate::account::{Account, Device};
 use crate::envelope_log::EnvelopeView;
 use crate::format::{AcceptSend, ForwardItem, Origin, SendState, Trim};
 use crate::mailbox::LoggedOperation;
 use crate::recipients::{RecipientView, Recipients, encode_recipients};
-use crate::shard::{Shard, ShardEvent};
+use crate::shard::{Shard, ShardEvent, TraceStep, WakeUp};
 
 // These limits decide what a log entry does, so all replicas must have the same values.
 /// A send is refused while its account has this much in the outbox.
@@ -30,11 +30,21 @@ const MIN_BULK_RECIPIENT_COUNT: usize = 48;
 /// Builds the command for `send`. A send that breaks a limit becomes a permanent refusal without content.
 pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
     let refusal = normalize_send(&mut send).err();
-    let Send { send_sequence, send_id, previous_send_id, confirmed_sequence, recipients, body } = send;
+    let Send { send_sequence, send_id, previous_send_id, confirmed_sequence, recipients, body, trace_id } = send;
     let (recipients, body) =
         if refusal.is_none() { (encode_recipients(&recipients), body) } else { Default::default() };
     let origin = Some(origin);
-    AcceptSend { origin, send_sequence, send_id, previous_send_id, confirmed_sequence, body, recipients, refusal }
+    AcceptSend {
+        origin,
+        send_sequence,
+        send_id,
+        previous_send_id,
+        confirmed_sequence,
+        body,
+        trace_id,
+        recipients,
+        refusal,
+    }
 }
 
 fn normalize_send(send: &mut Send) -> Result<(), Error> {
@@ -106,6 +116,11 @@ impl Shard {
             return Ok(());
         }
         (sends.accepted_sequence, sends.accepted_send_id) = (send.send_sequence, send.send_id);
+        if send.trace_id != 0 {
+            let step =
+                TraceStep::Accepted { device, send_sequence: send.send_sequence, is_refused: send.refusal.is_some() };
+            self.events.push(ShardEvent::Traced { trace_id: send.trace_id, step });
+        }
 
         let operation = EnvelopeView {
             sender_account_id: &origin.account_id,
@@ -113,7 +128,8 @@ impl Shard {
             body: &send.body,
             header: &[],
         };
-        let results = self.append_operation(operation, Recipients::new(&send.recipients[local_span.clone()]))?;
+        let results =
+            self.append_operation(operation, send.trace_id, Recipients::new(&send.recipients[local_span.clone()]))?;
         let mut outbox_bytes = 0;
         if is_forwarded {
             let item = ForwardItem {
@@ -122,6 +138,7 @@ impl Shard {
                 sender_device_index: origin.device_index,
                 body: send.body,
                 recipients: remove_span(send.recipients, local_span),
+                trace_id: send.trace_id,
             };
             outbox_bytes = self.outbox.push(item, origin.incarnation, send.send_sequence);
         }
@@ -147,6 +164,7 @@ impl Shard {
     pub(crate) fn append_operation(
         &mut self,
         operation: EnvelopeView<'_>,
+        trace_id: u64,
         recipients: Recipients<'_>,
     ) -> Result<Vec<RecipientResult>, StorageError> {
         let mut results = Vec::new();
@@ -163,10 +181,18 @@ impl Shard {
             let account = self.accounts.modify(account_id)?;
             results.extend(check_recipient(&recipient, account.as_deref()));
             let sender_index = (account_id.0 == operation.sender_account_id).then_some(operation.sender_device_index);
-            let log = &mut self.envelope_log;
-            if account.is_some_and(|account| account.append_operation(log, logged, &recipient, sender_index)) {
-                self.events.push(ShardEvent::MailboxesExtended { account_id, is_bulk });
-            }
+            let skipped_step = match account.filter(|account| !account.is_deleted()) {
+                None => TraceStep::Undeliverable { account_id },
+                Some(account) if account.blocks(operation.sender_account_id) => TraceStep::Blocked { account_id },
+                Some(account) => {
+                    let report = |device: &Device| report_envelope(&mut self.events, trace_id, &recipient, device);
+                    if account.append_operation(&mut self.envelope_log, logged, &recipient, sender_index, report) {
+                        self.events.push(ShardEvent::MailboxesExtended { account_id, is_bulk });
+                    }
+                    continue;
+                }
+            };
+            self.events.extend((trace_id != 0).then_some(ShardEvent::Traced { trace_id, step: skipped_step }));
         }
         Ok(results)
     }
@@ -183,6 +209,22 @@ impl Shard {
             device.mailbox.trim(trim.sequence);
         }
         Ok(())
+    }
+}
+
+/// Adds the events for the envelope that was just appended to the mailbox of `device`.
+#[inline]
+fn report_envelope(events: &mut Vec<ShardEvent>, trace_id: u64, recipient: &RecipientView<'_>, device: &Device) {
+    let address = DeviceAddress { account_id: recipient.account_id, device_index: device.index };
+    let sequence = device.mailbox.last_sequence();
+    if trace_id != 0 {
+        events.push(ShardEvent::Traced { trace_id, step: TraceStep::Appended { device: address, sequence } });
+    }
+    if recipient.push_priority != PushPriority::None
+        && let Some(token) = device.push_token.clone()
+    {
+        let (priority, collapse_id) = (recipient.push_priority, recipient.push_collapse_id);
+        events.push(ShardEvent::WakeUpRequested(WakeUp { device: address, sequence, token, priority, collapse_id }));
     }
 }
 

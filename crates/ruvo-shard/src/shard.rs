@@ -1,10 +1,11 @@
 //! The shard: loading, and dispatching log entries.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::wire::Response;
+use ruvo_protocol::wire::{PushPriority, Response};
 use ruvo_protocol::{AccountId, DeviceAddress, FEATURE_VERSION, HashRange, NodeId};
 use ruvo_replication::StateReader;
 use ruvo_storage::{StorageError, prefetch};
@@ -77,6 +78,39 @@ pub enum ShardEvent {
     ForwardApplied(ForwardAck),
     /// The leader sends the response to the node.
     RequestCompleted { node_id: NodeId, response: Response },
+    /// A device with a push token has a new envelope with a push priority.
+    WakeUpRequested(WakeUp),
+    /// A send with a trace ID took a step.
+    Traced { trace_id: u64, step: TraceStep },
+}
+
+/// An envelope for which its device is woken, unless it is online.
+#[derive(Debug, PartialEq)]
+pub struct WakeUp {
+    /// The mailbox.
+    pub device: DeviceAddress,
+    /// The envelope's sequence.
+    pub sequence: u64,
+    /// The device's push token.
+    pub token: Arc<String>,
+    /// Not `None`.
+    pub priority: PushPriority,
+    /// 0 if there is none.
+    pub collapse_id: u64,
+}
+
+/// What a shard did with a send.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[allow(missing_docs)]
+pub enum TraceStep {
+    /// The home shard accepted it, or refused it permanently.
+    Accepted { device: DeviceAddress, send_sequence: u64, is_refused: bool },
+    /// It became an envelope.
+    Appended { device: DeviceAddress, sequence: u64 },
+    /// A recipient has blocked the sender.
+    Blocked { account_id: AccountId },
+    /// A recipient does not exist or was deleted.
+    Undeliverable { account_id: AccountId },
 }
 
 impl Shard {

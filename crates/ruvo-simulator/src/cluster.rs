@@ -261,6 +261,7 @@ impl Cluster {
                     self.send_to_peer(node_id, to, frame, scheduler);
                 }
                 Effect::UpdatePeers => self.update_persistent_peers(node_id, scheduler),
+                Effect::WakeDevice(_) | Effect::CancelWakeUp { .. } => {}
                 Effect::RunJob(job) => self.get_host(node_id).submit_job(job, scheduler),
             }
             if ends_process {

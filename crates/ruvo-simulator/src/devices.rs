@@ -59,6 +59,8 @@ impl Devices {
                 final_epoch: 0,
                 has_devices,
                 mailboxes,
+                blocks: BTreeMap::new(),
+                deletion: None,
             });
             if has_devices {
                 devices.install_device(MailboxKey { account_index, device_index: FIRST_DEVICE_INDEX }, scheduler);

@@ -27,7 +27,7 @@ const SETUP_DURATION: Duration = Duration::from_secs(4);
 const SEVERITY_WEIGHTS: [(Severity, u32); 3] =
     [(Severity::Minority, 7), (Severity::EpochChange, 2), (Severity::DataLoss, 1)];
 
-const ACTIVITY_WEIGHTS: [(Activity, u32); 10] = [
+const ACTIVITY_WEIGHTS: [(Activity, u32); 14] = [
     (Activity::Send, 100),
     (Activity::SendBurst, 8),
     (Activity::CheckMailbox, 15),
@@ -38,6 +38,10 @@ const ACTIVITY_WEIGHTS: [(Activity, u32); 10] = [
     (Activity::Restart, 6),
     (Activity::Clone, 1),
     (Activity::Vanish, 1),
+    (Activity::Block, 1),
+    (Activity::DeleteAccount, 1),
+    (Activity::SetPushToken, 2),
+    (Activity::Peek, 4),
 ];
 
 const FAULT_WEIGHTS: [(Fault, u32); 19] = [
@@ -149,6 +153,10 @@ impl Scenario {
             // Accounts and device lists are complete before the first disk image, so that no loss removes a device.
             start_time = SETUP_DURATION;
             activity_weights.retain(|(activity, _)| !matches!(activity, Activity::ChangeDeviceList | Activity::Clone));
+            // A loss would undo these, or give a sequence another envelope.
+            activity_weights.retain(|(activity, _)| {
+                !matches!(activity, Activity::Block | Activity::DeleteAccount | Activity::Peek)
+            });
             // These take effect at an unknown later time.
             fault_weights.retain(|(fault, _)| !matches!(fault, Fault::FlipBit | Fault::TruncateFile));
             fault_weights.extend([(Fault::RollBackDisk, 5), (Fault::CorrelatedRollBack, 10)]);

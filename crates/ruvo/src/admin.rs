@@ -1,6 +1,7 @@
 //! `ruvo admin`: the operator's commands, for a cluster on any machines.
 
 mod membership;
+mod trace;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -57,6 +58,12 @@ enum AdminCommand {
     InspectMailbox {
         /// The account's ID.
         account: AccountId,
+    },
+    /// Show where a recent message went: its acceptance, and what became of it in each mailbox.
+    TraceMessage {
+        /// The message's ID, or another client's trace ID as 16 hexadecimal digits.
+        #[arg(value_name = "MESSAGE_ID", value_parser = trace::parse_trace_id)]
+        trace_id: u64,
     },
     /// Copy every shard of the running cluster to a directory.
     Backup {
@@ -116,6 +123,7 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
         AdminCommand::Status => print_status(&open_administrator()?, output),
         AdminCommand::InspectShard { shard } => print_shard(&open_administrator()?, shard, output),
         AdminCommand::InspectMailbox { account } => print_mailboxes(&open_administrator()?, account, output),
+        AdminCommand::TraceMessage { trace_id } => trace::print_trace(&open_administrator()?, trace_id, output),
         AdminCommand::Backup { output: directory } => {
             let manifest = open_administrator()?.create_backup(&directory).map_err(convert_error)?;
             output.print_result(&manifest, || {

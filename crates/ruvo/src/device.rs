@@ -117,6 +117,28 @@ impl Invocation {
                 self.open_client()?.revoke_device(device_id, self.compute_remaining_time())?;
                 json!({"device_id": device_id})
             }
+            DeviceCommand::Block { account_id } | DeviceCommand::Unblock { account_id } => {
+                let is_blocked = matches!(command, DeviceCommand::Block { .. });
+                self.open_client()?.set_blocked(account_id, is_blocked, self.compute_remaining_time())?;
+                json!({"account_id": account_id, "blocked": is_blocked})
+            }
+            DeviceCommand::ListBlocked => {
+                json!({"account_ids": self.open_client()?.list_blocked_accounts(self.compute_remaining_time())?})
+            }
+            DeviceCommand::SetPushToken { token } => {
+                let client = self.open_client()?;
+                client.set_push_token(token.as_deref(), self.compute_remaining_time())?;
+                json!({"device_id": client.device_id()})
+            }
+            DeviceCommand::DeleteAccount { account_id } => {
+                let client = self.open_client()?;
+                if account_id != client.account_id() {
+                    let error = anyhow!("this device belongs to account {}, not {account_id}", client.account_id());
+                    return Err(Failure { code: "usage".to_owned(), error });
+                }
+                client.delete_account(self.compute_remaining_time())?;
+                json!({"account_id": account_id})
+            }
             DeviceCommand::SafetyNumber { account_id } => {
                 let number = self.open_client()?.compute_safety_number(account_id, self.compute_remaining_time())?;
                 json!({"safety_number": number.to_string()})

@@ -71,6 +71,7 @@ impl LocalRelay {
         cluster_options.node_cpus.resize(node_count + added_count, cpus.cpus().to_vec());
         let reusable_token_lifetime = cluster_options.spec.reusable_token_lifetime;
         cluster_options.spec = ClusterSpec { retention: workload.retention(), reusable_token_lifetime, ..spec.clone() };
+        cluster_options.spec.rate_limits.is_enabled = false;
         cluster_options.has_partition_proxies =
             workload.faults.iter().any(|fault| fault.action == FaultAction::Partition);
         let cluster = if options.keep_data {

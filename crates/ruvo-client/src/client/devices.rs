@@ -108,7 +108,7 @@ impl Client {
         })
     }
 
-    fn send_request(&self, kind: request::Kind, deadline: Deadline) -> Result<Option<response::Kind>> {
+    pub(super) fn send_request(&self, kind: request::Kind, deadline: Deadline) -> Result<Option<response::Kind>> {
         self.open_connection(false)?.wait_for_call(Call::Request(kind), deadline)
     }
 }

@@ -1,9 +1,11 @@
 //! The public API: a device, and the thread that connects it.
 
+mod account;
 mod connection;
 mod conversations;
 mod devices;
 mod enrollment;
+mod peek;
 mod progress;
 mod single_request;
 mod subscription;
@@ -14,6 +16,7 @@ use std::time::Duration;
 
 use connection::{Call, Connection, ConnectionHandle, Deadline};
 use parking_lot::{Mutex, MutexGuard};
+pub use peek::fetch_notification;
 pub use progress::SyncReport;
 use ruvo_protocol::{AccountId, ClientConfig, DeviceId};
 use ruvo_session::transport::Connector;

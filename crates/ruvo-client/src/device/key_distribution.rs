@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use prost::Message;
-use ruvo_history::Operation;
-use ruvo_protocol::wire::{DeviceHeader, Recipient, Send, SendResult};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceList};
+use ruvo_history::{Action, Lane, Operation};
+use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient, Send, SendResult};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceList, derive_trace_id};
 use ruvo_session::Session;
 
 use super::Device;
@@ -77,10 +77,20 @@ impl Device {
         audience: &mut PreparedAudience,
         operations: &[Operation],
     ) -> Result<u64> {
-        let recipients = self.attach_key_headers(session, audience)?;
+        let mut recipients = self.attach_key_headers(session, audience)?;
+        let is_message =
+            |operation: &&Operation| operation.header.payload.action == Action::Message && operation.content.is_some();
+        let message = operations.iter().find(is_message);
+        let is_shared = operations.iter().any(|operation| operation.header.payload.lane != Lane::Private);
+        // Only another account's message notifies the user. Read markers and account state wake nobody.
+        for recipient in recipients.iter_mut().filter(|_| is_shared) {
+            let notifies = message.is_some() && recipient.account_id != self.account_id().0[..];
+            recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
+        }
+        let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
         let plaintext = OperationBatch { operations: operations.iter().map(Operation::encode).collect() };
         let ciphertext = audience.megolm.encrypt(&plaintext.encode_to_vec());
-        self.queue_send(session, recipients, Some(body::Kind::Megolm(ciphertext)), Some(&audience.key))
+        self.queue_traced_send(session, recipients, Some(body::Kind::Megolm(ciphertext)), Some(&audience.key), trace_id)
     }
 
     /// Returns the recipients with their key headers. Headers that do not fit go ahead, in sends without a body.
@@ -202,5 +212,6 @@ pub(super) fn build_recipient(list: &DeviceList, headers: Vec<DeviceHeader>, exp
         device_list_version: list.version(),
         headers,
         explicit_devices,
+        ..Recipient::default()
     }
 }

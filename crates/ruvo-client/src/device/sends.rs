@@ -57,9 +57,24 @@ impl Device {
         kind: Option<body::Kind>,
         key: Option<&MegolmKey>,
     ) -> Result<u64> {
+        self.queue_traced_send(session, recipients, kind, key, 0)
+    }
+
+    /// Like [`Self::queue_send`], for a send that an operator can follow by `trace_id`, unless that is 0.
+    pub(super) fn queue_traced_send(
+        &mut self,
+        session: &mut Session,
+        recipients: Vec<Recipient>,
+        kind: Option<body::Kind>,
+        key: Option<&MegolmKey>,
+        trace_id: u64,
+    ) -> Result<u64> {
         let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind };
-        let send =
-            Send { send_id: self.generate_send_id(), ..session.build_send(recipients, body.encode_to_vec().into()) };
+        let send = Send {
+            send_id: self.generate_send_id(),
+            trace_id,
+            ..session.build_send(recipients, body.encode_to_vec().into())
+        };
         let (send_sequence, encoded_send) = (send.send_sequence, send.encode_to_vec());
         self.store.execute(
             "INSERT INTO sends (send_sequence, send_id, session_id, megolm_key, send) VALUES (?, ?, ?, ?, ?)",

@@ -117,6 +117,11 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::InspectShard { shard_id })
     }
 
+    /// Returns what `node` remembers of the sends with `trace_id`.
+    pub fn trace_sends(&self, node: &AdminNode, trace_id: u64) -> Result<Vec<ruvo_node::TraceEntry>, AdminError> {
+        self.send_request(node, &AdminRequest::TraceSends { trace_id })
+    }
+
     /// Returns the account, unless it does not exist or its home shard has no replica on `node`.
     pub fn inspect_account(
         &self,

@@ -9,7 +9,7 @@ mod tests;
 use std::io::{self, BufRead, Read, Write};
 
 use ruvo_controller::Command;
-pub use ruvo_node::NodeStatus;
+pub use ruvo_node::{EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub enum AdminRequest {
     InspectShard { shard_id: ShardId },
     /// Answered with an optional [`ruvo_node::AccountStatus`].
     InspectAccount { account_id: AccountId },
+    /// Answered with a list of [`TraceEntry`].
+    TraceSends { trace_id: u64 },
     /// Answered with a [`ruvo_replication::RecoveryPlan`].
     RecoverShard { shard_id: ShardId, dry_run: bool },
     /// Answered with null, before the checkpoint is written.
@@ -52,6 +54,8 @@ pub struct RelayStatus {
     pub node: NodeStatus,
     /// The work of its sockets.
     pub transport: TransportCounters,
+    /// Its wake-ups, if it has a push gateway.
+    pub push: Option<ruvo_push::Statistics>,
 }
 
 fn write_line(stream: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

@@ -269,6 +269,7 @@ impl Session {
             incarnation: login.incarnation,
             replaced_incarnation: login.replaced_incarnation,
             redirect_count: self.redirect_count,
+            is_peek_only: login.is_peek_only,
             sign_up: login.sign_up.as_deref().cloned(),
             subscribe: self.inbox.start_subscription(&self.config.options),
         }));

@@ -1,7 +1,9 @@
 //! Tests of the state machine alone, on an in-memory store.
 
+mod account_settings;
 mod forwarding;
 mod mailboxes;
+mod peeks;
 mod requests;
 mod splits;
 mod stored_values;
@@ -74,7 +76,7 @@ impl TestAccount {
             previous_send_id: send_sequence - 1,
             recipients: recipients.iter().map(build_recipient).collect(),
             body: body.into(),
-            confirmed_sequence: 0,
+            ..Send::default()
         };
         command::Kind::AcceptSend(prepare_send(self.build_origin(), send))
     }

@@ -7,7 +7,7 @@ use super::*;
 use crate::format::shard_request::Kind;
 use crate::format::{RedeemToken, StoreLinkRecord};
 
-fn get_error_code(response: Option<response::Kind>) -> Option<ErrorCode> {
+pub fn get_error_code(response: Option<response::Kind>) -> Option<ErrorCode> {
     response.map(|kind| match kind {
         response::Kind::Error(error) => error.code(),
         other => panic!("expected success or an error, got {other:?}"),

@@ -7,7 +7,7 @@ use ruvo_checker::{DeviceNumber, MailboxRecord, OperationId};
 use ruvo_protocol::wire::{self, ErrorCode, ResyncRequired, Send, Welcome};
 use ruvo_session::{Credentials, DisconnectReason, Event, Session, SessionConfig, StopReason};
 
-use super::ledger::{Ledger, MailboxKey};
+use super::ledger::{Exclusion, Ledger, MailboxKey};
 use super::requests::Expectation;
 use crate::scheduler::{Alarm, Scheduler};
 use crate::{CheckResult, ensure};
@@ -252,6 +252,7 @@ impl Device {
                 ErrorCode::DeviceSuperseded => {
                     ("stops.Superseded", context.scheduler.random.draw_bool(0.6).then_some(error.current_incarnation))
                 }
+                ErrorCode::AccountDeleted => ("stops.Deleted", None),
                 _ => ("stops.Revoked", None),
             },
             _ => return Err(format!("the session stopped without cause: {reason}")),
@@ -269,12 +270,17 @@ impl Device {
     }
 }
 
-/// Whether `error` says that the device was revoked or superseded, and that may be so.
+/// Whether `error` says that the device was revoked, superseded or deleted, and that may be so.
 fn is_access_error_justified(error: &wire::Error, key: MailboxKey, ledger: &mut Ledger) -> bool {
     let mailbox = ledger.get_mailbox(key);
     match error.code() {
         ErrorCode::DeviceRevoked => mailbox.revoked_version.is_some(),
         ErrorCode::DeviceSuperseded => mailbox.is_cloned,
+        ErrorCode::AccountDeleted => {
+            let deletion = &mut ledger.accounts[key.account_index].deletion;
+            *deletion = deletion.and(Some(Exclusion::Confirmed));
+            deletion.is_some()
+        }
         _ => false,
     }
 }

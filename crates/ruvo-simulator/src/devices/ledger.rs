@@ -44,6 +44,16 @@ pub struct AccountModel {
     /// False for an account that never signs up.
     pub has_devices: bool,
     pub mailboxes: BTreeMap<DeviceIndex, MailboxModel>,
+    /// By the index of the blocked account.
+    pub blocks: BTreeMap<usize, Exclusion>,
+    pub deletion: Option<Exclusion>,
+}
+
+/// How far a block or a deletion has come. Neither is undone within a seed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exclusion {
+    Requested,
+    Confirmed,
 }
 
 #[derive(Default)]
@@ -77,6 +87,10 @@ pub struct RecipientModel {
     pub min_version: u32,
     /// And at most this one when the operation completed.
     pub max_version: u32,
+    /// A block of the sender, or the account's deletion, was confirmed when the operation was created.
+    pub is_excluded: bool,
+    /// Neither had been requested when the operation completed.
+    pub completed_before_exclusion: bool,
 }
 
 /// One copy of a device, at the end of a seed.
@@ -88,6 +102,11 @@ pub struct FinalRecord {
 impl AccountModel {
     pub fn requested_version(&self) -> u32 {
         self.identity.device_list().version()
+    }
+
+    /// Returns what keeps the operations of the account with `sender_index` from this one.
+    pub fn find_exclusion(&self, sender_index: usize) -> Option<Exclusion> {
+        self.blocks.get(&sender_index).copied().max(self.deletion)
     }
 }
 
@@ -138,7 +157,9 @@ impl Ledger {
             return Ok(());
         }
         for recipient in &mut model.recipients {
-            recipient.max_version = self.accounts[recipient.account_index].requested_version();
+            let account = &self.accounts[recipient.account_index];
+            recipient.max_version = account.requested_version();
+            recipient.completed_before_exclusion = account.find_exclusion(model.sender.account_index).is_none();
         }
         for (key, obligation) in self.list_addressees(operation_id) {
             self.get_mailbox(key).acknowledged_count +=
@@ -215,8 +236,11 @@ impl Ledger {
     fn list_addressees(&self, operation_id: OperationId) -> Vec<(MailboxKey, Obligation)> {
         let model = &self.operations[operation_id as usize];
         let mut addressees = Vec::new();
-        for recipient in &model.recipients {
-            for (&device_index, mailbox) in &self.accounts[recipient.account_index].mailboxes {
+        for recipient in model.recipients.iter().filter(|recipient| !recipient.is_excluded) {
+            let account = &self.accounts[recipient.account_index];
+            let may_be_excluded =
+                !recipient.completed_before_exclusion && account.find_exclusion(model.sender.account_index).is_some();
+            for (&device_index, mailbox) in &account.mailboxes {
                 let key = MailboxKey { account_index: recipient.account_index, device_index };
                 let is_selected = !recipient.is_explicit || recipient.header_indexes.contains(&device_index);
                 let was_revoked = mailbox.revoked_version.is_some_and(|version| version <= recipient.min_version);
@@ -225,7 +249,7 @@ impl Ledger {
                     let was_linked = device_index.0 <= recipient.min_version;
                     let may_be_revoked =
                         mailbox.revoked_version.is_some_and(|version| version <= recipient.max_version);
-                    let is_required = was_linked && !may_be_revoked;
+                    let is_required = was_linked && !may_be_revoked && !may_be_excluded;
                     addressees.push((key, if is_required { Obligation::Required } else { Obligation::Optional }));
                 }
             }

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use ruvo_protocol::DeviceIndex;
 use ruvo_protocol::wire::{
-    self, ClaimPrekeys, ErrorCode, GetDeviceList, GetLinkRecord, Prekey, PublishPrekeys, PutLinkRecord, request,
-    response,
+    self, ClaimPrekeys, ErrorCode, GetDeviceList, GetLinkRecord, Prekey, PublishPrekeys, PutLinkRecord, SetBlocked,
+    request, response,
 };
 
 use super::DeviceTask;
-use super::ledger::{Ledger, MailboxKey};
+use super::ledger::{Exclusion, Ledger, MailboxKey};
 use crate::scheduler::Scheduler;
 use crate::{CheckResult, ensure};
 
@@ -24,6 +24,23 @@ pub enum Expectation {
     PublishedPrekeys,
     StoredLinkRecord { link_id: Bytes },
     LinkRecord { link_id: Bytes },
+    Block { account_index: usize, blocked_index: usize },
+    Deletion { account_index: usize },
+    PushToken,
+    PeekedEnvelope { mailbox: MailboxKey, sequence: u64 },
+}
+
+/// Returns a request by which the account with `account_index` blocks a random other one.
+pub fn build_block(
+    account_index: usize,
+    ledger: &mut Ledger,
+    scheduler: &mut Scheduler,
+) -> Option<(request::Kind, Expectation)> {
+    let blocked_index =
+        Some(scheduler.random.draw_index(ledger.accounts.len())).filter(|&index| index != account_index)?;
+    ledger.accounts[account_index].blocks.entry(blocked_index).or_insert(Exclusion::Requested);
+    let block = SetBlocked { account_id: ledger.get_account_id(blocked_index).to_bytes(), is_blocked: true };
+    Some((request::Kind::SetBlocked(block), Expectation::Block { account_index, blocked_index }))
 }
 
 /// Returns the account's pending device list change, after starting one that `sender` signs if there is none.
@@ -126,7 +143,22 @@ impl Expectation {
                     ensure!(ledger.claimed_keys.insert(prekey.key), "a one-time key was claimed twice");
                 }
             }
-            (Self::PublishedPrekeys, Ok(None)) => {}
+            (Self::PublishedPrekeys | Self::PushToken, Ok(None)) => {}
+            (Self::Block { account_index, blocked_index }, Ok(None)) => {
+                ledger.accounts[account_index].blocks.insert(blocked_index, Exclusion::Confirmed);
+                scheduler.add_count("blocks", 1);
+            }
+            (Self::Deletion { account_index }, Ok(None)) => {
+                ledger.accounts[account_index].deletion = Some(Exclusion::Confirmed)
+            }
+            (Self::PeekedEnvelope { mailbox, sequence }, Ok(Some(response::Kind::PeekedEnvelopes(ref peeked))))
+                if let Some(envelope) = peeked.envelopes.last() =>
+            {
+                // Without a loss of data, a sequence holds the same operation in every epoch.
+                ledger.check_envelope(mailbox, 0, sequence, envelope)?;
+                scheduler.add_count("peeked_envelopes", 1);
+            }
+            (Self::PeekedEnvelope { .. }, Err(error)) if error.code() == ErrorCode::NotFound => {}
             (Self::StoredLinkRecord { link_id }, Ok(None)) => {
                 ledger.link_ids.extend((!ledger.may_lose_data).then_some(link_id))
             }

@@ -2,10 +2,11 @@
 
 use ruvo_checker::payload::Stamp;
 use ruvo_checker::{Operation, OperationId, Outcome};
-use ruvo_protocol::wire::{DeviceHeader, Recipient};
+use ruvo_protocol::wire::{DeleteAccount, DeviceHeader, PeekEnvelope, Recipient, Send, SetPushToken, request};
 
 use super::device::{Device, StoredSend};
-use super::ledger::{Ledger, OperationModel, RecipientModel, build_header};
+use super::ledger::{Exclusion, Ledger, OperationModel, RecipientModel, build_header};
+use super::requests::Expectation;
 use super::{DeviceTask, Devices, requests};
 use crate::cluster::Cluster;
 use crate::scenario::Scenario;
@@ -33,6 +34,12 @@ pub enum Activity {
     Clone,
     /// The device never connects again.
     Vanish,
+    /// Its account blocks another.
+    Block,
+    DeleteAccount,
+    SetPushToken,
+    /// Reads an envelope shortly after its cursor, as for a notification.
+    Peek,
 }
 
 impl Devices {
@@ -85,7 +92,32 @@ impl Devices {
                 let delay = scheduler.random.draw_micros(100..=20_000);
                 scheduler.schedule_after(delay, DeviceTask::Vanish(index));
             }
-            Activity::ChangeDeviceList | Activity::Clone => {}
+            Activity::Block => {
+                request = requests::build_block(device.mailbox.account_index, &mut self.ledger, scheduler)
+            }
+            // Rarely, and at most one account per seed, so that the others keep the cluster busy.
+            Activity::DeleteAccount
+                if scheduler.random.draw_bool(0.1)
+                    && self.ledger.accounts.iter().all(|account| account.deletion.is_none()) =>
+            {
+                let account_index = device.mailbox.account_index;
+                self.ledger.accounts[account_index].deletion = Some(Exclusion::Requested);
+                request =
+                    Some((request::Kind::DeleteAccount(DeleteAccount {}), Expectation::Deletion { account_index }));
+            }
+            Activity::SetPushToken => {
+                request = Some((
+                    request::Kind::SetPushToken(SetPushToken { token: index.to_string() }),
+                    Expectation::PushToken,
+                ));
+            }
+            Activity::Peek => {
+                let cursor = device.store.credentials.cursor.as_ref();
+                let sequence = cursor.map_or(0, |cursor| cursor.sequence) + scheduler.random.draw_size(1..=8);
+                let expectation = Expectation::PeekedEnvelope { mailbox: device.mailbox, sequence };
+                request = Some((request::Kind::PeekEnvelope(PeekEnvelope { sequence }), expectation));
+            }
+            Activity::ChangeDeviceList | Activity::Clone | Activity::DeleteAccount => {}
         }
         if let Some((kind, expectation)) = request {
             let process = self.devices[index].process.as_mut()?;
@@ -113,7 +145,10 @@ fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger
     let operation_id = ledger.operations.len() as OperationId;
     let share = random.choose(&[0.15, 0.3, 0.6, 1.0]);
     let account_indexes: Vec<_> = (0..ledger.accounts.len()).filter(|_| random.draw_bool(share)).collect();
-    let models: Vec<_> = account_indexes.into_iter().map(|index| draw_recipient(index, ledger, random)).collect();
+    let models: Vec<_> = account_indexes
+        .into_iter()
+        .map(|index| draw_recipient(index, device.mailbox.account_index, ledger, random))
+        .collect();
     let build_recipient = |model: &RecipientModel| Recipient {
         account_id: ledger.get_account_id(model.account_index).to_bytes(),
         device_list_version: model.named_version,
@@ -121,6 +156,8 @@ fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger
             .map(|&index| DeviceHeader { device_index: index.0, header: build_header(operation_id, index) })
             .collect(),
         explicit_devices: model.is_explicit,
+        push_priority: (operation_id % 3) as i32,
+        push_collapse_id: (operation_id % 2).into(),
     };
     let mut recipients: Vec<_> = models.iter().map(build_recipient).collect();
     let is_invalid = !recipients.is_empty() && random.draw_bool(0.02);
@@ -130,7 +167,7 @@ fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger
 
     let stamp = Stamp { operation_id, sender: device.number, scheduled_us: 0, latency_class: 0 };
     let body = stamp.build_body(random.draw_size(scenario.body_bytes.clone()) as usize);
-    let send = process.session.build_send(recipients, body.into());
+    let send = Send { trace_id: operation_id.into(), ..process.session.build_send(recipients, body.into()) };
     tracing::debug!(device = device.number, operation_id, send.send_sequence, "created");
     process.session.queue_send(send.clone()).expect("the send is small and follows the last one");
     device.store.sends.push_back(StoredSend { send, operation_id, is_complete: false });
@@ -147,12 +184,21 @@ fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger
     });
 }
 
-fn draw_recipient(account_index: usize, ledger: &Ledger, random: &mut Random) -> RecipientModel {
+fn draw_recipient(account_index: usize, sender_index: usize, ledger: &Ledger, random: &mut Random) -> RecipientModel {
     let account = &ledger.accounts[account_index];
     let min_version = account.confirmed_version;
     let named_version = min_version.saturating_sub(random.draw_bool(0.2).into());
     let known_indexes = account.mailboxes.keys().copied().filter(|index| index.0 <= named_version);
     let header_indexes = known_indexes.filter(|_| random.draw_bool(0.6)).collect();
     let is_explicit = random.draw_bool(0.1);
-    RecipientModel { account_index, named_version, header_indexes, is_explicit, min_version, max_version: u32::MAX }
+    RecipientModel {
+        account_index,
+        named_version,
+        header_indexes,
+        is_explicit,
+        min_version,
+        max_version: u32::MAX,
+        is_excluded: account.find_exclusion(sender_index) == Some(Exclusion::Confirmed),
+        completed_before_exclusion: false,
+    }
 }

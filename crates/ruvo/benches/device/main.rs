@@ -95,7 +95,9 @@ fn main() -> Result<()> {
     let programs: Vec<_> = [&own_program].into_iter().chain(&other_program).collect();
     let runs = programs.repeat(arguments.repeat);
 
-    let cluster = LocalCluster::create_temporary(ClusterOptions::new(env!("CARGO_BIN_EXE_ruvo")))?;
+    let mut cluster_options = ClusterOptions::new(env!("CARGO_BIN_EXE_ruvo"));
+    cluster_options.spec.rate_limits.is_enabled = false;
+    let cluster = LocalCluster::create_temporary(cluster_options)?;
     let locate_store = |name: &str| build_options(cluster.directory().join(name));
     cluster.start()?;
     cluster.wait_until_ready(TIMEOUT)?;

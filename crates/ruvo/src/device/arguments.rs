@@ -74,6 +74,19 @@ pub enum DeviceCommand {
         #[arg(long, value_name = "FILE")]
         relay: PathBuf,
     },
+    /// Make the relay withhold everything that an account sends to this one.
+    Block { account_id: AccountId },
+    /// Stop blocking an account.
+    Unblock { account_id: AccountId },
+    /// List the blocked accounts.
+    ListBlocked,
+    /// Register the token by which the push gateway wakes this device, or without one remove it.
+    SetPushToken { token: Option<String> },
+    /// Delete the account from the relay for good. The directory stays.
+    DeleteAccount {
+        /// The account's ID, as a confirmation.
+        account_id: AccountId,
+    },
     /// Make this copy of a device replace the copy that superseded it.
     Resume,
     /// Upload, download until caught up, and send and answer sync requests.

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod accounts;
 mod app_api;
 mod commands;
 #[allow(dead_code)]
@@ -13,11 +14,15 @@ mod example;
 #[allow(dead_code)]
 #[path = "../cluster/fixture.rs"]
 mod fixture;
+#[allow(dead_code)]
+#[path = "../../../ruvo-push/tests/webhook/gateway.rs"]
+mod gateway;
 mod groups;
 mod interruptions;
 mod linking;
 mod merging;
 mod privacy;
+mod push;
 mod restores;
 mod sdk_device;
 mod sync;

@@ -164,6 +164,7 @@ impl RawDevice {
             recipients: vec![recipient],
             body: body.to_vec().into(),
             confirmed_sequence: self.sent_count - 1,
+            ..wire::Send::default()
         }
     }
 

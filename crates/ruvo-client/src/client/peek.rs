@@ -1,0 +1,35 @@
+//! Fetches the envelope that a push wake-up names, beside the process that owns the device.
+
+use std::time::Duration;
+
+use ruvo_protocol::wire::{ErrorCode, PeekEnvelope, request, response};
+use ruvo_session::Credentials;
+
+use super::connection::Deadline;
+use super::single_request::send_single_request;
+use crate::crypto::identity::Identity;
+use crate::profile::{Enrollment, Profile};
+use crate::store::Store;
+use crate::{Error, Notification, Result, StoreOptions, decrypt_notification};
+
+/// Fetches and decrypts the envelope with the `sequence` of a push wake-up. It changes neither the store nor the
+/// mailbox, and works while another process has the device open and connected.
+pub fn fetch_notification(options: impl Into<StoreOptions>, sequence: u64, timeout: Duration) -> Result<Notification> {
+    let (options, deadline) = (options.into(), Deadline::start(timeout));
+    let store = Store::open_snapshot(options.clone())?;
+    let Some(Profile { config, enrollment: Enrollment::Complete(membership) }) = Profile::load(&store)? else {
+        return Err(Error::NoDevice { directory: options.directory });
+    };
+    let login = Identity::load(&store)?.build_login(membership.address);
+    // An open snapshot delays the app's erasures.
+    drop(store);
+
+    let credentials = Credentials { is_peek_only: true, subscribe: false, ..Credentials::new(login, 1) };
+    match send_single_request(&config, credentials, request::Kind::PeekEnvelope(PeekEnvelope { sequence }), deadline) {
+        Ok(Some(response::Kind::PeekedEnvelopes(peeked))) => decrypt_notification(options, &peeked.envelopes),
+        Ok(_) => Err(Error::InvalidResponse { name: "peeked envelope" }),
+        // The app has already received it, or it has expired.
+        Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => Ok(Notification::Silent),
+        Err(error) => Err(error),
+    }
+}

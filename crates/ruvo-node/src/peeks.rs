@@ -1,0 +1,59 @@
+//! Answers `PeekEnvelope` on the shard's leader, and reads the store outside the event loop.
+
+use ruvo_protocol::wire::{Error, ErrorCode, PeekedEnvelopes, Response, response};
+use ruvo_protocol::{DeviceAddress, NodeId, ShardId};
+use ruvo_shard::{Page, Peek, PeekStatus};
+use ruvo_storage::{Job, JobQueue, StorageError};
+
+use crate::effect::{Effect, JobOutput, JobResult};
+use crate::node::Node;
+use crate::peer_wire::peer_message;
+
+/// The peeks that wait for the store. Each holds at most 256 headers and a page.
+const MAX_READING_PEEK_COUNT: usize = 8;
+
+pub struct PendingPeek {
+    reply_node_id: NodeId,
+    request_id: u64,
+    peek: Peek,
+}
+
+impl Node {
+    pub(crate) fn start_peek(
+        &mut self,
+        shard_id: ShardId,
+        (reply_node_id, request_id): (NodeId, u64),
+        device: DeviceAddress,
+        sequence: u64,
+    ) -> Result<(), StorageError> {
+        let peek = self.replicas[&shard_id].shard.start_peek(device, sequence);
+        self.advance_peek(Box::new(PendingPeek { reply_node_id, request_id, peek }), None)
+    }
+
+    pub(crate) fn advance_peek(
+        &mut self,
+        mut pending: Box<PendingPeek>,
+        page: Option<Page>,
+    ) -> Result<(), StorageError> {
+        self.reading_peek_count -= usize::from(page.is_some());
+        // Without a leader here, the requesting node repeats the request.
+        let Some(shard_id) = self.find_led_shard(pending.peek.device().account_id.shard_hash()) else { return Ok(()) };
+        let kind = match self.get_replica(shard_id).shard.advance_peek(&mut pending.peek, page)? {
+            PeekStatus::Completed(Ok(envelopes)) => response::Kind::PeekedEnvelopes(PeekedEnvelopes { envelopes }),
+            PeekStatus::Completed(Err(error)) => response::Kind::Error(error),
+            PeekStatus::PageRequired(_) if self.reading_peek_count == MAX_READING_PEEK_COUNT => {
+                response::Kind::Error(Error::new(ErrorCode::Overloaded, "too many peeks wait for the store"))
+            }
+            PeekStatus::PageRequired(read) => {
+                self.reading_peek_count += 1;
+                let job = Job::new(JobQueue::StoreRead, || read.run());
+                let job = job.map(move |page| JobResult(JobOutput::PeekPage { pending, page }));
+                self.output.effects.push_back(Effect::RunJob(job));
+                return Ok(());
+            }
+        };
+        let response = Response { request_id: pending.request_id, kind: Some(kind) };
+        self.output.send_to_peer(pending.reply_node_id, peer_message::Kind::Response(response));
+        Ok(())
+    }
+}

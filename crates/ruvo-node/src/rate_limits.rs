@@ -1,0 +1,182 @@
+//! Token buckets per account. Each node counts what its own connections submit, in memory.
+
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use ruvo_protocol::AccountId;
+use ruvo_protocol::wire::{Error, ErrorCode};
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+
+/// A refused device transmits its whole window again, so it waits until many of its sends will pass.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What one account may submit to one node. Above a limit, its sends or requests are refused until it has waited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RateLimits {
+    /// False lifts all limits.
+    pub is_enabled: bool,
+    /// The recipient accounts of its sends, and at least one per send.
+    pub recipients_per_second: NonZeroU32,
+    /// The recipient accounts that an idle account may address at once.
+    pub recipient_burst: u32,
+    /// The size of its sends and requests.
+    pub bytes_per_second: NonZeroU32,
+    /// The bytes that an idle account may submit at once.
+    pub byte_burst: u32,
+    /// Its requests, such as for device lists and prekeys.
+    pub requests_per_second: NonZeroU32,
+    /// The requests that an idle account may make at once.
+    pub request_burst: u32,
+}
+
+impl Default for RateLimits {
+    /// The bursts admit the import of a long history, and the first message to a group of 5,000.
+    fn default() -> Self {
+        let build_rate = |rate| NonZeroU32::new(rate).expect("the rate is not 0");
+        Self {
+            is_enabled: true,
+            recipients_per_second: build_rate(1_000),
+            recipient_burst: 1_000_000,
+            bytes_per_second: build_rate(1 << 20),
+            byte_burst: 1 << 30,
+            requests_per_second: build_rate(100),
+            request_burst: 50_000,
+        }
+    }
+}
+
+impl RateLimits {
+    fn list_buckets(&self) -> [Bucket; 3] {
+        [
+            Bucket { unit: "recipients", per_second: self.recipients_per_second, burst: self.recipient_burst },
+            Bucket { unit: "bytes", per_second: self.bytes_per_second, burst: self.byte_burst },
+            Bucket { unit: "requests", per_second: self.requests_per_second, burst: self.request_burst },
+        ]
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Bucket {
+    unit: &'static str,
+    per_second: NonZeroU32,
+    burst: u32,
+}
+
+impl Bucket {
+    fn compute_refill_time(self, amount: u32) -> Duration {
+        Duration::from_nanos(u64::from(amount) * 1_000_000_000 / u64::from(self.per_second.get()))
+    }
+}
+
+/// What a send or a request takes from each bucket, in the order of [`RateLimits::list_buckets`].
+#[derive(Clone, Copy)]
+pub struct Usage([u32; 3]);
+
+impl Usage {
+    pub fn build_send(recipient_count: usize, size: usize) -> Self {
+        Self([recipient_count.max(1) as u32, size as u32, 0])
+    }
+
+    pub fn build_request(size: usize) -> Self {
+        Self([0, size as u32, 1])
+    }
+}
+
+pub struct RateLimiter {
+    limits: RateLimits,
+    /// When each bucket is full again. An account whose buckets are all full needs no entry.
+    refill_times: HashMap<AccountId, [Instant; 3]>,
+    next_sweep_at: Instant,
+}
+
+impl RateLimiter {
+    pub fn new(limits: RateLimits, now: Instant) -> Self {
+        Self { limits, refill_times: HashMap::default(), next_sweep_at: now }
+    }
+
+    pub fn forget_idle_accounts(&mut self, now: Instant) {
+        if now >= self.next_sweep_at {
+            self.next_sweep_at = now + SWEEP_INTERVAL;
+            self.refill_times.retain(|_, refill_times| refill_times.iter().any(|&refill_time| refill_time > now));
+        }
+    }
+
+    /// A bucket that is not overdrawn admits any amount, so that a send above the burst is not refused forever.
+    fn charge(&mut self, account_id: AccountId, Usage(amounts): Usage, now: Instant) -> Result<(), Error> {
+        if !self.limits.is_enabled {
+            return Ok(());
+        }
+        let refill_times = self.refill_times.entry(account_id).or_insert([now; 3]);
+        let mut new_times = *refill_times;
+        for (index, bucket) in
+            self.limits.list_buckets().into_iter().enumerate().filter(|&(index, _)| amounts[index] > 0)
+        {
+            let refill_time = new_times[index].max(now);
+            let delay = (refill_time - now).saturating_sub(bucket.compute_refill_time(bucket.burst));
+            if !delay.is_zero() {
+                let message = format!("the account exceeds {} {} per second", bucket.per_second, bucket.unit);
+                return Err(Error::new(ErrorCode::RateLimited, message).with_retry_delay(delay.max(MIN_RETRY_DELAY)));
+            }
+            new_times[index] = refill_time + bucket.compute_refill_time(amounts[index]);
+        }
+        *refill_times = new_times;
+        Ok(())
+    }
+}
+
+impl Node {
+    /// Takes `usage` from the account's buckets, or fails with `RATE_LIMITED` and takes nothing.
+    pub(crate) fn charge_account(&mut self, account_id: AccountId, usage: Usage) -> Result<(), Error> {
+        let result = self.rate_limiter.charge(account_id, usage, self.now.instant);
+        self.counters.rate_limited_count += u64::from(result.is_err());
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ACCOUNT_ID: AccountId = AccountId([1; 16]);
+
+    fn count_admitted(limiter: &mut RateLimiter, usage: Usage, now: Instant) -> usize {
+        (0..100_000).take_while(|_| limiter.charge(ACCOUNT_ID, usage, now).is_ok()).count()
+    }
+
+    #[test]
+    fn account_gets_its_burst_and_then_its_rate() {
+        let start = Instant::now();
+        let (mut limiter, usage) = (RateLimiter::new(RateLimits::default(), start), Usage::build_send(5_000, 100));
+        assert_eq!(count_admitted(&mut limiter, usage, start), 201);
+        let error = limiter.charge(ACCOUNT_ID, usage, start).unwrap_err();
+        assert_eq!((error.code(), error.retry_after_ms), (ErrorCode::RateLimited, 5_000));
+        assert_eq!(error.message, "the account exceeds 1000 recipients per second");
+        assert!(limiter.charge(AccountId([2; 16]), usage, start).is_ok());
+        assert_eq!(count_admitted(&mut limiter, Usage::build_request(10), start), 50_001);
+        assert_eq!(count_admitted(&mut limiter, usage, start + Duration::from_secs(50)), 10);
+    }
+
+    #[test]
+    fn sweep_forgets_only_full_buckets() {
+        let start = Instant::now();
+        let (mut limiter, usage) = (RateLimiter::new(RateLimits::default(), start), Usage::build_send(1, 1 << 20));
+        assert_eq!(count_admitted(&mut limiter, usage, start), 1_025);
+        limiter.charge(AccountId([2; 16]), usage, start).unwrap();
+        limiter.forget_idle_accounts(start + Duration::from_secs(2));
+        assert_eq!(Vec::from_iter(limiter.refill_times.keys()), [&ACCOUNT_ID]);
+        assert_eq!(count_admitted(&mut limiter, usage, start + Duration::from_secs(2)), 2);
+    }
+
+    #[test]
+    fn lifted_limits_admit_everything_without_state() {
+        let now = Instant::now();
+        let mut limiter = RateLimiter::new(RateLimits { is_enabled: false, ..RateLimits::default() }, now);
+        assert_eq!(count_admitted(&mut limiter, Usage::build_send(5_000, 4 << 20), now), 100_000);
+        assert!(limiter.refill_times.is_empty());
+    }
+}

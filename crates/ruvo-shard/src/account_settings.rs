@@ -1,0 +1,99 @@
+//! Requests about what an account receives: push tokens, blocked accounts, and its deletion.
+
+use std::sync::Arc;
+
+use ruvo_protocol::limits::MAX_BLOCKED_ACCOUNT_COUNT;
+use ruvo_protocol::wire::{BlockedAccounts, Error, ErrorCode, SetBlocked, response};
+use ruvo_protocol::{AccountId, DeviceAddress};
+
+use crate::account::Account;
+use crate::identity::RequestError::Storage;
+use crate::identity::RequestResult;
+use crate::keys::Table;
+use crate::{Shard, build_revoked_error, build_superseded_error, build_unknown_account_error, check_limit};
+
+impl Shard {
+    pub(crate) fn set_push_token(
+        &mut self,
+        origin: DeviceAddress,
+        incarnation: u64,
+        token: String,
+    ) -> RequestResult<()> {
+        let device = self.authorize_change(origin, incarnation)?.find_device_mut(origin.device_index);
+        let no_mailbox = || Error::new(ErrorCode::PermissionDenied, "a recovery login has no push token");
+        device.ok_or_else(no_mailbox)?.push_token = (!token.is_empty()).then(|| Arc::new(token));
+        Ok(())
+    }
+
+    pub(crate) fn remove_push_token(&mut self, address: DeviceAddress, token: &str) -> RequestResult<()> {
+        let account = self.accounts.modify(address.account_id).map_err(Storage)?;
+        if let Some(device) = account.and_then(|account| account.find_device_mut(address.device_index)) {
+            device.push_token.take_if(|current_token| **current_token == token);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn set_blocked(
+        &mut self,
+        origin: DeviceAddress,
+        incarnation: u64,
+        set: &SetBlocked,
+    ) -> RequestResult<()> {
+        let account_id = AccountId::try_from(&set.account_id[..])?;
+        if account_id == origin.account_id {
+            return Err(Error::new(ErrorCode::Malformed, "an account cannot block itself").into());
+        }
+        let blocked_ids = &mut self.authorize_change(origin, incarnation)?.blocked_account_ids;
+        match (blocked_ids.binary_search(&account_id), set.is_blocked) {
+            (Err(index), true) => {
+                check_limit("blocked account count", blocked_ids.len() + 1, MAX_BLOCKED_ACCOUNT_COUNT)?;
+                blocked_ids.insert(index, account_id);
+            }
+            (Ok(index), false) => _ = blocked_ids.remove(index),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(crate) fn list_blocked_accounts(&mut self, account_id: AccountId) -> RequestResult {
+        let account = self.accounts.get(account_id).map_err(Storage)?;
+        let blocked_ids = &account.ok_or_else(|| build_unknown_account_error(account_id))?.blocked_account_ids;
+        let account_ids = blocked_ids.iter().map(|account_id| account_id.to_bytes()).collect();
+        Ok(Some(response::Kind::BlockedAccounts(BlockedAccounts { account_ids })))
+    }
+
+    /// The account's record stays without devices, so that its ID cannot be registered again. Its accepted sends are
+    /// still forwarded.
+    pub(crate) fn delete_account(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult<()> {
+        let account = self.authorize_change(origin, incarnation)?;
+        account.blocked_account_ids = Vec::new();
+        let devices = std::mem::take(&mut account.devices);
+        self.records.delete(Table::Recovery.build_account_key(origin.account_id));
+        self.discard_devices(origin.account_id, devices);
+        Ok(())
+    }
+
+    pub(crate) fn refuse_deleted_account(&mut self, account_id: AccountId) -> RequestResult<()> {
+        match self.accounts.get(account_id).map_err(Storage)? {
+            Some(account) if account.is_deleted() => Err(build_deleted_error(account_id).into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the account of `origin`, unless the request was overtaken by a revocation or a newer incarnation.
+    fn authorize_change(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult<&mut Account> {
+        let account = self.accounts.modify(origin.account_id).map_err(Storage)?;
+        let account = account.ok_or_else(|| build_unknown_account_error(origin.account_id))?;
+        let is_recovery = origin.device_index.0 == 0;
+        match account.find_device(origin.device_index).map(|device| device.sends.incarnation) {
+            None if !is_recovery => Err(build_revoked_error(origin).into()),
+            Some(current) if current != incarnation => Err(build_superseded_error(current).into()),
+            _ => Ok(account),
+        }
+    }
+}
+
+/// The error for an account that was deleted.
+pub fn build_deleted_error(account_id: AccountId) -> Error {
+    Error::new(ErrorCode::AccountDeleted, format!("account {account_id} was deleted"))
+}

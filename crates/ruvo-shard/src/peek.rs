@@ -1,0 +1,111 @@
+//! Reads one envelope for a notification, with the earlier headers that may hold its key.
+
+use bytes::Bytes;
+use ruvo_protocol::wire::{Envelope, Error, ErrorCode};
+use ruvo_protocol::{ClusterId, DeviceAddress};
+use ruvo_storage::StorageError;
+
+use crate::envelope_log::EnvelopeView;
+use crate::{Account, MailboxReader, Page, PageRead, ReadStatus, Shard, build_deleted_error, build_revoked_error};
+
+const LOOK_BACK_COUNT: u64 = 256;
+const MAX_HEADER_COUNT: usize = 16;
+const PAGE_BYTES: usize = 256 << 10;
+
+/// A `PeekEnvelope` in progress.
+pub struct Peek {
+    device: DeviceAddress,
+    sequence: u64,
+    epoch: u64,
+    reader: MailboxReader,
+    /// The envelopes so far that have a header, without their bodies.
+    earlier_envelopes: Vec<Envelope>,
+}
+
+/// The result of [`Shard::advance_peek`].
+pub enum PeekStatus {
+    /// The value of `PeekedEnvelopes.envelopes`.
+    Completed(Result<Vec<Envelope>, Error>),
+    /// Advance again with the page that this reads.
+    PageRequired(PageRead),
+}
+
+impl Peek {
+    /// The mailbox.
+    pub fn device(&self) -> DeviceAddress {
+        self.device
+    }
+}
+
+impl Shard {
+    /// Starts to look for the envelope of `device` with `sequence`. A read-index check must have preceded it.
+    pub fn start_peek(&self, device: DeviceAddress, sequence: u64) -> Peek {
+        let reader = open_reader(device, sequence.saturating_sub(LOOK_BACK_COUNT + 1));
+        Peek { device, sequence, epoch: self.epoch, reader, earlier_envelopes: Vec::new() }
+    }
+
+    /// Continues `peek`. The shard may have changed in any way since the last call.
+    pub fn advance_peek(&mut self, peek: &mut Peek, mut page: Option<Page>) -> Result<PeekStatus, StorageError> {
+        let account = self.accounts.get(peek.device.account_id)?;
+        if account.is_some_and(Account::is_deleted) {
+            return Ok(PeekStatus::Completed(Err(build_deleted_error(peek.device.account_id))));
+        }
+        let Some(device) = account.and_then(|account| account.find_device(peek.device.device_index)) else {
+            return Ok(PeekStatus::Completed(Err(build_revoked_error(peek.device))));
+        };
+        let exists = peek.epoch == self.epoch && peek.sequence <= device.mailbox.last_sequence();
+        peek.reader.forget_log_addresses();
+        while exists && peek.reader.next_sequence() <= peek.sequence {
+            let (mut sequence, mut requested_envelope) = (peek.reader.delivered_sequence(), None);
+            let status = self.read_mailbox(&mut peek.reader, page.take(), |envelope| {
+                sequence += 1;
+                if sequence == peek.sequence {
+                    requested_envelope = Some(copy_envelope(envelope));
+                } else if !envelope.header.is_empty() {
+                    peek.earlier_envelopes.push(copy_envelope(EnvelopeView { body: &[], ..envelope }));
+                }
+                sequence < peek.sequence
+            })?;
+            match (requested_envelope, status) {
+                (Some(envelope), _) => {
+                    let earlier_envelopes = std::mem::take(&mut peek.earlier_envelopes);
+                    return Ok(PeekStatus::Completed(Ok(select_envelopes(earlier_envelopes, envelope))));
+                }
+                (None, ReadStatus::PageRequired { .. }) if peek.reader.next_sequence() <= peek.sequence => {
+                    return Ok(PeekStatus::PageRequired(self.prepare_page_read(&peek.reader, PAGE_BYTES)));
+                }
+                (None, ReadStatus::Resync(resync)) => {
+                    let cursor = resync.resume_cursor.expect("a resync has a cursor");
+                    peek.reader = open_reader(peek.device, cursor.sequence);
+                }
+                (None, _) => break,
+            }
+        }
+        let message = format!("the mailbox has no envelope with sequence {}", peek.sequence);
+        Ok(PeekStatus::Completed(Err(Error::new(ErrorCode::NotFound, message))))
+    }
+}
+
+/// No cursor of the reader leaves this module, so it needs no cluster ID.
+fn open_reader(device: DeviceAddress, after_sequence: u64) -> MailboxReader {
+    MailboxReader::new(device, ClusterId([0; 16]), after_sequence)
+}
+
+fn copy_envelope(envelope: EnvelopeView<'_>) -> Envelope {
+    Envelope {
+        sender_account_id: Bytes::copy_from_slice(envelope.sender_account_id),
+        sender_device_index: envelope.sender_device_index,
+        body: Bytes::copy_from_slice(envelope.body),
+        header: Bytes::copy_from_slice(envelope.header),
+    }
+}
+
+fn select_envelopes(mut envelopes: Vec<Envelope>, requested: Envelope) -> Vec<Envelope> {
+    envelopes.retain(|envelope| {
+        envelope.sender_account_id == requested.sender_account_id
+            && envelope.sender_device_index == requested.sender_device_index
+    });
+    envelopes.drain(..envelopes.len().saturating_sub(MAX_HEADER_COUNT));
+    envelopes.push(requested);
+    envelopes
+}

@@ -1,0 +1,100 @@
+//! Blocking, account deletion, rate limits and `trace-message`.
+
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
+use ruvo_client::{Client, Error, OperationId};
+use serde_json::{Value, json};
+
+use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
+use crate::sdk_device::{SdkDevice, assert_converged, create_directory_path, generate_texts, run_sync_rounds};
+
+/// Returns each step's event and its stage or state.
+fn trace_message(cluster: &TestCluster, message_id: OperationId) -> Value {
+    let trace = cluster.run_admin(&["trace-message", &message_id.to_string()]);
+    let steps = trace["steps"].as_array().unwrap().iter();
+    steps.map(|step| json!([step["event"], step.get("stage").or(step.get("state"))])).collect()
+}
+
+#[test]
+fn blocked_account_reaches_no_device_until_it_is_unblocked() {
+    let cluster = TestCluster::start();
+    let (laptop, sender) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let conversation_id = sender.open_conversation(&laptop);
+    sender.send(conversation_id, "before");
+    laptop.set_blocked(sender.account_id(), true, TIMEOUT).unwrap();
+    assert_eq!(phone.list_blocked_accounts(TIMEOUT).unwrap(), [sender.account_id()]);
+
+    let message_id = sender.send(conversation_id, "blocked");
+    run_sync_rounds(&[&laptop, &phone, &sender]);
+    assert_converged(&[&laptop, &phone], conversation_id, &["before"]);
+    assert_eq!(trace_message(&cluster, message_id), json!([["accepted", "complete"], ["blocked", null]]));
+
+    phone.set_blocked(sender.account_id(), false, TIMEOUT).unwrap();
+    sender.send(conversation_id, "after");
+    run_sync_rounds(&[&laptop, &phone, &sender]);
+    assert_converged(&[&laptop, &phone], conversation_id, &["before", "blocked", "after"]);
+}
+
+#[test]
+fn deleted_account_stops_its_devices_and_its_group_continues() {
+    let cluster = TestCluster::start();
+    let (laptop, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let (phone, friend) = (laptop.link_device(&cluster), SdkDevice::create_account(&cluster));
+    let other = SdkDevice::create_account(&cluster);
+    let group_id = laptop.upload(laptop.create_group(&[friend.account_id(), other.account_id()])).conversation_id;
+    laptop.send(group_id, "goodbye");
+    phone.sync(TIMEOUT).unwrap();
+    laptop.delete_account(TIMEOUT).unwrap();
+    laptop.delete_account(TIMEOUT).unwrap();
+
+    assert!(matches!(phone.sync(TIMEOUT), Err(Error::AccountDeleted)));
+    let token = cluster.client_config().sign_up_token.as_deref().unwrap();
+    assert!(matches!(laptop.register_again(token, TIMEOUT), Err(Error::AccountDeleted)));
+    let recovery =
+        Client::recover_account(create_directory_path(&cluster), cluster.client_config(), &recovery_key, TIMEOUT);
+    assert!(matches!(recovery, Err(Error::AccountDeleted)));
+    assert!(cluster.administrator().inspect_account(laptop.account_id()).unwrap().mailboxes.is_empty());
+
+    friend.sync_once();
+    friend.send(group_id, "still here");
+    run_sync_rounds(&[&friend, &other]);
+    for device in [&friend, &other] {
+        assert_converged(&[device], group_id, &["goodbye", "still here"]);
+    }
+}
+
+#[test]
+fn rate_limit_delays_one_account_and_loses_nothing() {
+    let cluster = TestCluster::start_with(|options| {
+        options.spec.rate_limits.recipients_per_second = NonZeroU32::new(50).unwrap();
+        options.spec.rate_limits.recipient_burst = 100;
+    });
+    let (sender, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = sender.open_conversation(&friend);
+    let (texts, started_at) = (generate_texts("message", 150), Instant::now());
+    sender.send_all(conversation_id, &texts);
+    // Each of the 150 sends names both accounts.
+    assert!(started_at.elapsed() >= Duration::from_millis(3_900));
+    friend.sync_once();
+    assert_converged(&[&friend], conversation_id, &texts);
+    let statuses = cluster.administrator().list_statuses().into_iter();
+    assert!(statuses.map(|(_, status)| status.unwrap().node.counters.rate_limited_count).sum::<u64>() > 0);
+}
+
+#[test]
+fn trace_follows_a_message_until_its_device_acknowledges() {
+    let cluster = TestCluster::start();
+    let (sender, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let message_id = sender.send(sender.open_conversation(&friend), "Hello");
+    let build_trace = |state| json!([["accepted", "complete"], ["appended", state]]);
+    assert_eq!(trace_message(&cluster, message_id), build_trace("waiting"));
+    friend.connect().unwrap();
+    wait_until("the acknowledgement", || trace_message(&cluster, message_id) == build_trace("acknowledged"));
+
+    let config_path = cluster.admin_config_path();
+    let (exit_code, result) =
+        run_command(&["admin", "--config", config_path.to_str().unwrap(), "trace-message", &"1".repeat(16)]);
+    assert_eq!((exit_code, &result["error"]["code"]), (1, &json!("not_found")));
+}

@@ -1,0 +1,121 @@
+//! Wake-ups, from a device's send to the gateway.
+
+use std::time::Duration;
+
+use ruvo_client::{Change, Event, Notification, fetch_notification};
+use ruvo_relay::PushConfig;
+use serde_json::{Value, json};
+
+use crate::fixture::{TIMEOUT, TestCluster, wait_until};
+use crate::gateway::Gateway;
+use crate::sdk_device::{SdkDevice, count_envelopes, run_sync_rounds};
+
+fn start_cluster(gateway: &Gateway) -> TestCluster {
+    let push = PushConfig {
+        high_priority_interval: Duration::ZERO,
+        normal_priority_interval: Duration::ZERO,
+        ..gateway.config.clone()
+    };
+    TestCluster::start_with(|options| options.spec.push = Some(push))
+}
+
+/// Returns the next `count` wake-ups, ordered by token.
+fn receive_wake_ups(gateway: &Gateway, count: usize) -> Vec<Value> {
+    let mut wake_ups = Vec::new();
+    while wake_ups.len() < count {
+        let request = gateway.receive_request();
+        wake_ups.extend(request.parse_body()["wake_ups"].as_array().unwrap().clone());
+        request.respond(204, "", "");
+    }
+    wake_ups.sort_by_key(|wake_up| wake_up["token"].to_string());
+    wake_ups
+}
+
+fn list_priorities(wake_ups: &[Value]) -> Value {
+    wake_ups.iter().map(|wake_up| json!([wake_up["token"], wake_up["priority"]])).collect()
+}
+
+fn count_submitted_wake_ups(cluster: &TestCluster) -> u64 {
+    let statuses = cluster.administrator().list_statuses().into_iter();
+    statuses.map(|(_, status)| status.unwrap().push.unwrap().submitted_count).sum()
+}
+
+/// Returns when the relay has noticed that `devices` are disconnected.
+fn disconnect_devices(cluster: &TestCluster, devices: &[&SdkDevice]) {
+    devices.iter().for_each(|device| device.disconnect());
+    let statuses = || cluster.administrator().list_statuses().into_iter();
+    wait_until("no connections", || statuses().all(|(_, status)| status.unwrap().node.connection_count == 0));
+}
+
+#[test]
+fn message_wakes_offline_devices_and_read_marker_wakes_nobody() {
+    let gateway = Gateway::start("https");
+    let cluster = start_cluster(&gateway);
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let (phone, friend_phone) = (laptop.link_device(&cluster), friend.link_device(&cluster));
+    let conversation_id = laptop.open_conversation(&friend);
+    run_sync_rounds(&[&laptop, &phone, &friend, &friend_phone]);
+    phone.set_push_token(Some("own"), TIMEOUT).unwrap();
+    friend_phone.set_push_token(Some("friend"), TIMEOUT).unwrap();
+    disconnect_devices(&cluster, &[&phone, &friend_phone]);
+
+    let message_id = laptop.send(conversation_id, "Hello");
+    let wake_ups = receive_wake_ups(&gateway, 2);
+    assert_eq!(list_priorities(&wake_ups), json!([["friend", "high"], ["own", "normal"]]));
+    let mailboxes = cluster.administrator().inspect_account(friend.account_id()).unwrap().mailboxes;
+    assert_eq!(wake_ups[0]["sequence"], mailboxes[1].last_sequence);
+
+    friend.sync_once();
+    let envelope_count = count_envelopes(&cluster, &friend_phone);
+    friend.publish(conversation_id, Change::MarkRead);
+    assert!(count_envelopes(&cluster, &friend_phone) > envelope_count);
+    assert_eq!(count_submitted_wake_ups(&cluster), 2);
+
+    laptop.publish(conversation_id, Change::Delete { message_id });
+    assert_eq!(list_priorities(&receive_wake_ups(&gateway, 2)), json!([["friend", "normal"], ["own", "normal"]]));
+}
+
+#[test]
+fn connected_device_is_woken_if_it_does_not_acknowledge_and_an_invalid_token_is_removed() {
+    let gateway = Gateway::start("http");
+    let cluster = start_cluster(&gateway);
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.open_conversation(&friend);
+    // The device stays connected without a subscription, like a suspended app.
+    friend.set_push_token(Some("uninstalled"), TIMEOUT).unwrap();
+    let has_token =
+        || cluster.administrator().inspect_account(friend.account_id()).unwrap().mailboxes[0].has_push_token;
+    assert!(has_token());
+
+    laptop.send(conversation_id, "Hello");
+    let request = gateway.receive_request();
+    assert_eq!(request.parse_body()["wake_ups"][0]["token"], "uninstalled");
+    request.respond(200, "", r#"{"invalid_tokens": ["uninstalled"]}"#);
+    wait_until("the token's removal", || !has_token());
+    assert_eq!(friend.set_push_token(Some(&"x".repeat(513)), TIMEOUT).unwrap_err().code(), "refused");
+}
+
+#[test]
+fn wake_up_is_decrypted_beside_the_connected_app_which_still_receives_it() {
+    let gateway = Gateway::start("http");
+    let cluster = start_cluster(&gateway);
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.open_conversation(&friend);
+    // The key of the second message is in the header of the first, which the app has not received.
+    laptop.send(conversation_id, "First");
+    friend.verify_accounts(&[laptop.account_id()], TIMEOUT).unwrap();
+    friend.set_push_token(Some("friend"), TIMEOUT).unwrap();
+    let events = friend.subscribe();
+    laptop.send(conversation_id, "Second");
+
+    let sequence = receive_wake_ups(&gateway, 1)[0]["sequence"].as_u64().unwrap();
+    let notification = fetch_notification(&friend.directory, sequence, TIMEOUT).unwrap();
+    let Notification::Message { content, .. } = notification else { panic!("got {notification:?}") };
+    assert_eq!(content.as_text(), Some("Second"));
+
+    friend.sync(TIMEOUT).unwrap();
+    assert_eq!(friend.read_texts(conversation_id), ["First", "Second"]);
+    assert_eq!(fetch_notification(&friend.directory, sequence, TIMEOUT).unwrap(), Notification::Silent);
+    let mut events = std::iter::from_fn(|| events.wait_for_event(Duration::ZERO));
+    assert!(!events.any(|event| matches!(event, Event::Disconnected(_) | Event::RestoreDetected)));
+}
