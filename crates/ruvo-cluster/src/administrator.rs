@@ -1,17 +1,20 @@
 //! What an operator can do with `admin.toml`, for a cluster on any machines.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
 use ruvo_node::{AccountStatus, ShardStatus, TraceEntry};
-use ruvo_protocol::{AccountId, NodeId, ShardId};
-use ruvo_relay::admin::{AdminClient, AdminConfig, AdminError, AdminNode, RelayStatus};
-use ruvo_relay::{CertificateAuthority, Credential, read_toml_file};
+use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
+use ruvo_protocol::{AccountId, NodeId, Now, ShardId, TokenError};
+use ruvo_relay::admin::{AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, RelayStatus};
+use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml_file};
 use ruvo_replication::RecoveryPlan;
 
 use crate::error::{ClusterError, Result};
+use crate::health::ClusterSurvey;
 use crate::status::query_nodes;
 use crate::tokens::TokenIssuer;
 
@@ -77,6 +80,35 @@ impl Administrator {
         })
     }
 
+    /// Asks the nodes that share a shard with `node_ids` for their state, or all nodes if that is `None`.
+    pub fn survey_cluster(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
+        let cluster_map = self.fetch_cluster_map();
+        if let Some(node_id) = node_ids.into_iter().flatten().find(|&&node_id| !cluster_map.has_member(node_id)) {
+            let (expectation, value) = ("a member of the cluster".to_owned(), node_id.to_string());
+            return Err(ClusterError::InvalidSetting { name: "the node", expectation, value });
+        }
+        let neighbor_ids: Option<BTreeSet<_>> = node_ids.map(|node_ids| {
+            let groups = cluster_map.list_groups().filter(|group| group.list_nodes().any(|id| node_ids.contains(&id)));
+            groups.flat_map(|group| group.list_nodes()).collect()
+        });
+        let nodes =
+            select_nodes(&cluster_map, |node_id| neighbor_ids.as_ref().is_none_or(|ids| ids.contains(&node_id)));
+        // Without the node's address, equal causes can be grouped.
+        let describe_cause = |error| match error {
+            AdminError::Connection { source, .. } => source.to_string(),
+            error => format_error_chain(&error),
+        };
+        let statuses = query_nodes(&nodes, |node| (node.node_id, self.client.get_status(node).map_err(describe_cause)));
+        let time_s = Now::read_system_clocks().wall_time_ms / 1_000;
+        Ok(ClusterSurvey { cluster_map, statuses: statuses.into_iter().collect(), time_s })
+    }
+
+    /// Asks every node to read its certificate files again.
+    pub fn reload_certificates(&self) -> NodeResults<CertificateStatus> {
+        let nodes = select_nodes(&self.fetch_cluster_map(), |_| true);
+        query_nodes(&nodes, |node| (node.node_id, self.client.reload_certificates(node)))
+    }
+
     /// Asks each replica of `shard_id` for its state.
     pub fn inspect_shard(&self, shard_id: ShardId) -> Result<NodeResults<ShardStatus>> {
         Ok(query_nodes(&self.select_replicas(shard_id)?, |node| {
@@ -127,6 +159,12 @@ impl Administrator {
         let key_path = require_path(&self.config.token_private_key, "token_private_key")?;
         let issuer = TokenIssuer::read(self.get_known_map().cluster_id, key_path)?;
         Ok((0..token_count).map(|_| issuer.issue_token(lifetime, reusable)).collect())
+    }
+
+    /// Returns the claims of a sign-up token that nodes would accept now, unless it has been used.
+    pub fn verify_token(&self, token: &str) -> std::result::Result<SignUpClaims, TokenError> {
+        let ClusterMap { token_public_key, cluster_id, .. } = self.get_known_map();
+        token.parse::<SignUpToken>()?.verify(&token_public_key, cluster_id, Now::read_system_clocks().wall_time_ms)
     }
 
     /// Issues a new certificate for the node `node_id`, or for an operator if it is `None`.

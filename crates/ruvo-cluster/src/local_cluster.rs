@@ -285,9 +285,10 @@ fn build_local_spec(directory: &Path, options: &ClusterOptions) -> Result<Cluste
 
 /// Reserves loopback ports for the nodes with `indexes` of the cluster in `directory`.
 fn describe_nodes(directory: &Path, indexes: Range<usize>) -> Result<Vec<NodeSpec>> {
-    let ports = reserve_ports(&get_user_directory().join("ports"), directory, 3 * indexes.len())?;
-    let describe_node = |(index, &ports): (usize, &[u16; 3])| NodeSpec {
+    let ports = reserve_ports(&get_user_directory().join("ports"), directory, 4 * indexes.len())?;
+    let describe_node = |(index, &[ports @ .., monitoring_port]): (usize, &[u16; 4])| NodeSpec {
         ports,
+        monitoring_port: Some(monitoring_port),
         ..NodeSpec::new("127.0.0.1".to_owned(), format!("zone-{}", index % ZONE_COUNT))
     };
     Ok(indexes.zip(ports.as_chunks().0).map(describe_node).collect())

@@ -14,7 +14,7 @@ use crate::files::{format_toml, lock_directory, remove_directory};
 use crate::process::Process;
 use crate::provisioning::RELAY_CONFIG_NAME;
 
-/// After this time, a node that was asked to stop is killed.
+/// This long after the end of its drain, a node that was asked to stop is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_TAIL_BYTES: u64 = 2000;
@@ -68,7 +68,8 @@ impl LocalNode {
     /// Asks the process to exit, kills it if it does not, and returns when it has exited.
     pub fn stop(&self) -> Result<()> {
         // A paused process handles the request only after it is resumed.
-        if self.signal_and_wait(&[Signal::TERM, Signal::CONT], STOP_TIMEOUT)? { Ok(()) } else { self.kill() }
+        let timeout = self.config.node.max_drain_duration + STOP_TIMEOUT;
+        if self.signal_and_wait(&[Signal::TERM, Signal::CONT], timeout)? { Ok(()) } else { self.kill() }
     }
 
     /// Kills the process, as a crash would, and returns when it has exited.

@@ -9,8 +9,8 @@ use ruvo_controller::{ClusterMap, NodeInfo, Policy, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
 use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{
-    CertificateAuthority, Credential, ListenAddresses, NodeOptions, PushConfig, RateLimits, RelayConfig, TlsFiles,
-    TransportOptions, read_toml_file,
+    CertificateAuthority, Credential, ListenAddresses, LoadBalancerOptions, LogOptions, NodeOptions, PushConfig,
+    RateLimits, RelayConfig, TlsFiles, TransportOptions, read_toml_file,
 };
 use ruvo_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,7 @@ const CA_KEY_NAME: &str = "ca.key";
 const TOKEN_KEY_NAME: &str = "token.key";
 /// Any node redirects a device, so a few addresses suffice.
 const MAX_CLIENT_ADDRESS_COUNT: usize = 16;
+const DEFAULT_MONITORING_PORT: u16 = 7403;
 
 /// The operator's description of a new cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +51,10 @@ pub struct ClusterSpec {
     /// If set, `client.toml` includes a reusable sign-up token with this lifetime.
     #[serde(with = "humantime_serde")]
     pub reusable_token_lifetime: Option<Duration>,
+    /// Copied to each node's configuration.
+    pub log: LogOptions,
+    /// Copied to each node's configuration. Its `address` also goes into `client.toml`.
+    pub load_balancer: LoadBalancerOptions,
     /// Copied to each node's configuration.
     pub transport: TransportOptions,
     /// Copied to each node's configuration.
@@ -75,6 +80,8 @@ pub struct NodeSpec {
     /// The ports for devices, peers and operators.
     #[serde(default = "get_default_ports")]
     pub ports: [u16; 3],
+    /// The port for metrics and health checks. Without it, only a node with the default `ports` has one.
+    pub monitoring_port: Option<u16>,
 }
 
 fn get_default_ports() -> [u16; 3] {
@@ -89,6 +96,8 @@ impl Default for ClusterSpec {
             policy: Policy::default(),
             runtime_directory: "/dev/shm/ruvo".into(),
             reusable_token_lifetime: None,
+            log: LogOptions::default(),
+            load_balancer: LoadBalancerOptions::default(),
             transport: TransportOptions::default(),
             storage: StorageOptions::default(),
             node: NodeOptions::default(),
@@ -109,13 +118,13 @@ impl ClusterSpec {
         let mut addresses = BTreeSet::new();
         for node in &self.nodes {
             node.validate()?;
-            if let Some(address) =
-                node.format_addresses().into_iter().find(|address| !addresses.insert(address.clone()))
-            {
+            let mut ports = node.ports.into_iter().chain(node.find_monitoring_port());
+            if let Some(port) = ports.find(|&port| !addresses.insert(node.format_address(port))) {
+                let address = node.format_address(port);
                 return reject("each address", "distinct".to_owned(), format!("{address} twice"));
             }
         }
-        Ok(())
+        Ok(self.build_relay_config(NodeId(0), &self.nodes[0]).validate()?)
     }
 
     fn build_cluster_map(&self, cluster_id: ClusterId) -> Result<ClusterMap> {
@@ -123,6 +132,26 @@ impl ClusterSpec {
         let cluster_map = ClusterMap::new(cluster_id, self.retention, [0; 32], nodes, self.policy.clone());
         cluster_map.validate()?;
         Ok(cluster_map)
+    }
+
+    fn build_relay_config(&self, node_id: NodeId, node: &NodeSpec) -> RelayConfig {
+        RelayConfig {
+            node_id,
+            cluster_map: CLUSTER_MAP_NAME.into(),
+            server_name: self.server_name.clone(),
+            data_directory: "data".into(),
+            runtime_directory: self.runtime_directory.join(format_node_directory_name(node_id)),
+            listen: node.build_listen_addresses(),
+            tls: build_tls_files("node"),
+            log: self.log.clone(),
+            load_balancer: self.load_balancer.clone(),
+            peer_address_overrides: Default::default(),
+            transport: self.transport.clone(),
+            storage: self.storage.clone(),
+            node: self.node.clone(),
+            rate_limits: self.rate_limits,
+            push: self.push.clone(),
+        }
     }
 
     fn enumerate_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeSpec)> {
@@ -133,7 +162,7 @@ impl ClusterSpec {
 impl NodeSpec {
     /// Returns a node with the default ports.
     pub fn new(host: String, zone: String) -> Self {
-        Self { host, zone, ports: get_default_ports() }
+        Self { host, zone, ports: get_default_ports(), monitoring_port: None }
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
@@ -149,11 +178,19 @@ impl NodeSpec {
         NodeInfo::new(node_id, self.zone.clone(), self.format_addresses())
     }
 
+    fn find_monitoring_port(&self) -> Option<u16> {
+        self.monitoring_port.or((self.ports == get_default_ports()).then_some(DEFAULT_MONITORING_PORT))
+    }
+
     fn format_addresses(&self) -> [String; 3] {
-        self.ports.map(|port| match self.host.parse::<IpAddr>() {
+        self.ports.map(|port| self.format_address(port))
+    }
+
+    fn format_address(&self, port: u16) -> String {
+        match self.host.parse::<IpAddr>() {
             Ok(address) => SocketAddr::new(address, port).to_string(),
             Err(_) => format!("{}:{port}", self.host),
-        })
+        }
     }
 
     /// A loopback host is bound itself. Any other may be behind NAT, so the node binds all interfaces.
@@ -164,7 +201,12 @@ impl NodeSpec {
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
         let [device, peer, admin] = self.ports.map(|port| SocketAddr::new(address, port));
-        ListenAddresses { device, peer, admin }
+        ListenAddresses {
+            device,
+            peer,
+            admin,
+            monitoring: self.find_monitoring_port().map(|port| (address, port).into()),
+        }
     }
 }
 
@@ -200,7 +242,11 @@ pub fn provision_cluster(directory: &Path, spec: &ClusterSpec) -> Result<Cluster
 
     let client_config = ClientConfig {
         cluster_id,
-        addresses: list_client_addresses(&cluster_map),
+        addresses: spec
+            .load_balancer
+            .address
+            .clone()
+            .map_or_else(|| list_client_addresses(&cluster_map), |it| vec![it]),
         server_name: spec.server_name.clone(),
         ca_certificate: authority.credential().certificate.clone(),
         sign_up_token: spec.reusable_token_lifetime.map(|lifetime| token_issuer.issue_token(lifetime, true)),
@@ -250,39 +296,29 @@ fn write_node_directory(
     node_id: NodeId,
     node: &NodeSpec,
 ) -> Result<()> {
-    let directory_name = format_node_directory_name(node_id);
-    let directory = cluster_directory.join(&directory_name);
+    let directory = cluster_directory.join(format_node_directory_name(node_id));
     create_directory(&directory)?;
     // The cluster map grows with the node count, so copies would take quadratic space.
     for name in [CA_CERTIFICATE_NAME, CLUSTER_MAP_NAME] {
         let path = directory.join(name);
         std::fs::hard_link(cluster_directory.join(name), &path).context("create", &path)?;
     }
-    let config = RelayConfig {
-        node_id,
-        cluster_map: CLUSTER_MAP_NAME.into(),
-        server_name: spec.server_name.clone(),
-        data_directory: "data".into(),
-        runtime_directory: spec.runtime_directory.join(directory_name),
-        listen: node.build_listen_addresses(),
-        tls: write_credential(&directory, "node", &authority.issue_node_credential(node_id, &spec.server_name)?)?,
-        peer_address_overrides: Default::default(),
-        transport: spec.transport.clone(),
-        storage: spec.storage.clone(),
-        node: spec.node.clone(),
-        rate_limits: spec.rate_limits,
-        push: spec.push.clone(),
-    };
-    create_toml_file(&directory.join(RELAY_CONFIG_NAME), &config)
+    write_credential(&directory, "node", &authority.issue_node_credential(node_id, &spec.server_name)?)?;
+    let text = spec.build_relay_config(node_id, node).format_commented();
+    Ok(ruvo_relay::write_private_file(&directory.join(RELAY_CONFIG_NAME), &text)?)
 }
 
 /// Writes `<stem>.pem` and `<stem>.key`, and returns their paths relative to `directory`.
 fn write_credential(directory: &Path, stem: &str, credential: &Credential) -> Result<TlsFiles> {
-    let files = TlsFiles {
+    let files = build_tls_files(stem);
+    credential.write(&directory.join(&files.certificate), &directory.join(&files.private_key))?;
+    Ok(files)
+}
+
+fn build_tls_files(stem: &str) -> TlsFiles {
+    TlsFiles {
         ca_certificate: CA_CERTIFICATE_NAME.into(),
         certificate: format!("{stem}.pem").into(),
         private_key: format!("{stem}.key").into(),
-    };
-    credential.write(&directory.join(&files.certificate), &directory.join(&files.private_key))?;
-    Ok(files)
+    }
 }

@@ -5,7 +5,7 @@ use ruvo_relay::admin::{AdminNode, RelayStatus};
 use serde::Serialize;
 
 /// Requests mostly wait, so their concurrency does not depend on the core count.
-const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 
 /// The state of every node of a local cluster.
 #[derive(Clone, Debug, Serialize)]

@@ -12,6 +12,7 @@ use rcgen::{
 };
 use ruvo_protocol::NodeId;
 pub(crate) use ruvo_protocol::build_node_name;
+use x509_parser::pem::{Pem, parse_x509_pem};
 
 /// Issues the certificates of one cluster.
 pub struct CertificateAuthority {
@@ -34,6 +35,8 @@ pub struct Credential {
 pub enum CertificateError {
     #[error("cannot issue a certificate")]
     Issue(#[from] rcgen::Error),
+    #[error("ca_private_key does not belong to the first certificate of tls.ca_certificate")]
+    KeyMismatch,
     #[error("cannot read {}", path.display())]
     Read { path: PathBuf, source: std::io::Error },
     #[error("cannot create {}", path.display())]
@@ -54,7 +57,14 @@ impl CertificateAuthority {
 
     /// Restores an authority from its [`Self::credential`].
     pub fn from_credential(credential: Credential) -> Result<Self, CertificateError> {
-        let issuer = Issuer::from_ca_cert_pem(&credential.certificate, KeyPair::from_pem(&credential.private_key)?)?;
+        let key = KeyPair::from_pem(&credential.private_key)?;
+        let has_key = |pem: Pem| {
+            pem.parse_x509().is_ok_and(|it| *it.public_key().subject_public_key.data == *key.public_key_raw())
+        };
+        if !parse_x509_pem(credential.certificate.as_bytes()).is_ok_and(|(_, pem)| has_key(pem)) {
+            return Err(CertificateError::KeyMismatch);
+        }
+        let issuer = Issuer::from_ca_cert_pem(&credential.certificate, key)?;
         Ok(Self { credential, issuer })
     }
 

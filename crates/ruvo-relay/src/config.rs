@@ -36,18 +36,24 @@ pub struct RelayConfig {
     pub listen: ListenAddresses,
     /// This node's certificate.
     pub tls: TlsFiles,
+    /// The format and the levels of the log.
+    #[serde(default)]
+    pub log: LogOptions,
+    /// What stands between devices and the nodes.
+    #[serde(default)]
+    pub load_balancer: LoadBalancerOptions,
     /// The `host:port` at which this node reaches a peer, if that is not the peer's `peer_address` in the cluster map,
     /// as behind a proxy or NAT.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default)]
     pub peer_address_overrides: BTreeMap<NodeId, String>,
     /// The tuning of the sockets and threads.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default)]
     pub transport: TransportOptions,
     /// The tuning of the WAL and the store.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default)]
     pub storage: StorageOptions,
     /// The limits and intervals of the node's state machine.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default)]
     pub node: NodeOptions,
     /// What one account may submit to this node.
     #[serde(default)]
@@ -67,6 +73,45 @@ pub struct ListenAddresses {
     pub peer: SocketAddr,
     /// For `ruvo admin`.
     pub admin: SocketAddr,
+    /// For `/metrics`, `/healthz` and `/readyz`.
+    pub monitoring: Option<SocketAddr>,
+}
+
+/// The format and the levels of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogOptions {
+    /// How each event is written.
+    pub format: LogFormat,
+    /// Levels by module, in the syntax of `tracing_subscriber::EnvFilter`.
+    pub filter: String,
+}
+
+/// How a log event is written. Either takes one line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        // The libraries' own information is only useful for debugging them.
+        Self { format: LogFormat::Text, filter: "warn,lsm_tree=error,ruvo=info".to_owned() }
+    }
+}
+
+/// A TCP load balancer in front of the device listeners. Both settings must be equal on all nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LoadBalancerOptions {
+    /// Proxy mode: the only `host:port` that devices reach. A node then proxies the devices of other nodes. It is off
+    /// by default because each proxied write costs a second node a read and a write; see `journal/load-balancer.md`.
+    pub address: Option<String>,
+    /// Whether each device connection must start with a PROXY protocol header.
+    pub proxy_protocol: bool,
 }
 
 /// The PEM files of one party to mutual TLS.
@@ -115,15 +160,68 @@ impl Default for TransportOptions {
     }
 }
 
-impl TransportOptions {
-    fn validate(&self) -> Result<(), ConfigError> {
-        let timeout_range = Duration::from_millis(100)..=Duration::from_secs(600);
-        check_range("io_thread_count", self.io_thread_count.unwrap_or(0), 0..=MAX_SERVER_COUNT)?;
-        check_range("max_flush_interval", self.max_flush_interval, Duration::ZERO..=Duration::from_millis(20))?;
-        check_range("handshake_timeout", self.handshake_timeout, timeout_range.clone())?;
-        check_range("peer_timeout", self.peer_timeout, timeout_range)?;
-        check_range("max_buffered_bytes", self.max_buffered_bytes, MIN_BUFFERED_BYTES..=1 << 40)
+impl RelayConfig {
+    /// Checks the values that the types do not.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let Self { transport, node, storage, .. } = self;
+        let (millis, seconds) = (Duration::from_millis, Duration::from_secs);
+        check_range("transport.io_thread_count", transport.io_thread_count.unwrap_or(0), 0..=MAX_SERVER_COUNT)?;
+        check_range("transport.max_flush_interval", transport.max_flush_interval, millis(0)..=millis(20))?;
+        check_range("transport.handshake_timeout", transport.handshake_timeout, millis(100)..=seconds(600))?;
+        check_range("transport.peer_timeout", transport.peer_timeout, millis(100)..=seconds(600))?;
+        check_range("transport.max_buffered_bytes", transport.max_buffered_bytes, MIN_BUFFERED_BYTES..=1 << 40)?;
+        check_range("node.max_connection_count", node.max_connection_count, 1..=1 << 32)?;
+        check_range("node.max_drain_duration", node.max_drain_duration, millis(0)..=seconds(3_600))?;
+        check_range("node.checkpoint_bytes", node.checkpoint_bytes, 4 << 10..=1 << 40)?;
+        check_range("node.checkpoint_delay", node.checkpoint_delay, millis(0)..=seconds(60))?;
+        check_range("node.max_checkpoint_interval", node.max_checkpoint_interval, millis(10)..=seconds(86_400))?;
+        check_range("node.peer_batch_delay", node.peer_batch_delay, millis(0)..=seconds(1))?;
+        check_range("node.page_bytes", node.page_bytes, 1..=1 << 20)?;
+        check_range("node.send_burst_count", node.send_burst_count, 1..=1 << 24)?;
+        check_range("storage.block_cache_bytes", storage.block_cache_bytes, 64 << 10..=1 << 40)?;
+        check_range("storage.memtable_bytes", storage.memtable_bytes, 4 << 10..=1 << 30)?;
+        check_range("storage.wal_reserve_bytes", storage.wal_reserve_bytes, 0..=1 << 30)?;
+        check_range("storage.large_value_bytes", storage.large_value_bytes, 1..=1 << 30)?;
+
+        let overrides = self.peer_address_overrides.values().map(|address| ("peer_address_overrides", address));
+        let balancer = self.load_balancer.address.iter().map(|address| ("load_balancer.address", address));
+        if let Some((key, address)) = overrides.chain(balancer).find(|(_, address)| !is_host_and_port(address)) {
+            return Err(build_value_error(key, address, "host:port"));
+        }
+        if self.runtime_directory.starts_with(&self.data_directory) {
+            let expectation = "a directory on tmpfs, outside data_directory";
+            return Err(build_value_error("runtime_directory", &self.runtime_directory, expectation));
+        }
+        self.listen.check_distinct_ports()
     }
+}
+
+impl ListenAddresses {
+    fn check_distinct_ports(&self) -> Result<(), ConfigError> {
+        let mut listeners =
+            vec![("listen.device", self.device), ("listen.peer", self.peer), ("listen.admin", self.admin)];
+        listeners.extend(self.monitoring.map(|address| ("listen.monitoring", address)));
+        while let Some((key, address)) = listeners.pop() {
+            let overlaps = |other: SocketAddr| {
+                other.port() == address.port()
+                    && (other.ip() == address.ip() || other.ip().is_unspecified() || address.ip().is_unspecified())
+            };
+            if let Some((other_key, _)) = listeners.iter().find(|&&(_, other)| overlaps(other)) {
+                return Err(build_value_error(key, address, &format!("another port than {other_key}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    address
+        .parse::<hyper::http::uri::Authority>()
+        .is_ok_and(|authority| !authority.host().is_empty() && authority.port_u16().is_some() && !address.contains('@'))
+}
+
+fn build_value_error(key: &'static str, value: impl Debug, expectation: &str) -> ConfigError {
+    ConfigError::InvalidValue { key, value: format!("{value:?}"), expectation: expectation.to_owned() }
 }
 
 fn check_range<T: PartialOrd + Debug>(
@@ -134,11 +232,7 @@ fn check_range<T: PartialOrd + Debug>(
     if range.contains(&value) {
         return Ok(());
     }
-    Err(ConfigError::OutOfRange {
-        key,
-        value: format!("{value:?}"),
-        range: format!("{:?} to {:?}", range.start(), range.end()),
-    })
+    Err(build_value_error(key, value, &format!("{:?} to {:?}", range.start(), range.end())))
 }
 
 /// Why a configuration cannot be used.
@@ -149,8 +243,8 @@ pub enum ConfigError {
     Read { path: PathBuf, source: std::io::Error },
     #[error("{} is invalid", path.display())]
     Parse { path: PathBuf, source: Box<toml::de::Error> },
-    #[error("transport.{key} is {value}, expected {range}")]
-    OutOfRange { key: &'static str, value: String, range: String },
+    #[error("{key} is {value}, expected {expectation}")]
+    InvalidValue { key: &'static str, value: String, expectation: String },
     #[error("the cluster map {} is invalid", path.display())]
     ClusterMap { path: PathBuf, source: ClusterMapError },
     #[error("{key} names node {node_id}, which is not in the cluster map {}", path.display())]
@@ -171,7 +265,7 @@ impl RelayConfig {
                 .chain([&mut push.secret_file])
                 .for_each(|named_path| resolve_path(named_path, path));
         }
-        config.transport.validate()?;
+        config.validate()?;
         Ok(config)
     }
 
@@ -209,10 +303,6 @@ pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError
 /// Makes a relative `named_path` relative to the directory of `config_path`.
 pub(crate) fn resolve_path(named_path: &mut PathBuf, config_path: &Path) {
     *named_path = config_path.with_file_name("").join(&named_path);
-}
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
 }
 
 #[cfg(test)]
@@ -257,6 +347,15 @@ peer_address_overrides = { 2 = "127.0.0.1:4" }
     fn read_names_value_out_of_range() {
         let error = read_text(&format!("{EXAMPLE}[transport]\npeer_timeout = '0s'")).1.unwrap_err();
         assert_eq!(error.to_string(), "transport.peer_timeout is 0ns, expected 100ms to 600s");
+        for (text, expected_start) in [
+            (format!("{EXAMPLE}[node]\npage_bytes = 0"), "node.page_bytes is 0"),
+            (format!("{EXAMPLE}[load_balancer]\naddress = 'https://chat.test'"), "load_balancer.address is"),
+            (EXAMPLE.replace("127.0.0.1:2", "0.0.0.0:1"), "listen.peer is 0.0.0.0:1, expected another port"),
+            (EXAMPLE.replace("/run/ruvo", "data/run"), "runtime_directory is"),
+        ] {
+            let message = read_text(&text).1.unwrap_err().to_string();
+            assert!(message.starts_with(expected_start), "{message}");
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use prometheus_client::metrics::histogram::Histogram;
 use ruvo_node::{Effect, JobResult, Node, ShardStatus};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_push::Dispatcher;
@@ -11,9 +12,10 @@ use ruvo_storage::DiskSpace;
 use serde_json::Value;
 
 use crate::RelayError;
-use crate::admin::{AdminRequest, AdminResponse, RelayStatus};
+use crate::admin::{AdminRequest, AdminResponse, CertificateStatus, RelayStatus};
 use crate::jobs::JobRunner;
 use crate::push::submit_wake_up;
+use crate::reloadable::Reloadable;
 use crate::transport::{DeviceCommand, DeviceEvent, PeerEvent, Transport, TransportEvents, list_peer_addresses};
 
 /// The time that a node has to hand over its leaderships after SIGTERM.
@@ -22,6 +24,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A message from another thread.
 pub(crate) enum ControlMessage {
     Admin(AdminRequest, mpsc::Sender<AdminResponse>),
+    GetStatus(tokio::sync::oneshot::Sender<RelayStatus>),
     DiskSpace(DiskSpace),
     StoreSize(u64),
     InvalidPushToken(DeviceAddress, String),
@@ -37,6 +40,11 @@ pub(crate) struct EventLoop {
     pub push: Option<Dispatcher>,
     pub control_receiver: mpsc::Receiver<ControlMessage>,
     pub shutdown_deadline: Option<Instant>,
+    pub max_drain_duration: Duration,
+    pub max_connection_count: usize,
+    pub certificate: Reloadable<CertificateStatus>,
+    pub disk_space: Option<DiskSpace>,
+    pub round_durations: Histogram,
 }
 
 impl EventLoop {
@@ -50,9 +58,12 @@ impl EventLoop {
             if !self.node.cluster_map().has_member(self.node_id) {
                 self.begin_shutdown("the node was removed from the cluster", now);
             }
-            self.node.record_round_time(now.instant.elapsed());
+            let round_time = now.instant.elapsed();
+            self.node.record_round_time(round_time);
+            self.round_durations.observe(round_time.as_secs_f64());
             let handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
-            if self.node.is_drained() || handover_deadline.is_some_and(|deadline| deadline <= now.instant) {
+            let is_drained = self.node.is_drained() && self.count_proxied_connections() == 0;
+            if is_drained || handover_deadline.is_some_and(|deadline| deadline <= now.instant) {
                 return Ok(());
             }
             let node_deadline = self.node.poll_timeout();
@@ -92,7 +103,9 @@ impl EventLoop {
             match message {
                 // Sending fails only if the admin connection has timed out.
                 ControlMessage::Admin(request, sender) => drop(sender.send(self.handle_admin_request(&request, now))),
+                ControlMessage::GetStatus(sender) => drop(sender.send(self.build_status())),
                 ControlMessage::DiskSpace(space) => {
+                    self.disk_space = Some(space);
                     self.node.handle_disk_space(space.available_bytes, space.total_bytes)
                 }
                 ControlMessage::StoreSize(stored_bytes) => self.node.handle_store_size(stored_bytes),
@@ -109,18 +122,17 @@ impl EventLoop {
             tracing::info!(cause, "shutting down");
             self.shutdown_deadline = Some(now.instant + SHUTDOWN_TIMEOUT);
             self.node.begin_shutdown();
+            if let Some(ingress) = &self.transport.devices.ingress {
+                ingress.begin_drain(self.max_drain_duration);
+            }
         }
     }
 
     fn handle_admin_request(&mut self, request: &AdminRequest, now: Now) -> AdminResponse {
         let result = match *request {
-            AdminRequest::GetStatus => serde_json::to_value(RelayStatus {
-                node_id: self.node_id,
-                pid: std::process::id(),
-                node: self.node.status(),
-                transport: self.transport.load_counters(),
-                push: self.push.as_ref().map(Dispatcher::get_statistics),
-            }),
+            AdminRequest::GetStatus => serde_json::to_value(self.build_status()),
+            // The connection's thread has read the files.
+            AdminRequest::ReloadCertificates => serde_json::to_value(&*self.certificate.load()),
             AdminRequest::GetMapDelta { base_version } => {
                 serde_json::to_value(self.node.cluster_map().build_delta(base_version))
             }
@@ -148,6 +160,26 @@ impl EventLoop {
         result.map_err(|error| error.to_string())
     }
 
+    fn build_status(&self) -> RelayStatus {
+        RelayStatus {
+            node_id: self.node_id,
+            pid: std::process::id(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            is_shutting_down: self.shutdown_deadline.is_some(),
+            max_connection_count: self.max_connection_count,
+            proxied_connection_count: self.count_proxied_connections(),
+            disk_space: self.disk_space,
+            certificate: CertificateStatus::clone(&self.certificate.load()),
+            node: self.node.status(),
+            transport: self.transport.load_counters(),
+            push: self.push.as_ref().map(Dispatcher::get_statistics),
+        }
+    }
+
+    fn count_proxied_connections(&self) -> usize {
+        self.transport.devices.ingress.as_ref().map_or(0, |ingress| ingress.proxied_connection_count())
+    }
+
     fn find_shard_status(&self, shard_id: ShardId) -> Result<ShardStatus, String> {
         let status = self.node.status().shards.into_iter().find(|shard| shard.shard_id == shard_id);
         status.ok_or_else(|| format!("this node has no replica of shard {shard_id}"))
@@ -165,10 +197,12 @@ impl EventLoop {
                 }
                 Effect::CloseDevice { connection_id } => devices.apply_command(connection_id, DeviceCommand::Close),
                 Effect::SendToPeer { node_id, frame } => peers.send(node_id, frame),
-                Effect::UpdatePeers => peers.update_peers(
-                    list_peer_addresses(self.node_id, self.node.cluster_map(), &self.peer_address_overrides),
-                    &self.node.list_replication_peers(),
-                ),
+                Effect::UpdatePeers => {
+                    let cluster_map = self.node.cluster_map();
+                    let addresses = list_peer_addresses(self.node_id, cluster_map, &self.peer_address_overrides);
+                    peers.update_peers(addresses, &self.node.list_replication_peers());
+                    devices.ingress.iter().for_each(|ingress| ingress.update_addresses(cluster_map));
+                }
                 Effect::WakeDevice(wake_up) => self.push.iter().for_each(|push| submit_wake_up(push, &wake_up)),
                 Effect::CancelWakeUp { device } => self.push.iter().for_each(|push| push.cancel(device)),
                 Effect::RunJob(job) => self.jobs.submit(job),

@@ -2,9 +2,12 @@
 
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
+use std::time::Instant;
 
+use prometheus_client::metrics::histogram::Histogram;
 use ruvo_storage::{Job, JobQueue, StorageError};
 
+use crate::monitoring::Durations;
 use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Poller, WakingSender};
 
@@ -20,12 +23,17 @@ pub(crate) struct JobRunner<T> {
 }
 
 impl<T: Send + 'static> JobRunner<T> {
-    pub fn spawn(poller: &Poller) -> io::Result<Self> {
+    pub fn spawn(poller: &Poller, durations: &Durations) -> io::Result<Self> {
         let (result_sender, result_receiver) = poller.create_channel();
         Ok(Self {
-            wal_sender: spawn_queue("wal", JobQueue::Wal, &result_sender)?,
-            store_write_sender: spawn_queue("store-write", JobQueue::StoreWrite, &result_sender)?,
-            store_read_sender: spawn_queue("store-read", JobQueue::StoreRead, &result_sender)?,
+            wal_sender: spawn_queue("wal", JobQueue::Wal, &durations.wal_write, &result_sender)?,
+            store_write_sender: spawn_queue(
+                "store-write",
+                JobQueue::StoreWrite,
+                &durations.store_write,
+                &result_sender,
+            )?,
+            store_read_sender: spawn_queue("store-read", JobQueue::StoreRead, &durations.store_read, &result_sender)?,
             result_receiver,
         })
     }
@@ -48,12 +56,13 @@ impl<T: Send + 'static> JobRunner<T> {
 fn spawn_queue<T: Send + 'static>(
     thread_name: &str,
     queue: JobQueue,
+    histogram: &Histogram,
     result_sender: &WakingSender<Result<T, StorageError>>,
 ) -> io::Result<mpsc::Sender<Job<T>>> {
     let (job_sender, job_receiver) = mpsc::channel::<Job<T>>();
     let job_receiver = Arc::new(Mutex::new(job_receiver));
     for _ in 0..if queue == JobQueue::StoreRead { READ_THREAD_COUNT } else { 1 } {
-        let (job_receiver, result_sender) = (job_receiver.clone(), result_sender.clone());
+        let (job_receiver, result_sender, histogram) = (job_receiver.clone(), result_sender.clone(), histogram.clone());
         spawn_thread(thread_name, move || {
             // Every acknowledgement waits for the WAL, and a returning device for reads, so those threads keep the event
             // loop's priority. On its core, a lower one would add a scheduler slice to each disk access.
@@ -62,7 +71,9 @@ fn spawn_queue<T: Send + 'static>(
             }
             let receive_job = || job_receiver.lock().ok()?.recv().ok();
             while let Some(job) = receive_job() {
+                let started_at = Instant::now();
                 let result = job.run();
+                histogram.observe(started_at.elapsed().as_secs_f64());
                 // A later write could build on the one that failed.
                 let has_failed = result.is_err();
                 if !result_sender.send(result) || has_failed {
@@ -83,7 +94,7 @@ mod tests {
     #[test]
     fn ordered_queue_runs_beside_a_blocked_one_and_stops_at_an_error() {
         let mut poller = Poller::new(Duration::ZERO).unwrap();
-        let runner = JobRunner::spawn(&poller).unwrap();
+        let runner = JobRunner::spawn(&poller, &Durations::default()).unwrap();
         let (_release_sender, release_receiver) = mpsc::channel();
         runner.submit(Job::new(JobQueue::StoreWrite, move || Ok(release_receiver.recv().unwrap_or(0))));
         for number in 1..=100 {

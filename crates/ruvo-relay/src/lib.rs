@@ -7,9 +7,13 @@
 pub mod admin;
 mod certificates;
 mod config;
+mod config_template;
 mod event_loop;
 mod jobs;
+mod monitoring;
+mod node_tls;
 mod push;
+mod reloadable;
 mod startup;
 #[cfg(test)]
 mod testing;
@@ -18,8 +22,17 @@ mod tls_config;
 mod transport;
 
 pub use certificates::{CertificateAuthority, CertificateError, Credential, write_private_file};
-pub use config::{ConfigError, ListenAddresses, RelayConfig, TlsFiles, TransportOptions, read_toml_file};
+pub use config::{
+    ConfigError, ListenAddresses, LoadBalancerOptions, LogFormat, LogOptions, RelayConfig, TlsFiles, TransportOptions,
+    read_toml_file,
+};
 pub use ruvo_node::{NodeOptions, RateLimits};
 pub use ruvo_push::PushConfig;
 pub use startup::{RelayError, bootstrap_node, check_config, run_relay};
 pub use tls_config::TlsConfigError;
+
+/// Returns the messages of `error` and its causes on one line.
+pub fn format_error_chain(error: &(dyn std::error::Error + 'static)) -> String {
+    let errors = std::iter::successors(Some(error), |error| error.source());
+    errors.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}

@@ -9,14 +9,16 @@ use std::time::Duration;
 use ruvo_node::{Node, NodeConfig, NodeError};
 use ruvo_protocol::Now;
 use ruvo_storage::{Storage, StorageError, read_disk_space, read_store_size};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 
 use crate::admin::{AdminRequest, AdminResponse, AdminServer};
 use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
+use crate::monitoring::{Durations, spawn_monitoring_server};
+use crate::node_tls::NodeTls;
 use crate::push::start_dispatcher;
 use crate::threads::{lower_thread_priority, spawn_thread};
-use crate::tls_config::TlsIdentity;
 use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener};
 use crate::{ConfigError, RelayConfig, TlsConfigError};
 
@@ -50,7 +52,8 @@ pub enum RelayError {
 
 /// Checks the cluster map and the certificates as [`run_relay`] would, without touching the disk or the network.
 pub fn check_config(config: &RelayConfig) -> Result<(), RelayError> {
-    TransportSettings::new(config, &config.read_cluster_map()?, &TlsIdentity::read(&config.tls)?)?;
+    config.read_cluster_map()?;
+    NodeTls::read(config)?;
     Ok(config.push.iter().try_for_each(ruvo_push::PushConfig::validate)?)
 }
 
@@ -67,21 +70,25 @@ pub fn bootstrap_node(config: &RelayConfig) -> Result<(), RelayError> {
     Ok(Node::bootstrap(&node_config, &open_storage(config)?)?)
 }
 
-/// Runs a node on the calling thread until SIGTERM, SIGINT or a fatal error.
+/// Runs a node on the calling thread until SIGTERM, SIGINT or a fatal error. SIGHUP reloads its certificates.
 ///
 /// The process must exit when this returns: the node's threads are not joined, because a store commit waits for as long
 /// as the disk is full, and everything that the node confirmed is already durable.
 pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
+    // By default, a SIGHUP during the replay would end the process.
+    let signals = Signals::new([SIGHUP]).map_err(RelayError::Runtime)?;
     let cluster_map = config.read_cluster_map()?;
-    let identity = TlsIdentity::read(&config.tls)?;
-    let settings = TransportSettings::new(config, &cluster_map, &identity)?;
-    let admin_tls_config = identity.build_mutual_server_config()?;
+    let tls = NodeTls::read(config)?;
+    let settings = TransportSettings::new(config, &cluster_map, &tls);
     let mut options = config.node.clone();
+    let max_connection_count = options.max_connection_count.min(settings.max_connection_count());
+    options.max_connection_count = max_connection_count;
+    options.load_balancer_address.clone_from(&config.load_balancer.address);
     options.rate_limits = config.rate_limits;
-    options.max_connection_count = options.max_connection_count.min(settings.max_connection_count());
     tracing::info!(
         node_id = config.node_id.0,
-        max_connection_count = options.max_connection_count,
+        version = env!("CARGO_PKG_VERSION"),
+        max_connection_count,
         io_thread_count = settings.devices.io_thread_count,
         "starting"
     );
@@ -95,18 +102,34 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     let device_listener = bind_address("device", config.listen.device)?;
     let peer_listener = bind_address("peer", config.listen.peer)?;
     let admin_listener = bind_address("admin", config.listen.admin)?;
+    let monitoring_listener =
+        config.listen.monitoring.map(|address| bind_address("monitoring", address)).transpose()?;
     let transport = Transport::new(settings, device_listener, peer_listener).map_err(RelayError::Runtime)?;
 
     let (control_sender, control_receiver) = transport.poller.create_channel();
     let push = config.push.as_ref().map(|push| start_dispatcher(push, control_sender.clone())).transpose()?;
-    let admin_sender = control_sender.clone();
-    let admin_server = AdminServer::new(admin_tls_config, &config.server_name, storage.store.clone(), move |request| {
-        forward_admin_request(request, &admin_sender)
-    });
+    let reload_certificates = {
+        let (tls, config) = (tls.clone(), config.clone());
+        move || tls.reload(&config)
+    };
+    let handle_admin_request = {
+        let (reload_certificates, control_sender) = (reload_certificates.clone(), control_sender.clone());
+        move |request| {
+            if request == AdminRequest::ReloadCertificates {
+                reload_certificates()?;
+            }
+            forward_admin_request(request, &control_sender)
+        }
+    };
+    let admin_server =
+        AdminServer::new(tls.mutual_server_config, &config.server_name, storage.store.clone(), handle_admin_request);
+    let durations = Durations::default();
+    let spawn_monitoring = |listener| spawn_monitoring_server(listener, control_sender.clone(), durations.clone());
     let jobs = spawn_thread("admin", move || admin_server.serve(&admin_listener))
+        .and_then(|()| monitoring_listener.map_or(Ok(()), spawn_monitoring))
         .and_then(|()| spawn_disk_monitor(config.data_directory.clone(), control_sender.clone()))
-        .and_then(|()| spawn_signal_handler(control_sender))
-        .and_then(|()| JobRunner::spawn(&transport.poller))
+        .and_then(|()| spawn_signal_handler(signals, control_sender, move || drop(reload_certificates())))
+        .and_then(|()| JobRunner::spawn(&transport.poller, &durations))
         .map_err(RelayError::Runtime)?;
     tracing::info!(device_address = %config.listen.device, "listening");
 
@@ -119,6 +142,11 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         push,
         control_receiver,
         shutdown_deadline: None,
+        max_drain_duration: config.node.max_drain_duration,
+        max_connection_count,
+        certificate: tls.certificate,
+        disk_space: None,
+        round_durations: durations.round,
     };
     let result = event_loop.run();
     // Dropping the last handle of the store would wait for its threads.
@@ -175,10 +203,19 @@ fn spawn_disk_monitor(data_directory: PathBuf, control_sender: WakingSender<Cont
     })
 }
 
-fn spawn_signal_handler(control_sender: WakingSender<ControlMessage>) -> io::Result<()> {
-    let mut signals = signal_hook::iterator::Signals::new([SIGTERM, SIGINT])?;
+fn spawn_signal_handler(
+    mut signals: Signals,
+    control_sender: WakingSender<ControlMessage>,
+    reload_certificates: impl Fn() + Send + 'static,
+) -> io::Result<()> {
+    [SIGTERM, SIGINT].into_iter().try_for_each(|signal| signals.add_signal(signal))?;
     spawn_thread("signals", move || {
-        signals.forever().next();
-        control_sender.send(ControlMessage::Shutdown);
+        for signal in signals.forever() {
+            if signal == SIGHUP {
+                reload_certificates();
+            } else {
+                control_sender.send(ControlMessage::Shutdown);
+            }
+        }
     })
 }

@@ -8,6 +8,7 @@ use ruvo_controller::{ClusterMap, NodeInfo};
 use ruvo_protocol::{ClusterId, NodeId};
 use tungstenite::protocol::frame::FrameHeader;
 
+use crate::node_tls::NodeTls;
 use crate::tls_config::{TlsIdentity, parse_name};
 use crate::transport::{Transport, TransportSettings, bind_listener};
 use crate::{CertificateAuthority, Credential, ListenAddresses, RelayConfig, TlsFiles, TransportOptions};
@@ -88,12 +89,14 @@ impl TestCluster {
             server_name: SERVER_NAME.to_owned(),
             data_directory: Default::default(),
             runtime_directory: Default::default(),
-            listen: ListenAddresses { device: address, peer: address, admin: address },
+            listen: ListenAddresses { device: address, peer: address, admin: address, monitoring: None },
             tls: self.issue_node_files(node_index),
             peer_address_overrides: Default::default(),
             node: Default::default(),
             rate_limits: Default::default(),
             push: None,
+            log: Default::default(),
+            load_balancer: Default::default(),
             transport: TransportOptions {
                 io_thread_count: Some(0),
                 handshake_timeout: TEST_TIMEOUT,
@@ -101,7 +104,7 @@ impl TestCluster {
                 ..TransportOptions::default()
             },
         };
-        TransportSettings::new(&config, &self.cluster_map, &TlsIdentity::read(&config.tls).unwrap()).unwrap()
+        TransportSettings::new(&config, &self.cluster_map, &NodeTls::read(&config).unwrap())
     }
 
     /// Returns a transport and the address of its device listener.

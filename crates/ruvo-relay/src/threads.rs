@@ -14,6 +14,14 @@ pub(crate) fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> i
     std::thread::Builder::new().name(name.to_owned()).spawn(run_or_abort).map(drop)
 }
 
+/// Starts a thread that runs the tasks that are spawned with the returned handle.
+pub(crate) fn spawn_async_thread(name: &str) -> io::Result<tokio::runtime::Handle> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    spawn_thread(name, move || runtime.block_on(std::future::pending()))?;
+    Ok(handle)
+}
+
 /// Gives the calling thread, and the threads that it starts later, the store's priority.
 pub(crate) fn lower_thread_priority() {
     // On Linux, the nice value belongs to the thread.

@@ -3,14 +3,17 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 
 use crate::TlsFiles;
+use crate::admin::CertificateStatus;
 
 /// The contents of [`TlsFiles`].
 pub(crate) struct TlsIdentity {
@@ -24,11 +27,13 @@ pub(crate) struct TlsIdentity {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum TlsConfigError {
-    #[error("cannot read the PEM file {}", path.display())]
-    Read { path: PathBuf, source: pem::Error },
-    #[error("the certificates or the private key are invalid")]
+    #[error("cannot read tls.{key} from the PEM file {}", path.display())]
+    Read { key: &'static str, path: PathBuf, source: pem::Error },
+    #[error("tls.certificate or tls.private_key is invalid, or they do not match")]
     Invalid(#[from] rustls::Error),
-    #[error("ca_certificate is invalid")]
+    #[error("tls.certificate is not valid now, or no authority in tls.ca_certificate signed it")]
+    Untrusted(#[source] rustls::Error),
+    #[error("tls.ca_certificate is invalid")]
     Authority(#[from] VerifierBuilderError),
     #[error("{name:?} is not a DNS name")]
     InvalidName { name: String },
@@ -39,21 +44,43 @@ pub enum TlsConfigError {
 impl TlsIdentity {
     pub fn read(files: &TlsFiles) -> Result<Self, TlsConfigError> {
         let mut roots = RootCertStore::empty();
-        for certificate in read_certificates(&files.ca_certificate)? {
+        for certificate in read_certificates("ca_certificate", &files.ca_certificate)? {
             roots.add(certificate)?;
         }
-        let private_key = PrivateKeyDer::from_pem_file(&files.private_key)
-            .map_err(|source| TlsConfigError::Read { path: files.private_key.clone(), source })?;
+        let private_key = PrivateKeyDer::from_pem_file(&files.private_key).map_err(|source| TlsConfigError::Read {
+            key: "private_key",
+            path: files.private_key.clone(),
+            source,
+        })?;
         // AES-128-GCM has the fewest rounds, and the handshake that it selects hashes with SHA-256.
         let mut provider = aws_lc_rs::default_provider();
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-        let chain = read_certificates(&files.certificate)?;
+        let chain = read_certificates("certificate", &files.certificate)?;
         Ok(Self { provider: Arc::new(provider), roots: Arc::new(roots), chain, private_key })
     }
 
     /// Checks that the own certificate carries `name`.
     pub fn verify_own_name(&self, name: &str) -> Result<(), TlsConfigError> {
         verify_name(self.chain.first(), name)
+    }
+
+    /// Checks that a client with the same authorities would accept the own certificate for `server_name` now.
+    pub fn verify_own_chain(&self, server_name: &str) -> Result<(), TlsConfigError> {
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(self.roots.clone(), self.provider.clone()).build()?;
+        let name = parse_name(server_name)?;
+        let result = verifier.verify_server_cert(&self.chain[0], &self.chain[1..], &name, &[], UnixTime::now());
+        result.map(drop).map_err(TlsConfigError::Untrusted)
+    }
+
+    pub fn describe_certificate(&self) -> Result<CertificateStatus, TlsConfigError> {
+        let (_, certificate) = x509_parser::parse_x509_certificate(&self.chain[0])
+            .map_err(|_| rustls::Error::from(rustls::CertificateError::BadEncoding))?;
+        Ok(CertificateStatus {
+            serial_number: certificate.serial.to_str_radix(16),
+            expires_at_s: certificate.validity().not_after.timestamp().max(0) as u64,
+            authority_count: self.roots.len(),
+        })
     }
 
     /// Returns the configuration of the device listener, which asks for no client certificate.
@@ -108,9 +135,9 @@ fn verify_name(certificate: Option<&CertificateDer<'_>>, name: &str) -> Result<(
     rustls::client::verify_server_name(&certificate, &parse_name(name)?).map_err(|_| build_error())
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsConfigError> {
+fn read_certificates(key: &'static str, path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsConfigError> {
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect::<Result<Vec<_>, _>>)
         .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
-        .map_err(|source| TlsConfigError::Read { path: path.to_owned(), source })
+        .map_err(|source| TlsConfigError::Read { key, path: path.to_owned(), source })
 }

@@ -16,7 +16,7 @@ const MIN_USED_PERCENT: u64 = 1;
 pub(crate) const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The capacity of a file system.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct DiskSpace {
     /// The bytes that an unprivileged process can still allocate.
     pub available_bytes: u64,

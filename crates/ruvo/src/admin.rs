@@ -1,5 +1,7 @@
 //! `ruvo admin`: the operator's commands, for a cluster on any machines.
 
+mod credentials;
+mod health;
 mod membership;
 mod trace;
 
@@ -7,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::anyhow;
-use clap::{Args, Subcommand, value_parser};
+use clap::{Args, Subcommand};
 use humantime::parse_duration;
 use ruvo_cluster::{Administrator, NodeResults, provision_cluster, restore_node};
 use ruvo_controller::CONTROLLER_SHARD_ID;
@@ -18,8 +20,6 @@ use serde_json::{Value, json};
 
 use crate::cluster::convert_error;
 use crate::output::{Failure, Output};
-
-const MAX_TOKEN_COUNT: i64 = 1_000_000;
 
 #[derive(Args)]
 pub struct AdminArguments {
@@ -46,8 +46,21 @@ enum AdminCommand {
     },
     #[command(flatten)]
     Membership(membership::MembershipCommand),
-    /// Show the state of every node.
-    Status,
+    /// Show whether the cluster is healthy, and what each stuck shard or node waits for.
+    Status {
+        /// Wait up to this long until it is healthy, and fail otherwise.
+        #[arg(long, value_parser = parse_duration)]
+        wait: Option<Duration>,
+    },
+    /// Succeed if every shard keeps a majority of ready replicas while some nodes are stopped.
+    CheckRestart {
+        /// The IDs of the nodes that would be stopped together.
+        #[arg(required = true)]
+        nodes: Vec<u32>,
+        /// Wait up to this long until that is so.
+        #[arg(long, value_parser = parse_duration, default_value = "0s")]
+        wait: Duration,
+    },
     /// Show the state of each replica of a shard.
     InspectShard {
         /// The shard's ID, or `controller`.
@@ -89,30 +102,8 @@ enum AdminCommand {
         #[arg(long)]
         dry_run: bool,
     },
-    /// Print sign-up tokens, one per line.
-    IssueToken {
-        /// The number of tokens.
-        #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=MAX_TOKEN_COUNT))]
-        count: u32,
-        /// The time until the tokens expire.
-        #[arg(long, value_parser = parse_duration, default_value = "7d")]
-        lifetime: Duration,
-        /// Let a token create any number of accounts, instead of one.
-        #[arg(long)]
-        reusable: bool,
-    },
-    /// Issue a certificate for a node or, without --node, for an operator.
-    IssueCertificate {
-        /// The node's ID.
-        #[arg(long)]
-        node: Option<u32>,
-        /// The new certificate file.
-        #[arg(long)]
-        certificate: PathBuf,
-        /// The new private key file.
-        #[arg(long)]
-        private_key: PathBuf,
-    },
+    #[command(flatten)]
+    Credentials(credentials::CredentialCommand),
 }
 
 pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Failure> {
@@ -120,7 +111,10 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
     match arguments.command {
         AdminCommand::Init { spec, dir } => initialize_cluster(&spec, &dir, output),
         AdminCommand::Membership(command) => membership::run_command(command, &open_administrator()?, output),
-        AdminCommand::Status => print_status(&open_administrator()?, output),
+        AdminCommand::Status { wait } => health::print_status(&open_administrator()?, wait, output),
+        AdminCommand::CheckRestart { nodes, wait } => {
+            health::check_restart(&open_administrator()?, &nodes.into_iter().map(NodeId).collect(), wait, output)
+        }
         AdminCommand::InspectShard { shard } => print_shard(&open_administrator()?, shard, output),
         AdminCommand::InspectMailbox { account } => print_mailboxes(&open_administrator()?, account, output),
         AdminCommand::TraceMessage { trace_id } => trace::print_trace(&open_administrator()?, trace_id, output),
@@ -137,16 +131,7 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
             })
         }
         AdminCommand::RecoverShard { shard, dry_run } => recover_shard(&open_administrator()?, shard, dry_run, output),
-        AdminCommand::IssueToken { count, lifetime, reusable } => {
-            let tokens = open_administrator()?.issue_tokens(count as usize, lifetime, reusable)?;
-            output.print_result(&json!({ "tokens": tokens }), || tokens.join("\n"))
-        }
-        AdminCommand::IssueCertificate { node, certificate, private_key } => {
-            open_administrator()?.issue_credential(node.map(NodeId))?.write(&certificate, &private_key)?;
-            let (certificate, private_key) = (certificate.to_string_lossy(), private_key.to_string_lossy());
-            let result = json!({ "certificate": certificate, "private_key": private_key });
-            output.print_result(&result, || format!("Wrote {certificate} and {private_key}"))
-        }
+        AdminCommand::Credentials(command) => credentials::run_command(command, &open_administrator()?, output),
     }
 }
 
@@ -167,16 +152,6 @@ fn initialize_cluster(spec_path: &Path, directory: &Path, output: Output) -> Res
              ruvo relay --config relay.toml",
             directory.join("node-N").display()
         )
-    })
-}
-
-fn print_status(administrator: &Administrator, output: Output) -> Result<(), Failure> {
-    let columns = ["ready", "leaders", "devices", "disk_low", "waiting_shards"];
-    print_node_results("nodes", &columns, administrator.list_statuses(), output, |status| {
-        let node = &status.node;
-        let waiting_shards = node.shards.iter().filter(|shard| shard.replica.waiting_for.is_some());
-        let waiting_shard_ids: Vec<_> = waiting_shards.map(|shard| shard.shard_id).collect();
-        json!([node.ready, node.leader_count, node.connection_count, node.is_disk_low, waiting_shard_ids])
     })
 }
 

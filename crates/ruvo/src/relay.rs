@@ -4,14 +4,12 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use ruvo_relay::RelayConfig;
+use anyhow::anyhow;
+use ruvo_relay::{LogFormat, LogOptions, RelayConfig};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
 use crate::output::{Failure, Output};
-
-/// Applies unless the variable RUVO_LOG is set. The libraries' own information is only useful for debugging them.
-const DEFAULT_LOG_FILTER: &str = "warn,lsm_tree=error,ruvo=info";
 
 #[derive(clap::Args)]
 pub struct RelayArguments {
@@ -27,20 +25,36 @@ pub struct RelayArguments {
 }
 
 pub fn run_command(arguments: &RelayArguments, output: Output) -> Result<ExitCode, Failure> {
-    let filter = EnvFilter::try_new(std::env::var("RUVO_LOG").as_deref().unwrap_or(DEFAULT_LOG_FILTER))
-        .map_err(|error| anyhow::anyhow!("RUVO_LOG is invalid: {error}"))?;
-    // A failed write of the log, as on a full disk, must not end the node.
-    let subscriber = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
-    subscriber.with_env_filter(filter).with_ansi(std::io::stderr().is_terminal()).init();
     let config = RelayConfig::read(&arguments.config)?;
+    initialize_logging(&config.log)?;
     let state = if arguments.check_config {
         ruvo_relay::check_config(&config).map(|()| "configured")
     } else if arguments.bootstrap {
         ruvo_relay::bootstrap_node(&config).map(|()| "bootstrapped")
     } else {
-        ruvo_relay::run_relay(&config).map(|()| "stopped")
+        let result = ruvo_relay::run_relay(&config).map(|()| "stopped");
+        if let (Err(error), LogFormat::Json) = (&result, config.log.format) {
+            tracing::error!(error = ruvo_relay::format_error_chain(error), "the node stopped");
+        }
+        result
     }?;
     let node_id = config.node_id;
     output.print_result(&json!({"node_id": node_id, "state": state}), || format!("node {node_id} is {state}"))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The variable RUVO_LOG overrides `options.filter`.
+fn initialize_logging(options: &LogOptions) -> anyhow::Result<()> {
+    let mut filter = EnvFilter::try_new(&options.filter).map_err(|error| anyhow!("log.filter is invalid: {error}"))?;
+    if let Ok(text) = std::env::var("RUVO_LOG") {
+        filter = EnvFilter::try_new(text).map_err(|error| anyhow!("RUVO_LOG is invalid: {error}"))?;
+    }
+    // A failed write of the log, as on a full disk, must not end the node.
+    let subscriber =
+        tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false).with_env_filter(filter);
+    match options.format {
+        LogFormat::Text => subscriber.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).init(),
+    }
+    Ok(())
 }

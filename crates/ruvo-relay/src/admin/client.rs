@@ -14,7 +14,7 @@ use ruvo_replication::RecoveryPlan;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminRequest, RelayStatus, read_line, write_line};
+use super::{AdminRequest, CertificateStatus, RelayStatus, read_line, write_line};
 use crate::certificates::build_node_name;
 use crate::config::{read_toml_file, resolve_path};
 use crate::tls_config::{TlsIdentity, parse_name};
@@ -110,6 +110,11 @@ impl AdminClient {
     /// Asks `node` to propose `command`, and returns false if it does not lead the controller.
     pub fn change_cluster(&self, node: &AdminNode, command: &Command) -> Result<bool, AdminError> {
         self.send_request(node, &AdminRequest::ChangeCluster { command: command.clone() })
+    }
+
+    /// Makes `node` use its current certificate files for new connections.
+    pub fn reload_certificates(&self, node: &AdminNode) -> Result<CertificateStatus, AdminError> {
+        self.send_request(node, &AdminRequest::ReloadCertificates)
     }
 
     /// Returns the status of the replica of `shard_id` on `node`.

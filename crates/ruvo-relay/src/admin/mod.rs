@@ -3,6 +3,7 @@
 
 mod client;
 mod server;
+mod status;
 #[cfg(test)]
 mod tests;
 
@@ -10,12 +11,13 @@ use std::io::{self, BufRead, Read, Write};
 
 use ruvo_controller::Command;
 pub use ruvo_node::{EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent};
-use ruvo_protocol::{AccountId, NodeId, ShardId};
+use ruvo_protocol::{AccountId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{AdminClient, AdminConfig, AdminError, AdminNode};
 pub(crate) use self::server::{AdminResponse, AdminServer};
+pub use self::status::{CertificateStatus, RelayStatus};
 pub use crate::transport::TransportCounters;
 
 /// What an operator asks of one node. The answer is a `Result` of the type that the variant names, or of a message.
@@ -41,21 +43,8 @@ pub enum AdminRequest {
     RequestCheckpoint { shard_id: ShardId },
     /// Answered with null, and then with the shard's last checkpoint as a backup stream.
     Backup { shard_id: ShardId },
-}
-
-/// The state of one relay process.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RelayStatus {
-    /// The node that answered.
-    pub node_id: NodeId,
-    /// Its process ID.
-    pub pid: u32,
-    /// The state of its replicas and devices.
-    pub node: NodeStatus,
-    /// The work of its sockets.
-    pub transport: TransportCounters,
-    /// Its wake-ups, if it has a push gateway.
-    pub push: Option<ruvo_push::Statistics>,
+    /// Answered with the [`CertificateStatus`] of the files that the node has read again.
+    ReloadCertificates,
 }
 
 fn write_line(stream: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

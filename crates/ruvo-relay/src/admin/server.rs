@@ -10,6 +10,7 @@ use ruvo_storage::Store;
 
 use super::{AdminRequest, read_line, write_line};
 use crate::certificates::build_admin_name;
+use crate::reloadable::Reloadable;
 use crate::tls_config::verify_peer_name;
 
 /// The connections that are served at a time. Further ones are closed at once.
@@ -25,7 +26,7 @@ pub(crate) type AdminResponse = Result<serde_json::Value, String>;
 
 /// Authenticates admin connections and passes their requests to `handle_request`.
 pub(crate) struct AdminServer<F> {
-    tls_config: Arc<ServerConfig>,
+    tls_config: Reloadable<ServerConfig>,
     admin_name: String,
     /// The source of backups.
     store: Arc<dyn Store>,
@@ -33,7 +34,12 @@ pub(crate) struct AdminServer<F> {
 }
 
 impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F> {
-    pub fn new(tls_config: Arc<ServerConfig>, server_name: &str, store: Arc<dyn Store>, handle_request: F) -> Self {
+    pub fn new(
+        tls_config: Reloadable<ServerConfig>,
+        server_name: &str,
+        store: Arc<dyn Store>,
+        handle_request: F,
+    ) -> Self {
         Self { tls_config, admin_name: build_admin_name(server_name), store, handle_request }
     }
 
@@ -65,7 +71,7 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
     fn serve_connection(&self, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
         socket.set_write_timeout(Some(REQUEST_TIMEOUT))?;
-        let connection = ServerConnection::new(self.tls_config.clone()).map_err(io::Error::other)?;
+        let connection = ServerConnection::new(self.tls_config.load()).map_err(io::Error::other)?;
         let socket = DeadlineSocket { socket, read_deadline: Instant::now() + REQUEST_TIMEOUT };
         let mut stream = StreamOwned::new(connection, socket);
         stream.conn.complete_io(&mut stream.sock)?;

@@ -13,10 +13,12 @@ use crate::{CertificateAuthority, TlsFiles};
 /// Starts a server as node 0, which answers every authenticated request with the message "handled".
 fn start_server(cluster: &TestCluster) -> SocketAddr {
     let tls_config = TlsIdentity::read(&cluster.issue_node_files(0)).unwrap().build_mutual_server_config().unwrap();
-    let server =
-        AdminServer::new(tls_config, SERVER_NAME, std::sync::Arc::new(ruvo_storage::MemoryStore::default()), |_| {
-            Err("handled".to_owned())
-        });
+    let server = AdminServer::new(
+        tls_config.into(),
+        SERVER_NAME,
+        std::sync::Arc::new(ruvo_storage::MemoryStore::default()),
+        |_| Err("handled".to_owned()),
+    );
     let (listener, address) = bind_loopback_listener();
     std::thread::spawn(move || server.serve(&listener));
     address

@@ -42,7 +42,7 @@ pub fn start_connection(address: SocketAddr) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-fn set_stream_options(socket: &Socket) -> io::Result<()> {
+pub fn set_stream_options(socket: &Socket) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)
 }
@@ -65,11 +65,11 @@ impl Listener {
         self.accept_time
     }
 
-    /// Returns the next connection. If `has_room` is false, leaves the backlog alone for a short time.
-    pub fn accept(&mut self, has_room: bool, now: Instant) -> Option<TcpStream> {
+    /// Returns the next connection and its remote address. If `has_room` is false, leaves the backlog alone for a short time.
+    pub fn accept(&mut self, has_room: bool, now: Instant) -> Option<(TcpStream, SocketAddr)> {
         self.accept_time.filter(|&accept_time| accept_time <= now)?;
         match has_room.then(|| self.socket.accept()) {
-            Some(Ok((stream, _))) => return Some(stream),
+            Some(Ok(accepted)) => return Some(accepted),
             Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {
                 (self.accept_time, self.has_logged_failure) = (None, false)
             }

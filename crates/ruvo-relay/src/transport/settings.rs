@@ -8,11 +8,10 @@ use ruvo_controller::{ClusterMap, NodeInfo};
 use ruvo_protocol::NodeId;
 
 use super::counters::SharedCounters;
-use super::device::{DeviceSettings, MAX_SOCKET_COUNT, ServerSettings};
+use super::device::{DeviceSettings, IngressSettings, MAX_SOCKET_COUNT, ServerSettings};
 use super::peer::{MAX_UNIDENTIFIED_LINK_COUNT, PeerSettings};
-use crate::certificates::build_node_name;
-use crate::tls_config::TlsIdentity;
-use crate::{RelayConfig, TlsConfigError};
+use crate::node_tls::NodeTls;
+use crate::{LoadBalancerOptions, RelayConfig};
 
 /// The file descriptors that devices cannot take, besides those of the peers: for the store's tables, the WAL's
 /// segments, the admin connections and the threads' epoll instances.
@@ -31,20 +30,26 @@ pub struct TransportSettings {
 
 impl TransportSettings {
     /// Also raises the process's soft limit of open files to the hard one.
-    pub fn new(config: &RelayConfig, cluster_map: &ClusterMap, identity: &TlsIdentity) -> Result<Self, TlsConfigError> {
-        identity.verify_own_name(&config.server_name)?;
-        identity.verify_own_name(&build_node_name(config.node_id, &config.server_name))?;
+    pub fn new(config: &RelayConfig, cluster_map: &ClusterMap, tls: &NodeTls) -> Self {
         let options = &config.transport;
         let counters = SharedCounters::default();
         let server = ServerSettings {
-            tls_config: identity.build_device_server_config()?,
+            tls_config: tls.device_server_config.clone(),
             handshake_timeout: options.handshake_timeout,
             max_buffered_bytes: options.max_buffered_bytes,
             counters: counters.clone(),
         };
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let ingress = (config.load_balancer != LoadBalancerOptions::default()).then(|| IngressSettings {
+            options: config.load_balancer.clone(),
+            node_id: config.node_id,
+            server_name: config.server_name.clone(),
+            handshake_timeout: options.handshake_timeout,
+            counters: counters.clone(),
+        });
         let devices = DeviceSettings {
             server,
+            ingress,
             io_thread_count: options
                 .io_thread_count
                 .unwrap_or_else(|| choose_io_thread_count(config.node_id, cluster_map, core_count)),
@@ -55,13 +60,13 @@ impl TransportSettings {
             node_id: config.node_id,
             server_name: config.server_name.clone(),
             addresses: list_peer_addresses(config.node_id, cluster_map, &config.peer_address_overrides),
-            server_config: identity.build_mutual_server_config()?,
-            client_config: identity.build_client_config()?,
+            server_config: tls.mutual_server_config.clone(),
+            client_config: tls.client_config.clone(),
             handshake_timeout: options.handshake_timeout,
             peer_timeout: options.peer_timeout,
             counters,
         };
-        Ok(Self { devices, peers, max_flush_interval: options.max_flush_interval })
+        Self { devices, peers, max_flush_interval: options.max_flush_interval }
     }
 
     /// The devices that the node may admit.

@@ -121,6 +121,12 @@ impl TlsStream {
         }
     }
 
+    /// Makes the first read begin with `input`, which was read from the socket before it was wrapped.
+    pub fn restore_input(&mut self, input: Vec<u8>) {
+        self.is_readable = !input.is_empty();
+        self.retained_input = input;
+    }
+
     /// Registers the socket once, for both directions: the kernel reports a writable edge only after a short write.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)

@@ -27,8 +27,11 @@ pub enum MembershipCommand {
         /// Its ports for devices, peers and operators [default: 7400 7401 7402].
         #[arg(long, num_args = 3, value_names = ["DEVICE", "PEER", "ADMIN"])]
         ports: Option<Vec<u16>>,
+        /// Its port for metrics and health checks [default: 7403 with the default ports, and otherwise none].
+        #[arg(long)]
+        monitoring_port: Option<u16>,
         /// A file like that of `init`. Each of its nodes that the cluster lacks is added.
-        #[arg(long, conflicts_with_all = ["host", "zone", "ports"])]
+        #[arg(long, conflicts_with_all = ["host", "zone", "ports", "monitoring_port"])]
         spec: Option<PathBuf>,
     },
     /// Move every replica off some nodes, which stay in the cluster.
@@ -81,9 +84,10 @@ pub fn run_command(command: MembershipCommand, administrator: &Administrator, ou
         MembershipCommand::AddNode { spec: Some(path), .. } => {
             add_nodes(administrator, &ruvo_relay::read_toml_file::<ClusterSpec>(&path)?.nodes, output)
         }
-        MembershipCommand::AddNode { host, zone, ports, spec: None } => {
+        MembershipCommand::AddNode { host, zone, ports, monitoring_port, spec: None } => {
             let mut node = NodeSpec::new(host.unwrap_or_default(), zone.unwrap_or_default());
             node.ports = ports.and_then(|ports| ports.try_into().ok()).unwrap_or(node.ports);
+            node.monitoring_port = monitoring_port;
             add_nodes(administrator, &[node], output)
         }
         MembershipCommand::DrainNode { nodes, wait } => {

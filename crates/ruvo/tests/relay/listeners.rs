@@ -51,8 +51,13 @@ fn node_with_a_certificate_of_another_authority_is_refused() {
         || cluster.get_node_status(0).unwrap().relay.map(|status| status.transport.peer_connection_count);
     let initial_count = wait_until(count_peer_connections);
     let config = RelayConfig::read(&node.config_path()).unwrap();
-    let credential =
-        CertificateAuthority::generate().unwrap().issue_node_credential(config.node_id, &config.server_name).unwrap();
+    let authority = CertificateAuthority::generate().unwrap();
+    let credential = authority.issue_node_credential(config.node_id, &config.server_name).unwrap();
+    // A node starts only if it trusts its own certificate. Its file is a hard link, which the others must not see change.
+    let authorities =
+        std::fs::read_to_string(&config.tls.ca_certificate).unwrap() + &authority.credential().certificate;
+    std::fs::remove_file(&config.tls.ca_certificate).unwrap();
+    std::fs::write(&config.tls.ca_certificate, authorities).unwrap();
     std::fs::write(&config.tls.certificate, credential.certificate).unwrap();
     std::fs::write(&config.tls.private_key, credential.private_key).unwrap();
     node.start().unwrap();

@@ -5,11 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use mio::net::TcpStream;
 use ruvo_node::ConnectionId;
 
 use super::server::{DeviceServer, ServerSettings};
-use super::{DeviceCommand, DeviceEvent, DeviceEvents, SocketPermit};
+use super::{AcceptedSocket, DeviceCommand, DeviceEvent, DeviceEvents};
 use crate::threads::spawn_thread;
 use crate::transport::poller::{Poller, WakingSender};
 
@@ -33,7 +32,7 @@ pub struct IoThread {
 
 #[derive(Default)]
 struct CommandBatch {
-    sockets: Vec<(TcpStream, SocketPermit)>,
+    sockets: Vec<AcceptedSocket>,
     commands: Vec<(ConnectionId, DeviceCommand)>,
     size_bytes: usize,
 }
@@ -75,9 +74,9 @@ impl IoThread {
         Ok(Self { batch: CommandBatch::default(), command_sender, event_receiver, queue_sizes })
     }
 
-    pub fn add_socket(&mut self, socket: TcpStream, permit: SocketPermit) {
+    pub fn add_socket(&mut self, accepted: AcceptedSocket) {
         self.batch.size_bytes += QUEUE_ITEM_BYTES;
-        self.batch.sockets.push((socket, permit));
+        self.batch.sockets.push(accepted);
     }
 
     pub fn queue_command(&mut self, connection_id: ConnectionId, command: DeviceCommand) {
@@ -125,7 +124,7 @@ impl IoLoop {
         let mut received_bytes = 0;
         for batch in self.command_receiver.try_iter() {
             received_bytes += batch.size_bytes;
-            batch.sockets.into_iter().for_each(|(socket, permit)| self.server.add_socket(socket, permit));
+            batch.sockets.into_iter().for_each(|accepted| self.server.add_socket(accepted));
             batch.commands.into_iter().for_each(|(id, command)| self.server.apply_command(id, command));
         }
         self.server.flush();

@@ -1,6 +1,7 @@
 //! The device listener, and its connections on the node's thread or on I/O threads.
 
 mod connection;
+mod ingress;
 mod io_thread;
 mod server;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use mio::event::Event;
 use ruvo_node::ConnectionId;
 use ruvo_protocol::limits::MAX_FRAME_BYTES;
 
+pub use self::ingress::{Ingress, IngressSettings};
 use self::io_thread::IoThread;
 use self::server::{DeviceServer, get_server_index};
 pub use self::server::{MAX_SERVER_COUNT, MAX_SOCKET_COUNT, ServerSettings};
@@ -60,9 +62,21 @@ pub enum DeviceCommand {
 #[derive(Clone, Default)]
 pub struct SocketPermit(Arc<()>);
 
+/// A socket that no server has yet.
+pub struct AcceptedSocket {
+    socket: mio::net::TcpStream,
+    permit: SocketPermit,
+    /// The device's address: the socket's remote one, or that of its PROXY header.
+    client_address: std::net::SocketAddr,
+    /// The start of the TLS handshake, if it has been read.
+    input: Vec<u8>,
+}
+
 /// How the device listener runs.
 pub struct DeviceSettings {
     pub server: ServerSettings,
+    /// Only behind a load balancer.
+    pub ingress: Option<IngressSettings>,
     /// With 0, the sockets run on the caller's thread.
     pub io_thread_count: usize,
     /// The sockets in any phase. Further connections wait in the kernel's backlog.
@@ -73,6 +87,7 @@ pub struct DeviceSettings {
 /// [`Self::apply_command`], and [`Self::flush`].
 pub struct Devices {
     listener: Listener,
+    pub ingress: Option<Ingress>,
     permit: SocketPermit,
     max_socket_count: usize,
     servers: Servers,
@@ -91,7 +106,7 @@ impl Devices {
         max_flush_interval: Duration,
         poller: &Poller,
     ) -> io::Result<Self> {
-        let DeviceSettings { mut server, io_thread_count, max_socket_count } = settings;
+        let DeviceSettings { mut server, ingress, io_thread_count, max_socket_count } = settings;
         let counters = server.counters.clone();
         let servers = if io_thread_count == 0 {
             Servers::Inline(Box::new(DeviceServer::new(server, 0, poller.registry())?))
@@ -102,7 +117,8 @@ impl Devices {
             Servers::Threads { threads: threads.collect::<io::Result<_>>()?, next_index: 0 }
         };
         let listener = Listener::new(socket, poller.registry(), DEVICE_LISTENER_TOKEN)?;
-        Ok(Self { listener, permit: SocketPermit::default(), max_socket_count, servers, counters })
+        let ingress = ingress.map(|settings| Ingress::spawn(settings, poller)).transpose()?;
+        Ok(Self { listener, ingress, permit: SocketPermit::default(), max_socket_count, servers, counters })
     }
 
     /// When the next round must start, without a further event.
@@ -139,14 +155,25 @@ impl Devices {
         }
         for _ in 0..MAX_ROUND_ACCEPT_COUNT {
             let has_room = Arc::strong_count(&self.permit.0) <= self.max_socket_count;
-            let Some(socket) = self.listener.accept(has_room, now) else { break };
+            let Some((socket, client_address)) = self.listener.accept(has_room, now) else { break };
             self.counters.device_accept_count.add(1);
-            match &mut self.servers {
-                Servers::Inline(server) => server.add_socket(socket, self.permit.clone()),
-                Servers::Threads { threads, next_index } => {
-                    threads[*next_index].add_socket(socket, self.permit.clone());
-                    *next_index = (*next_index + 1) % threads.len();
-                }
+            let accepted = AcceptedSocket { socket, permit: self.permit.clone(), client_address, input: Vec::new() };
+            match &self.ingress {
+                Some(ingress) => ingress.route_socket(accepted),
+                None => self.add_socket(accepted),
+            }
+        }
+        while let Some(accepted) = self.ingress.as_ref().and_then(Ingress::poll_local_socket) {
+            self.add_socket(accepted);
+        }
+    }
+
+    fn add_socket(&mut self, accepted: AcceptedSocket) {
+        match &mut self.servers {
+            Servers::Inline(server) => server.add_socket(accepted),
+            Servers::Threads { threads, next_index } => {
+                threads[*next_index].add_socket(accepted);
+                *next_index = (*next_index + 1) % threads.len();
             }
         }
     }

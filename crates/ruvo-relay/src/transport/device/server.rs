@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use mio::event::Event;
-use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustls::ServerConfig;
 use ruvo_node::ConnectionId;
@@ -14,7 +13,8 @@ use ruvo_storage::prefetch;
 use slab::Slab;
 
 use super::connection::{Connection, ReadKind};
-use super::{DeviceCommand, DeviceEvent, DeviceEvents, SocketPermit};
+use super::{AcceptedSocket, DeviceCommand, DeviceEvent, DeviceEvents};
+use crate::reloadable::Reloadable;
 use crate::transport::counters::SharedCounters;
 use crate::transport::poller::find_earliest;
 use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream, WriteBuffers};
@@ -41,7 +41,7 @@ pub const MAX_SERVER_COUNT: usize = 1 << SERVER_INDEX_BITS;
 /// What every [`DeviceServer`] of a node is created with.
 #[derive(Clone)]
 pub struct ServerSettings {
-    pub tls_config: Arc<ServerConfig>,
+    pub tls_config: Reloadable<ServerConfig>,
     pub handshake_timeout: Duration,
     /// The limit for the incomplete input and unwritten output of all connections. Above it, the connections that hold
     /// the most are closed.
@@ -80,6 +80,7 @@ pub struct DeviceServer {
 /// A connection and its membership in the server's queues and totals.
 struct Slot {
     connection: Connection,
+    client_address: SocketAddr,
     is_read_queued: bool,
     is_flush_queued: bool,
     has_close_deadline: bool,
@@ -170,27 +171,32 @@ impl DeviceServer {
     }
 
     /// Takes over an accepted socket.
-    pub fn add_socket(&mut self, socket: TcpStream, permit: SocketPermit) {
-        if let Err(error) = self.insert_connection(socket, permit) {
+    pub fn add_socket(&mut self, accepted: AcceptedSocket) {
+        if let Err(error) = self.insert_connection(accepted) {
             tracing::warn!(%error, "cannot serve a device socket");
         }
     }
 
-    fn insert_connection(&mut self, socket: TcpStream, permit: SocketPermit) -> Result<(), StreamError> {
+    fn insert_connection(&mut self, accepted: AcceptedSocket) -> Result<(), StreamError> {
+        let AcceptedSocket { socket, permit, client_address, input } = accepted;
         let entry = self.slots.vacant_entry();
-        let mut stream = TlsStream::new_server(socket, self.settings.tls_config.clone())?;
-        stream.register(&self.registry, Token(entry.key()))?;
+        let slot_index = entry.key();
+        let mut stream = TlsStream::new_server(socket, self.settings.tls_config.load())?;
+        stream.restore_input(input);
+        stream.register(&self.registry, Token(slot_index))?;
         self.next_serial += 1;
         let prefix = self.next_serial << SERVER_INDEX_BITS | self.server_index as u64;
-        let connection_id = ConnectionId(prefix << SLOT_BITS | entry.key() as u64);
+        let connection_id = ConnectionId(prefix << SLOT_BITS | slot_index as u64);
         entry.insert(Box::new(Slot {
             connection: Connection::new(connection_id, stream, permit),
+            client_address,
             is_read_queued: false,
             is_flush_queued: false,
             has_close_deadline: false,
             buffered_bytes: 0,
         }));
         self.handshake_deadlines.push_back((self.round_start + self.settings.handshake_timeout, connection_id));
+        self.schedule_connection(slot_index);
         Ok(())
     }
 
@@ -302,7 +308,7 @@ impl DeviceServer {
         let slot = &mut *self.slots[slot_index];
         let connection = &mut slot.connection;
         if let Some(reason) = connection.rejection.take() {
-            tracing::debug!(connection_id = connection.id.0, reason, "rejected a device connection");
+            tracing::debug!(connection_id = connection.id.0, client_address = %slot.client_address, reason, "rejected a device connection");
             self.settings.counters.device_rejection_count.add(1);
         }
         self.buffered_bytes -= slot.buffered_bytes;

@@ -58,11 +58,11 @@ impl Peers {
     /// Opens links for accepted sockets and for resolved addresses.
     pub(super) fn open_links(&mut self) {
         for _ in 0..MAX_ROUND_ACCEPT_COUNT {
-            let Some(socket) = self.listener.accept(true, self.now) else { break };
+            let Some((socket, _)) = self.listener.accept(true, self.now) else { break };
             if self.unidentified_links.len() == MAX_UNIDENTIFIED_LINK_COUNT {
                 self.close_link(self.unidentified_links[0], &LinkError::Replaced);
             }
-            let stream = TlsStream::new_server(socket, self.settings.server_config.clone()).map_err(LinkError::from);
+            let stream = TlsStream::new_server(socket, self.settings.server_config.load()).map_err(LinkError::from);
             match stream.and_then(|stream| self.insert_link(stream, None, self.settings.handshake_timeout)) {
                 Ok(link_index) => self.unidentified_links.push_back(link_index),
                 Err(error) => tracing::warn!(%error, "cannot serve a peer socket"),
@@ -82,7 +82,7 @@ impl Peers {
 
     fn dial_address(&mut self, node_id: NodeId, address: SocketAddr) -> Result<(), LinkError> {
         let name = parse_name(&build_node_name(node_id, &self.settings.server_name))?;
-        let stream = TlsStream::new_client(start_connection(address)?, self.settings.client_config.clone(), name)?;
+        let stream = TlsStream::new_client(start_connection(address)?, self.settings.client_config.load(), name)?;
         // A new socket sends a new SYN sooner than the kernel's backoff would.
         let link_index = self.insert_link(stream, Some(node_id), self.settings.peer_timeout / 4)?;
         let peer = self.peers.entry(node_id).or_default();

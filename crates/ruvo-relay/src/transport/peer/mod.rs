@@ -10,7 +10,6 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -29,6 +28,7 @@ use super::listener::Listener;
 use super::poller::{Poller, find_earliest};
 use super::tls_stream::{MAX_READ_BYTES, ReadBuffers, WriteBuffers};
 use super::{FIRST_PEER_TOKEN, PEER_LISTENER_TOKEN};
+use crate::reloadable::Reloadable;
 
 /// The reads that one established link makes per round.
 const MAX_ROUND_READ_COUNT: usize = 8;
@@ -58,8 +58,8 @@ pub struct PeerSettings {
     pub server_name: String,
     /// The `host:port` of every other node.
     pub addresses: BTreeMap<NodeId, String>,
-    pub server_config: Arc<rustls::ServerConfig>,
-    pub client_config: Arc<rustls::ClientConfig>,
+    pub server_config: Reloadable<rustls::ServerConfig>,
+    pub client_config: Reloadable<rustls::ClientConfig>,
     pub handshake_timeout: Duration,
     pub peer_timeout: Duration,
     pub counters: SharedCounters,

@@ -178,7 +178,7 @@ fn dialer_needs_its_own_certificate_and_the_same_cluster() {
     let cluster = TestCluster::new(3);
     let use_files = |files: TlsFiles| {
         move |settings: &mut PeerSettings| {
-            settings.client_config = TlsIdentity::read(&files).unwrap().build_client_config().unwrap()
+            settings.client_config = TlsIdentity::read(&files).unwrap().build_client_config().unwrap().into()
         }
     };
     let foreign_credential = CertificateAuthority::generate().unwrap().issue_node_credential(NodeId(1), SERVER_NAME);

@@ -1,0 +1,232 @@
+//! Judges a cluster by its map and its nodes' statuses: whether it is healthy, and whether some nodes may be stopped.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use ruvo_controller::{ClusterMap, NodeInfo, ShardInfo};
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_relay::admin::RelayStatus;
+use ruvo_replication::{ReplicaCondition, ReplicaStatus};
+use serde::Serialize;
+
+/// A replica that is further behind its leader would delay commits if they needed it. The statuses are not
+/// simultaneous, so this exceeds what a busy shard commits in a few seconds.
+const MAX_LAG_ENTRY_COUNT: u64 = 5_000;
+/// A certificate that expires within this time is a problem.
+const CERTIFICATE_WARNING_S: u64 = 14 * 24 * 3_600;
+
+/// The map of a cluster, and what each node answered.
+pub struct ClusterSurvey {
+    /// The map that names the nodes.
+    pub cluster_map: ClusterMap,
+    /// The status of each node that was asked, or why it gave none.
+    pub statuses: BTreeMap<NodeId, Result<RelayStatus, String>>,
+    /// When the nodes were asked, in Unix seconds.
+    pub time_s: u64,
+}
+
+/// How well a cluster serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HealthState {
+    /// There is no problem.
+    Healthy,
+    /// Every shard serves, but there is a problem.
+    Degraded,
+    /// Some shard refuses sends.
+    Unavailable,
+}
+
+/// The summary of a [`ClusterSurvey`].
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct ClusterHealth {
+    pub state: HealthState,
+    pub node_count: usize,
+    pub ready_node_count: usize,
+    pub shard_count: usize,
+    pub serving_shard_count: usize,
+    /// The serving shards that have a replica which is not ready.
+    pub degraded_shard_count: usize,
+    pub connection_count: usize,
+    /// The number of nodes with each version.
+    pub versions: BTreeMap<String, usize>,
+    /// The shards that refuse sends, grouped by what they wait for.
+    pub shard_problems: Vec<Problem<ShardId>>,
+    /// What the controller waits for. Messages flow without it, but nodes and shards cannot change.
+    pub controller_problem: Option<String>,
+    pub node_problems: Vec<Problem<NodeId>>,
+}
+
+/// One cause, and the shards or nodes that it affects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct Problem<Id> {
+    pub ids: Vec<Id>,
+    pub description: String,
+}
+
+impl ClusterSurvey {
+    /// Returns the cluster's state and its problems, the most widespread first.
+    pub fn assess_health(&self) -> ClusterHealth {
+        let nodes = self.cluster_map.list_members().collect_vec();
+        let shards = self.list_existing_shards().collect_vec();
+        let statuses = nodes.iter().filter_map(|node| self.find_status(node.node_id)).collect_vec();
+        let (mut outages, mut degraded_shard_count) = (Vec::new(), 0);
+        for &shard in &shards {
+            match self.describe_outage(shard).or_else(|| self.describe_full_disk(shard)) {
+                Some(description) => outages.push((shard.shard_id, description)),
+                None if self.list_unready_replicas(shard).iter().any(|id| shard.replicas.contains(id)) => {
+                    degraded_shard_count += 1;
+                }
+                None => {}
+            }
+        }
+        let node_problems =
+            group_problems(nodes.iter().filter_map(|node| Some((node.node_id, self.describe_node_problem(node)?))));
+        let controller_problem = self.describe_outage(&self.cluster_map.controller);
+        let state = if !outages.is_empty() {
+            HealthState::Unavailable
+        } else if degraded_shard_count > 0 || !node_problems.is_empty() || controller_problem.is_some() {
+            HealthState::Degraded
+        } else {
+            HealthState::Healthy
+        };
+        ClusterHealth {
+            state,
+            node_count: nodes.len(),
+            ready_node_count: statuses.iter().filter(|status| status.describe_unreadiness().is_none()).count(),
+            shard_count: shards.len(),
+            serving_shard_count: shards.len() - outages.len(),
+            degraded_shard_count,
+            connection_count: statuses.iter().map(|status| status.node.connection_count).sum(),
+            versions: statuses.iter().map(|status| status.version.clone()).counts().into_iter().collect(),
+            shard_problems: group_problems(outages),
+            controller_problem,
+            node_problems,
+        }
+    }
+
+    /// Returns the shards, and the controller, that would lack a majority of ready replicas without `stopped_ids`.
+    pub fn find_restart_blockers(&self, stopped_ids: &BTreeSet<NodeId>) -> Vec<Problem<ShardId>> {
+        let describe_blocker = |shard: &ShardInfo| {
+            let unready_ids = self.list_unready_replicas(shard);
+            let is_stopped = |node_id: &NodeId| stopped_ids.contains(node_id);
+            // During a move, either set of voters may have to form a majority.
+            let voters = std::iter::once(&shard.replicas).chain(&shard.target).find(|voters| {
+                let remaining_ids = voters.iter().filter(|id| !is_stopped(id) && !unready_ids.contains(id));
+                voters.iter().any(is_stopped) && remaining_ids.count() <= voters.len() / 2
+            })?;
+            let awaited_ids = voters.iter().filter(|id| !is_stopped(id) && unready_ids.contains(id)).collect_vec();
+            let description = match awaited_ids.is_empty() {
+                true => "these nodes hold a majority of the replicas".to_owned(),
+                false => awaited_ids.into_iter().map(|&id| self.describe_unready_replica(shard, id)).join(", and "),
+            };
+            Some((shard.shard_id, description))
+        };
+        group_problems(self.list_existing_shards().chain([&self.cluster_map.controller]).filter_map(describe_blocker))
+    }
+
+    /// Returns the status of `node_id`, if it answered.
+    pub fn find_status(&self, node_id: NodeId) -> Option<&RelayStatus> {
+        self.statuses.get(&node_id)?.as_ref().ok()
+    }
+
+    /// Until a split creates its new shard, the parent serves that range.
+    fn list_existing_shards(&self) -> impl Iterator<Item = &ShardInfo> {
+        self.cluster_map.shards.iter().filter(|shard| shard.parent_version.is_none())
+    }
+
+    fn find_replica(&self, shard: &ShardInfo, node_id: NodeId) -> Option<&ReplicaStatus> {
+        let node = &self.find_status(node_id)?.node;
+        node.shards.iter().find(|status| status.shard_id == shard.shard_id).map(|status| &status.replica)
+    }
+
+    fn find_leader(&self, shard: &ShardInfo) -> Option<&ReplicaStatus> {
+        let replicas = shard.list_nodes().filter_map(|node_id| self.find_replica(shard, node_id));
+        replicas.filter(|replica| replica.is_leader && replica.is_current).max_by_key(|replica| replica.term)
+    }
+
+    fn list_unready_replicas(&self, shard: &ShardInfo) -> Vec<NodeId> {
+        let commit_index = self.find_leader(shard).map_or(0, |leader| leader.commit_index);
+        let is_ready = |&node_id: &NodeId| {
+            self.find_status(node_id).is_some_and(|status| !status.is_shutting_down)
+                && self.find_replica(shard, node_id).is_some_and(|replica| {
+                    replica.is_current
+                        && replica.leader.is_some()
+                        && replica.last_index + MAX_LAG_ENTRY_COUNT >= commit_index
+                })
+        };
+        shard.list_nodes().filter(|node_id| !is_ready(node_id)).collect()
+    }
+
+    /// Returns what the shard waits for, unless it has a leader and a majority of intact replicas.
+    fn describe_outage(&self, shard: &ShardInfo) -> Option<String> {
+        let replicas = shard.replicas.iter().map(|&node_id| (node_id, self.find_replica(shard, node_id))).collect_vec();
+        let is_intact = |replica: Option<&ReplicaStatus>| {
+            replica.is_some_and(|replica| replica.condition == ReplicaCondition::Intact)
+        };
+        let missing_ids = replicas.iter().filter(|(_, replica)| !is_intact(*replica)).map(|&(id, _)| id).collect_vec();
+        let has_majority = missing_ids.len() * 2 < replicas.len();
+        if has_majority {
+            let description = "no leader, although a majority runs; if that lasts, check the network between nodes";
+            return self
+                .find_leader(shard)
+                .is_none()
+                .then(|| format!("{description} {}", shard.replicas.iter().sorted().join(", ")));
+        }
+        let waits = replicas.iter().filter_map(|&(node_id, replica)| Some((node_id, replica?.waiting_for?)));
+        Some(match waits.min() {
+            Some((node_id, awaited_id)) => format!(
+                "waiting for node {awaited_id}, since the disk of node {node_id} may be old. Start node {awaited_id}, \
+                 with an empty disk if necessary, or see `ruvo admin recover-shard --help`"
+            ),
+            None => {
+                let causes = missing_ids.into_iter().sorted().map(|id| self.describe_unready_replica(shard, id));
+                format!("no majority: {}", causes.format(", and "))
+            }
+        })
+    }
+
+    fn describe_full_disk(&self, shard: &ShardInfo) -> Option<String> {
+        let is_disk_low = |&&node_id: &&NodeId| self.find_status(node_id).is_some_and(|it| it.node.is_disk_low);
+        shard.replicas.iter().filter(is_disk_low).min().map(|id| format!("waiting for free disk space on node {id}"))
+    }
+
+    fn describe_unready_replica(&self, shard: &ShardInfo, node_id: NodeId) -> String {
+        let state = match (self.find_status(node_id), self.find_replica(shard, node_id)) {
+            (None, _) => "is unreachable",
+            (Some(status), _) if status.is_shutting_down => "is shutting down",
+            (_, Some(replica)) if replica.leader.is_none() => "has no leader",
+            _ => "is catching up",
+        };
+        format!("node {node_id} {state}")
+    }
+
+    fn describe_node_problem(&self, node: &NodeInfo) -> Option<String> {
+        let status = match self.statuses.get(&node.node_id)? {
+            Ok(status) => status,
+            Err(cause) => return Some(format!("unreachable in zone {}: {cause}", node.zone)),
+        };
+        let expires_soon = status.certificate.expires_at_s < self.time_s + CERTIFICATE_WARNING_S;
+        let problems = [
+            (status.node.is_disk_low, "the disk is almost full"),
+            (status.node.connection_count >= status.max_connection_count, "at its limit of device connections"),
+            (expires_soon, "the certificate expires within 14 days"),
+        ];
+        let problem = problems.into_iter().find(|&(applies, _)| applies).map(|(_, description)| description.to_owned());
+        status.describe_unreadiness().or(problem)
+    }
+}
+
+fn group_problems<Id>(descriptions: impl IntoIterator<Item = (Id, String)>) -> Vec<Problem<Id>> {
+    let mut groups = BTreeMap::<String, Vec<Id>>::new();
+    for (id, description) in descriptions {
+        groups.entry(description).or_default().push(id);
+    }
+    let problems = groups.into_iter().map(|(description, ids)| Problem { ids, description });
+    problems.sorted_by_key(|problem| std::cmp::Reverse(problem.ids.len())).collect()
+}

@@ -1,0 +1,154 @@
+//! Verdicts on clusters of invented statuses.
+
+use std::time::Duration;
+
+use ruvo_node::{NodeStatus, ShardStatus};
+use ruvo_protocol::ClusterId;
+use ruvo_relay::admin::CertificateStatus;
+
+use super::*;
+
+/// Returns a healthy cluster in 3 zones, whose shards have their preferred leaders.
+fn build_survey(node_count: u32) -> ClusterSurvey {
+    let build_node =
+        |id| NodeInfo::new(NodeId(id), format!("z{}", id % 3), [1, 2, 3].map(|port| format!("h{id}:{port}")));
+    let nodes = (0..node_count).map(build_node).collect();
+    let cluster_map = ClusterMap::new(ClusterId([1; 16]), Duration::from_secs(9), [0; 32], nodes, Default::default());
+    let mut statuses: BTreeMap<_, _> = (0..node_count).map(NodeId).map(|id| (id, build_status(id))).collect();
+    for shard in cluster_map.list_groups() {
+        for node_id in &shard.replicas {
+            statuses.get_mut(node_id).unwrap().node.shards.push(build_shard_status(shard, *node_id));
+        }
+    }
+    ClusterSurvey {
+        cluster_map,
+        statuses: statuses.into_iter().map(|(id, status)| (id, Ok(status))).collect(),
+        time_s: 0,
+    }
+}
+
+fn build_status(node_id: NodeId) -> RelayStatus {
+    RelayStatus {
+        node_id,
+        pid: 1,
+        version: "1.0.0".to_owned(),
+        is_shutting_down: false,
+        max_connection_count: 100,
+        proxied_connection_count: 0,
+        disk_space: None,
+        certificate: CertificateStatus { expires_at_s: u64::MAX, ..CertificateStatus::default() },
+        node: NodeStatus {
+            node_id,
+            ready: true,
+            map_version: 0,
+            leader_count: 0,
+            connection_count: 10,
+            is_disk_low: false,
+            counters: Default::default(),
+            replication: Default::default(),
+            shards: Vec::new(),
+        },
+        transport: Default::default(),
+        push: None,
+    }
+}
+
+fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
+    let index = 10 * MAX_LAG_ENTRY_COUNT;
+    ShardStatus {
+        shard_id: shard.shard_id,
+        replica: ReplicaStatus {
+            term: 1,
+            leader: Some(shard.replicas[0]),
+            is_leader: node_id == shard.replicas[0],
+            is_current: true,
+            condition: ReplicaCondition::Intact,
+            is_receiving_snapshot: false,
+            last_index: index,
+            commit_index: index,
+            applied_index: index,
+            checkpoint_index: 0,
+            waiting_for: None,
+        },
+        voters: shard.replicas.clone(),
+        is_splitting: false,
+        epoch: 0,
+        outbox_operation_count: 0,
+        oldest_outbox_position: None,
+        connected_account_count: 0,
+        unstored_bytes: 0,
+    }
+}
+
+fn get_status(survey: &mut ClusterSurvey, node_id: u32) -> &mut RelayStatus {
+    survey.statuses.get_mut(&NodeId(node_id)).unwrap().as_mut().unwrap()
+}
+
+/// Makes the nodes unreachable, and lets the first remaining replica lead each of their shards.
+fn stop_nodes(survey: &mut ClusterSurvey, is_stopped: impl Fn(u32) -> bool) {
+    for (node_id, result) in &mut survey.statuses {
+        if is_stopped(node_id.0) {
+            *result = Err("connection refused".to_owned());
+        }
+        for shard in result.iter_mut().flat_map(|status| &mut status.node.shards) {
+            shard.replica.leader = shard.voters.iter().copied().find(|voter| !is_stopped(voter.0));
+            shard.replica.is_leader = shard.replica.leader == Some(*node_id);
+        }
+    }
+}
+
+fn describe_blockers(survey: &ClusterSurvey, node_ids: &[u32]) -> Vec<String> {
+    let blockers = survey.find_restart_blockers(&node_ids.iter().copied().map(NodeId).collect());
+    blockers.into_iter().map(|blocker| blocker.description).collect()
+}
+
+#[test]
+fn a_lost_zone_of_3000_nodes_is_one_problem() {
+    let mut survey = build_survey(3_000);
+    assert_eq!(survey.assess_health().state, HealthState::Healthy);
+    assert!(describe_blockers(&survey, &(0..3_000).step_by(3).collect_vec()).is_empty());
+
+    stop_nodes(&mut survey, |id| id % 3 == 1);
+    let health = survey.assess_health();
+    assert_eq!((health.state, health.ready_node_count), (HealthState::Degraded, 2_000));
+    assert_eq!((health.serving_shard_count, health.degraded_shard_count), (health.shard_count, health.shard_count));
+    let [problem] = &health.node_problems[..] else { panic!("{:?}", health.node_problems) };
+    assert_eq!((problem.ids.len(), &*problem.description), (1_000, "unreachable in zone z1: connection refused"));
+}
+
+#[test]
+fn an_unavailable_shard_names_what_it_waits_for() {
+    let describe_outage = |change: fn(&mut ClusterSurvey)| {
+        let mut survey = build_survey(3);
+        change(&mut survey);
+        let mut health = survey.assess_health();
+        assert_eq!((health.state, health.serving_shard_count), (HealthState::Unavailable, 0));
+        assert_eq!(health.shard_problems.len(), 1, "{health:?}");
+        health.shard_problems.remove(0).description
+    };
+    // A leader that has not noticed its isolation yet does not count.
+    let description = describe_outage(|survey| stop_nodes(survey, |id| id > 0));
+    assert_eq!(description, "no majority: node 1 is unreachable, and node 2 is unreachable");
+    let description = describe_outage(|survey| get_status(survey, 2).node.is_disk_low = true);
+    assert_eq!(description, "waiting for free disk space on node 2");
+    let description = describe_outage(|survey| {
+        (0..3).for_each(|id| get_status(survey, id).node.shards.iter_mut().for_each(|it| it.replica.is_leader = false))
+    });
+    assert!(description.ends_with("check the network between nodes 0, 1, 2"), "{description}");
+}
+
+#[test]
+fn a_restart_needs_a_majority_of_ready_replicas_without_the_nodes() {
+    let mut survey = build_survey(3);
+    assert!(describe_blockers(&survey, &[0]).is_empty());
+    assert_eq!(describe_blockers(&survey, &[0, 1]), ["these nodes hold a majority of the replicas"]);
+
+    let mut followers = get_status(&mut survey, 1).node.shards.iter_mut().filter(|shard| !shard.replica.is_leader);
+    followers.next().unwrap().replica.last_index = 1;
+    assert_eq!(describe_blockers(&survey, &[0]), ["node 1 is catching up"]);
+    get_status(&mut survey, 1).is_shutting_down = true;
+    assert_eq!(describe_blockers(&survey, &[2]), ["node 1 is shutting down"]);
+    stop_nodes(&mut survey, |id| id == 1);
+    assert_eq!(describe_blockers(&survey, &[0]), ["node 1 is unreachable"]);
+    assert!(describe_blockers(&survey, &[1]).is_empty());
+}

@@ -1,0 +1,74 @@
+//! What a relay process reports about itself.
+
+use ruvo_node::{NodeStatus, ShardStatus};
+use ruvo_protocol::NodeId;
+use ruvo_replication::ReplicaCondition;
+use ruvo_storage::DiskSpace;
+use serde::{Deserialize, Serialize};
+
+use crate::transport::TransportCounters;
+
+/// The state of one relay process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// The node that answered.
+    pub node_id: NodeId,
+    /// Its process ID.
+    pub pid: u32,
+    /// The version of its executable.
+    pub version: String,
+    /// Whether it has received SIGTERM or SIGINT.
+    pub is_shutting_down: bool,
+    /// The device connections above which it redirects logins.
+    pub max_connection_count: usize,
+    /// The device connections that it proxies to other nodes.
+    pub proxied_connection_count: usize,
+    /// The file system of its data directory, once that has been measured.
+    pub disk_space: Option<DiskSpace>,
+    /// The certificate that it presents on new connections.
+    pub certificate: CertificateStatus,
+    /// The state of its replicas and devices.
+    pub node: NodeStatus,
+    /// The work of its sockets.
+    pub transport: TransportCounters,
+    /// Its wake-ups, if it has a push gateway.
+    pub push: Option<ruvo_push::Statistics>,
+}
+
+/// The certificates that a node has loaded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificateStatus {
+    /// Of the node's own certificate, in hexadecimal.
+    pub serial_number: String,
+    /// When that expires, in Unix seconds.
+    pub expires_at_s: u64,
+    /// The authorities that the node trusts: 2 while one replaces the other.
+    pub authority_count: usize,
+}
+
+impl RelayStatus {
+    /// Returns why the node is not ready, or `None` if it is ready.
+    pub fn describe_unreadiness(&self) -> Option<String> {
+        if self.is_shutting_down {
+            return Some("shutting down".to_owned());
+        }
+        let unavailable_shards: Vec<_> = self.node.shards.iter().filter(|shard| !shard.is_available()).collect();
+        let Some(&shard) = unavailable_shards.first() else {
+            return (!self.node.ready).then(|| "its replicas are being added or removed".to_owned());
+        };
+        let (unavailable_count, count) = (unavailable_shards.len(), self.node.shards.len());
+        let state = describe_unavailable_replica(shard);
+        Some(format!("{unavailable_count} of {count} replicas are not ready, and the first {state}"))
+    }
+}
+
+fn describe_unavailable_replica(ShardStatus { replica, .. }: &ShardStatus) -> String {
+    match (replica.waiting_for, replica.condition) {
+        (Some(node_id), _) => format!("waits for node {node_id}"),
+        _ if replica.is_receiving_snapshot => "is being copied from its leader".to_owned(),
+        _ if replica.leader.is_none() => "has no leader".to_owned(),
+        (_, ReplicaCondition::Recovering) => "is catching up after a reboot".to_owned(),
+        (_, ReplicaCondition::Lost) => "is catching up after the loss of its disk".to_owned(),
+        (_, ReplicaCondition::Intact) => "is catching up".to_owned(),
+    }
+}

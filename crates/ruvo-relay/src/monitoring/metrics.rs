@@ -1,0 +1,147 @@
+//! A node's Prometheus metrics. All but the histograms are derived from its status at each scrape.
+
+use procfs::process::{LimitValue, Process};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use ruvo_controller::CONTROLLER_SHARD_ID;
+use ruvo_node::ShardStatus;
+
+use crate::admin::RelayStatus;
+
+/// The histograms that the node's threads record, in seconds. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Durations {
+    pub round: Histogram,
+    pub wal_write: Histogram,
+    pub store_write: Histogram,
+    pub store_read: Histogram,
+}
+
+impl Default for Durations {
+    fn default() -> Self {
+        // From 0.25 ms to 4 s.
+        let [round, wal_write, store_write, store_read] =
+            [(); 4].map(|()| Histogram::new(exponential_buckets(0.000_25, 2.0, 15)));
+        Self { round, wal_write, store_write, store_read }
+    }
+}
+
+/// Returns the metrics in the OpenMetrics text format.
+pub(super) fn encode_metrics(status: &RelayStatus, durations: &Durations) -> String {
+    let mut root = Registry::default();
+    if let Err(error) = register_process_metrics(root.sub_registry_with_prefix("process")) {
+        tracing::debug!(%error, "cannot read the process's metrics");
+    }
+    let registry = root.sub_registry_with_prefix("ruvo");
+    let labels = vec![("node_id", status.node_id.to_string()), ("version", status.version.clone())];
+    registry.register("node", "The node's ID and version", Info::new(labels));
+    register_gauges(registry, status);
+    register_counters(registry, status);
+    let (controllers, shards): (Vec<_>, Vec<_>) =
+        status.node.shards.iter().partition(|shard| shard.shard_id == CONTROLLER_SHARD_ID);
+    let leads_controller = controllers.iter().any(|controller| controller.replica.is_leader);
+    registry.register(
+        "controller_leader",
+        "1 if it leads the controller",
+        ConstGauge::new(i64::from(leads_controller)),
+    );
+    register_shard_gauges(registry, &shards);
+    for (name, help, histogram) in [
+        ("round_duration_seconds", "The work of one round of the event loop", &durations.round),
+        ("wal_write_duration_seconds", "One WAL append with its sync", &durations.wal_write),
+        ("store_write_duration_seconds", "One checkpoint or other store commit", &durations.store_write),
+        ("store_read_duration_seconds", "One read for a catch-up or a lagging replica", &durations.store_read),
+    ] {
+        registry.register(name, help, histogram.clone());
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &root).expect("a String accepts every write");
+    text
+}
+
+fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
+    let node = &status.node;
+    let disk_space = status.disk_space.iter().flat_map(|space| {
+        [
+            ("disk_available_bytes", "The free space of the data directory's file system", space.available_bytes),
+            ("disk_size_bytes", "The size of that file system", space.total_bytes),
+        ]
+    });
+    let gauges = [
+        ("ready", "1 if /readyz succeeds", status.describe_unreadiness().is_none().into()),
+        ("disk_low", "1 if the node's shards refuse sends for lack of disk space", node.is_disk_low.into()),
+        ("device_connections", "Device connections that this node serves", node.connection_count as u64),
+        ("max_device_connections", "The connections above which it redirects", status.max_connection_count as u64),
+        ("proxied_connections", "Device connections that it proxies", status.proxied_connection_count as u64),
+        ("certificate_expiry_timestamp_seconds", "When its certificate expires", status.certificate.expires_at_s),
+    ];
+    for (name, help, value) in gauges.into_iter().chain(disk_space) {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+}
+
+fn register_counters(registry: &mut Registry, status: &RelayStatus) {
+    let (node, replication, transport) = (&status.node.counters, &status.node.replication, &status.transport);
+    for (name, help, value) in [
+        ("logins", "Completed logins", node.login_count),
+        ("accepted_sends", "Sends that consumed their sequence", node.accepted_send_count),
+        ("refused_sends", "Retryable refusals of sends", node.refused_send_count),
+        ("delivered_envelopes", "Envelopes written to devices", node.delivered_envelope_count),
+        ("resyncs_required", "ResyncRequired messages", node.resync_required_count),
+        ("won_elections", "Elections that a replica of this node won", replication.won_election_count),
+        ("installed_snapshots", "Shards copied from another node", replication.installed_snapshot_count),
+        ("wal_written_bytes", "Log entries written to the WAL", replication.wal_entry_bytes),
+        ("accepted_device_sockets", "Accepted device sockets", transport.device_accept_count),
+        ("rejected_device_sockets", "Closed for invalid input, a limit or a timeout", transport.device_rejection_count),
+        ("established_peer_connections", "It grows while a link is unstable", transport.peer_connection_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus]) {
+    let mut register = |name: &str, help: &str, get_value: fn(&ShardStatus) -> i64| {
+        let family = Family::<[(&str, u32); 1], Gauge>::default();
+        for shard in shards {
+            family.get_or_create(&[("shard", shard.shard_id.0)]).set(get_value(shard));
+        }
+        registry.register(name, help, family);
+    };
+    register("shard_leader", "1 if this replica leads the shard", |shard| shard.replica.is_leader.into());
+    register("shard_available", "1 if this replica is current and has a leader", |shard| shard.is_available().into());
+    register("shard_waiting", "1 if its recovery waits for another node", |shard| {
+        shard.replica.waiting_for.is_some().into()
+    });
+    register("shard_unapplied_entries", "Committed log entries that it has not applied", |shard| {
+        shard.replica.commit_index.saturating_sub(shard.replica.applied_index) as i64
+    });
+    register("shard_outbox_operations", "Accepted sends that wait for other shards", |shard| {
+        shard.outbox_operation_count as i64
+    });
+    register("shard_oldest_outbox_position", "It stays the same while a destination is stuck", |shard| {
+        shard.oldest_outbox_position.unwrap_or(0) as i64
+    });
+    register("shard_unstored_bytes", "The memory of changes that are not yet in the store", |shard| {
+        shard.unstored_bytes as i64
+    });
+}
+
+/// The metrics that Prometheus's own client libraries export under these names.
+fn register_process_metrics(registry: &mut Registry) -> procfs::ProcResult<()> {
+    let process = Process::myself()?;
+    let (stat, ticks_per_second) = (process.stat()?, procfs::ticks_per_second());
+    let cpu_s = (stat.utime + stat.stime) as f64 / ticks_per_second as f64;
+    registry.register("cpu_seconds", "User and system CPU time", ConstCounter::new(cpu_s));
+    let mut register = |name, help, value: u64| registry.register(name, help, ConstGauge::new(value as f64));
+    register("resident_memory_bytes", "Resident memory", stat.rss * procfs::page_size());
+    register("start_time_seconds", "When it started", procfs::boot_time_secs()? + stat.starttime / ticks_per_second);
+    register("open_fds", "Open file descriptors", process.fd_count()? as u64);
+    if let LimitValue::Value(limit) = process.limits()?.max_open_files.soft_limit {
+        register("max_fds", "The limit of open file descriptors", limit);
+    }
+    Ok(())
+}
