@@ -16,7 +16,7 @@ use crate::device::Device;
 /// Bounds every wait. It is far above any expected duration, so that a loaded machine passes.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
-const PROGRAM: &str = env!("CARGO_BIN_EXE_ruvo");
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_ruvo");
 const LOG_TAIL_LINE_COUNT: usize = 30;
 
 /// A cluster that prints its state and logs if the test fails.

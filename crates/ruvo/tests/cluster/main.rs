@@ -2,10 +2,12 @@
 #![cfg(test)]
 
 mod commands;
+mod deployment;
 mod device;
 mod fixture;
 mod full_disk;
 mod membership;
+mod operations;
 mod recovery;
 mod restarts;
 mod routing;

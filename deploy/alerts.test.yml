@@ -1,0 +1,182 @@
+# Tests of alerts.yml, for `promtool test rules`. Each has series that must fire its alert, and some that must not.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="1"}', values: '0x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="1"}', values: '0x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="2"}', values: '0x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="2"}', values: '1x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoShardUnavailable", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoShardUnavailable", alertstate="firing", shard="1", severity="critical"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_shard_outbox_operations{job="ruvo", instance="a", shard="1"}', values: '9x20'}
+      - {series: 'ruvo_shard_outbox_operations{job="ruvo", instance="a", shard="2"}', values: '9x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="1"}', values: '1x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="2"}', values: '1x20'}
+      - {series: 'ruvo_shard_oldest_outbox_position{job="ruvo", instance="a", shard="1"}', values: '7x20'}
+      - {series: 'ruvo_shard_oldest_outbox_position{job="ruvo", instance="a", shard="2"}', values: '7+50x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoSendsStuck", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoSendsStuck", alertstate="firing", instance="a", job="ruvo", shard="1", severity="critical"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_disk_low{job="ruvo", instance="a"}', values: '1x20'}
+      - {series: 'ruvo_disk_low{job="ruvo", instance="b"}', values: '0x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoDiskFull", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoDiskFull", alertstate="firing", instance="a", job="ruvo", severity="critical"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="ruvo", instance="a"}', values: '0x20'}
+      - {series: 'up{job="ruvo", instance="b"}', values: '1x10 0x10'}
+      - {series: 'up{job="ruvo", instance="c"}', values: '1x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoMostNodesDown", alertstate="firing"}
+        eval_time: 10m
+        exp_samples: []
+      - expr: ALERTS{alertname="RuvoMostNodesDown", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoMostNodesDown", alertstate="firing", job="ruvo", severity="critical"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_refused_sends_total{job="ruvo", instance="a"}', values: '0+1x10 10+200x10'}
+      - {series: 'ruvo_accepted_sends_total{job="ruvo", instance="a"}', values: '0+1000x21'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoSendsRefused", alertstate="firing"}
+        eval_time: 10m
+        exp_samples: []
+      - expr: ALERTS{alertname="RuvoSendsRefused", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoSendsRefused", alertstate="firing", job="ruvo", severity="critical"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="ruvo", instance="a"}', values: '0x20'}
+      - {series: 'up{job="ruvo", instance="b"}', values: '1x19 0'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoNodeDown", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoNodeDown", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_ready{job="ruvo", instance="a"}', values: '0x20'}
+      - {series: 'ruvo_ready{job="ruvo", instance="b"}', values: '1x15 0x5'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoNodeNotReady", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoNodeNotReady", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="ruvo", instance="a"}', values: '0+60x20'}
+      - {series: 'process_start_time_seconds{job="ruvo", instance="b"}', values: '0x15 900x5'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoNodeRestarting", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoNodeRestarting", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_controller_leader{job="ruvo", instance="a"}', values: '1x10 0x10'}
+      - {series: 'ruvo_controller_leader{job="ruvo", instance="b"}', values: '0x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoControllerUnavailable", alertstate="firing"}
+        eval_time: 10m
+        exp_samples: []
+      - expr: ALERTS{alertname="RuvoControllerUnavailable", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoControllerUnavailable", alertstate="firing", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_disk_available_bytes{job="ruvo", instance="a"}', values: '20x20'}
+      - {series: 'ruvo_disk_size_bytes{job="ruvo", instance="a"}', values: '100x20'}
+      - {series: 'ruvo_disk_available_bytes{job="ruvo", instance="b"}', values: '30x20'}
+      - {series: 'ruvo_disk_size_bytes{job="ruvo", instance="b"}', values: '100x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoDiskFilling", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoDiskFilling", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_wal_write_duration_seconds_bucket{job="ruvo", instance="a", le="0.004"}', values: '0+90x20'}
+      - {series: 'ruvo_wal_write_duration_seconds_bucket{job="ruvo", instance="a", le="0.512"}', values: '0+100x20'}
+      - {series: 'ruvo_wal_write_duration_seconds_bucket{job="ruvo", instance="a", le="+Inf"}', values: '0+100x20'}
+      - {series: 'ruvo_wal_write_duration_seconds_bucket{job="ruvo", instance="b", le="0.004"}', values: '0+100x20'}
+      - {series: 'ruvo_wal_write_duration_seconds_bucket{job="ruvo", instance="b", le="0.512"}', values: '0+100x20'}
+      - {series: 'ruvo_wal_write_duration_seconds_bucket{job="ruvo", instance="b", le="+Inf"}', values: '0+100x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoSlowDisk", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoSlowDisk", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_round_duration_seconds_sum{job="ruvo", instance="a"}', values: '0+57x20'}
+      - {series: 'ruvo_round_duration_seconds_sum{job="ruvo", instance="b"}', values: '0+40x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoEventLoopSaturated", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoEventLoopSaturated", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_device_connections{job="ruvo", instance="a"}', values: '50x20'}
+      - {series: 'ruvo_proxied_connections{job="ruvo", instance="a"}', values: '10x20'}
+      - {series: 'ruvo_max_device_connections{job="ruvo", instance="a"}', values: '100x20'}
+      - {series: 'ruvo_device_connections{job="ruvo", instance="b"}', values: '50x20'}
+      - {series: 'ruvo_proxied_connections{job="ruvo", instance="b"}', values: '0x20'}
+      - {series: 'ruvo_max_device_connections{job="ruvo", instance="b"}', values: '100x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoConnectionLimit", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoConnectionLimit", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_won_elections_total{job="ruvo", instance="a"}', values: '0+1x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="1"}', values: '1x20'}
+      - {series: 'ruvo_won_elections_total{job="ruvo", instance="b"}', values: '0x15 2x5'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="1"}', values: '0x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoLeadersUnstable", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoLeadersUnstable", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_certificate_expiry_timestamp_seconds{job="ruvo", instance="a"}', values: '86400x20'}
+      - {series: 'ruvo_certificate_expiry_timestamp_seconds{job="ruvo", instance="b"}', values: '9000000x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoCertificateExpiring", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoCertificateExpiring", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
