@@ -348,11 +348,7 @@ fn print_warning(event: Event) {
 fn prune_history(client: &Client, conversation_id: Option<ConversationId>, age: Duration) -> Result<u64, Error> {
     let before_ms =
         Now::read_system_clocks().wall_time_ms.saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX));
-    let conversation_ids = match conversation_id {
-        Some(id) => vec![id],
-        None => client.list_conversations()?.iter().map(|conversation| conversation.id).collect(),
-    };
-    conversation_ids.into_iter().map(|id| client.prune_history(id, before_ms)).sum()
+    client.prune_history(conversation_id, before_ms)
 }
 
 fn read_config(path: &Path) -> Result<ClientConfig, Failure> {

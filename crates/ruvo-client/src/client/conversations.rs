@@ -56,7 +56,7 @@ impl Client {
 
     /// Returns all conversations, the one with the latest message first.
     pub fn list_conversations(&self) -> Result<Vec<Conversation>> {
-        self.shared.lock_device().list_conversations()
+        self.shared.lock_device().run_query(|device| device.list_conversations())
     }
 
     /// Returns one conversation. An unknown one is an error, unless all of its operations may be in a gap.
@@ -78,7 +78,7 @@ impl Client {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Message>> {
-        self.shared.lock_device().read_messages(conversation_id, direction, after, limit)
+        self.shared.lock_device().run_query(|device| device.read_messages(conversation_id, direction, after, limit))
     }
 
     /// Returns the message that an event or a `relates_to` names, or `None` if this device does not show it.
@@ -97,17 +97,13 @@ impl Client {
     }
 
     /// Erases from this device the messages that were sent before `before_ms`, in Unix milliseconds on the relay's clock,
-    /// and returns their number. Other devices keep them, and the digest does not change. Messages with an unacknowledged
-    /// operation stay. Other calls can run meanwhile.
-    pub fn prune_history(&self, conversation_id: ConversationId, before_ms: u64) -> Result<u64> {
-        let (mut message_count, mut after) = (0, None);
-        loop {
-            let page = self.change_device(|device| device.prune_messages(conversation_id, before_ms, after))?;
-            (message_count, after) = (message_count + page.message_count, page.next_position);
-            if after.is_none() {
-                return Ok(message_count);
-            }
-        }
+    /// and returns their number. With `None` it prunes all conversations, which is much faster than one call for each.
+    ///
+    /// Other devices keep the messages, and the digest does not change. Messages with an unacknowledged operation stay.
+    pub fn prune_history(&self, conversation_id: impl Into<Option<ConversationId>>, before_ms: u64) -> Result<u64> {
+        let mut pruning = self.shared.lock_device().start_pruning(conversation_id.into(), before_ms)?;
+        while !self.change_device(|device| device.continue_pruning(&mut pruning))? {}
+        Ok(pruning.message_count)
     }
 
     fn submit_draft(&self, draft: Draft) -> Result<Receipt> {

@@ -14,6 +14,7 @@ mod key_distribution;
 mod login;
 mod outbox;
 mod progress;
+mod prune;
 mod query;
 mod registration;
 mod requests;

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ruvo_history::{
-    ConversationId, Draft, Lane, MAX_OPERATION_BYTES, OperationHandle, OperationId, Position, PrunedPage, Recipients,
-    Sealed, SyncFilter, SyncRequest, VersionVector,
+    ConversationId, Draft, Lane, MAX_OPERATION_BYTES, OperationHandle, OperationId, Recipients, Sealed, SyncFilter,
+    SyncRequest, VersionVector,
 };
 use ruvo_protocol::{AccountId, wire};
 use ruvo_session::Session;
@@ -101,23 +101,6 @@ impl Device {
     /// Returns the number of own operations that are not acknowledged.
     pub fn count_pending_operations(&self) -> Result<u64> {
         self.store.query_value("SELECT count(*) FROM outbox", ())
-    }
-
-    /// Prunes a page of messages, apart from those that the outbox needs.
-    pub fn prune_messages(
-        &mut self,
-        conversation_id: ConversationId,
-        before_ms: u64,
-        after: Option<Position>,
-    ) -> Result<PrunedPage> {
-        self.run_transaction(|device| {
-            let sql = "SELECT handle FROM outbox WHERE conversation_id = ?";
-            let handles: BTreeSet<i64> = device.store.query_all(sql, [conversation_id.0], |row| row.get(0))?;
-            let is_in_outbox = |handle: OperationHandle| handles.contains(&handle.0);
-            device
-                .history
-                .run(&device.store, |history| history.prune_messages(conversation_id, before_ms, after, is_in_outbox))
-        })
     }
 
     /// Returns the first and the last position of the outbox, unless it is empty.

@@ -92,9 +92,11 @@ pub struct DeviceInfo {
 impl Device {
     /// Returns all conversations, the one with the latest message first.
     pub fn list_conversations(&mut self) -> Result<Vec<Conversation>> {
-        let mut summaries = self.history.run(&self.store, |history| history.list_conversations())?;
-        summaries.sort_by_key(|summary| std::cmp::Reverse(summary.last_timestamp));
-        self.describe_conversations(summaries)
+        let summaries = self.history.run(&self.store, |history| history.list_conversations())?;
+        let mut conversations = self.describe_conversations(summaries)?;
+        let get_timestamp = |conversation: &Conversation| Some(conversation.last_message.as_ref()?.position.timestamp);
+        conversations.sort_by_cached_key(|conversation| std::cmp::Reverse(get_timestamp(conversation)));
+        Ok(conversations)
     }
 
     pub fn get_conversation(&mut self, conversation_id: ConversationId) -> Result<Conversation> {

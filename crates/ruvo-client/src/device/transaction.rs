@@ -39,11 +39,30 @@ impl Device {
 
     /// Runs `change` atomically and durably. After a failure the device again matches its store.
     pub(super) fn run_transaction<T>(&mut self, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.commit_transaction().inspect_err(|error| self.session_state.failure = Some(error.clone()))?;
-        let value = self.extend_transaction(Durability::Immediate, change)?;
-        self.commit_transaction()?;
+        let value = self.commit_separately(Durability::Immediate, change)?;
         self.complete_erasures_if_due();
         Ok(value)
+    }
+
+    /// Runs `change` in a transaction of its own, so that its failure does not undo a catch-up's.
+    pub(super) fn commit_separately<T>(
+        &mut self,
+        durability: Durability,
+        change: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.commit_transaction().inspect_err(|error| self.session_state.failure = Some(error.clone()))?;
+        let value = self.extend_transaction(durability, change)?;
+        self.commit_transaction().map(|()| value)
+    }
+
+    /// Runs `query`, which changes nothing. Outside a transaction, each of its statements would lock the database.
+    pub fn run_query<T>(&mut self, query: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.transaction.is_some() {
+            return query(self);
+        }
+        self.store.execute("BEGIN", ())?;
+        let result = query(self);
+        self.store.roll_back().and(result)
     }
 
     /// Runs `change` in the open transaction, or in a new one with `durability`. A failure rolls all of it back.

@@ -47,7 +47,8 @@ fn write_fixture(directory: &Path, key: Option<StoreKey>) {
     device.send_text("unacknowledged");
     let sends = device.log_in();
     device.store_envelopes(Deliver { first_sequence: 1, envelopes });
-    device.device.prune_messages(id, 20, None).unwrap();
+    let mut pruning = device.device.start_pruning(None, 20).unwrap();
+    assert!(device.device.continue_pruning(&mut pruning).unwrap());
     device.send_text("unsent");
 
     let mut envelopes = vec![sender.encrypt(&messages[4])];

@@ -8,7 +8,7 @@ use crate::merge::Subject;
 use crate::{ConversationId, Direction, HistoryError, OperationHandle, Position, Record, Resolution, StoreError};
 
 /// The messages that one call examines.
-const PAGE_LENGTH: usize = 2_048;
+const PAGE_LENGTH: usize = 32;
 
 /// The result of [`History::prune_messages`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +28,7 @@ impl History<'_> {
         conversation_id: ConversationId,
         before_ms: u64,
         after: Option<Position>,
-        is_in_outbox: impl Fn(OperationHandle) -> bool,
+        is_in_outbox: impl Fn(OperationHandle) -> Result<bool, StoreError>,
     ) -> Result<PrunedPage, HistoryError> {
         self.require_conversation(conversation_id)?;
         let mut messages = self.store.list_displayed(conversation_id, Direction::Forward, after, PAGE_LENGTH)?;
@@ -37,7 +37,11 @@ impl History<'_> {
         for message in &messages {
             let subject = Subject::from_payload(&message.header.payload);
             let records = self.load_subject(&subject)?;
-            if records.iter().any(|record| record.header.is_pending() || is_in_outbox(record.handle)) {
+            let mut is_spared = false;
+            for record in records.iter().filter(|record| record.header.device() == self.local_device.address) {
+                is_spared |= record.header.is_pending() || is_in_outbox(record.handle)?;
+            }
+            if is_spared {
                 continue;
             }
             // A deleted message has no content, but is displayed.

@@ -27,8 +27,6 @@ pub struct ConversationSummary {
     pub buffered_count: u64,
     /// Whether the stored operations show that one is missing.
     pub has_gap: bool,
-    /// The [`Position::timestamp`] of the last message, or 0.
-    pub last_timestamp: u64,
 }
 
 /// A current member of a conversation.
@@ -82,6 +80,11 @@ impl History<'_> {
     pub fn count_buffered_operations(&self) -> Result<u64, HistoryError> {
         let states = self.store.list_conversations()?.into_iter().map(|(_, state)| decode_state(state));
         states.map(|state: Result<wire::ConversationState, _>| Ok(state?.buffered_count)).sum()
+    }
+
+    /// Returns the IDs of [`Self::list_conversations`].
+    pub fn list_conversation_ids(&self) -> Result<Vec<ConversationId>, HistoryError> {
+        Ok(self.store.list_conversations()?.into_iter().map(|(id, _)| id).collect())
     }
 
     /// Returns one conversation, or fails with [`HistoryError::UnknownConversation`].
@@ -165,7 +168,6 @@ impl History<'_> {
         id: ConversationId,
         state: &wire::ConversationState,
     ) -> Result<ConversationSummary, StoreError> {
-        let last_message = self.store.list_displayed(id, Direction::Backward, None, 1)?.pop();
         Ok(ConversationSummary {
             id,
             direct_peer: state.decode_direct_peer()?,
@@ -173,7 +175,6 @@ impl History<'_> {
             buffered_count: state.buffered_count,
             has_gap: (state.waiting_count > 0 || state.incomplete_stream_count > 0)
                 && !self.lacks_only_unreadable_operations(id)?,
-            last_timestamp: last_message.map_or(0, |record| record.header.position().timestamp),
         })
     }
 

@@ -10,7 +10,7 @@ use super::*;
 fn prune(device: &mut TestDevice, conversation_id: ConversationId, before_ms: u64) -> u64 {
     let (mut message_count, mut after) = (0, None);
     loop {
-        let page = device.open_history().prune_messages(conversation_id, before_ms, after, |_| false).unwrap();
+        let page = device.open_history().prune_messages(conversation_id, before_ms, after, |_| Ok(false)).unwrap();
         (message_count, after) = (message_count + page.message_count, page.next_position);
         if after.is_none() {
             return message_count;
@@ -84,12 +84,12 @@ fn another_accounts_pruning_is_an_explicit_gap() {
 fn pruning_spares_the_outbox_and_continues_beyond_it() {
     let mut phone = TestDevice::new(1, 1);
     let id = phone.open_direct(TestDevice::derive_account_id(2));
-    let messages: Vec<_> = (0..5_000).map(|index| phone.send_text(id, &index.to_string(), 10)).collect();
+    let messages: Vec<_> = (0..100).map(|index| phone.send_text(id, &index.to_string(), 10)).collect();
     phone.create(Draft::Change { conversation_id: id, change: build_edit(&messages[1], "pending") }, 20).unwrap();
     let unacknowledged: OperationHandle = phone.read_messages(id)[0].handle;
-    let page = phone.open_history().prune_messages(id, 20, None, |handle| handle == unacknowledged).unwrap();
+    let page = phone.open_history().prune_messages(id, 20, None, |handle| Ok(handle == unacknowledged)).unwrap();
     assert_eq!(phone.read_texts(id)[0].as_deref(), Some("0"));
-    assert_eq!(page.message_count + prune(&mut phone, id, 20), 4_999);
+    assert_eq!(page.message_count + prune(&mut phone, id, 20), 99);
     assert_texts(&mut phone, id, &["pending"]);
 }
 

@@ -57,15 +57,14 @@ pub fn time_sdk_calls(cluster: &LocalCluster, store: &StoreOptions) -> Result<Me
         time_method!(times, client.approve_link(&code, TIMEOUT));
         times.time_call("complete_link", || Client::complete_link(&directory, TIMEOUT))?;
         time_method!(times, client.revoke_device(code.device_id(), TIMEOUT));
-        time_method!(times, client.prune_history(id, 0));
+        time_method!(times, client.prune_history(None, 0));
         times.time_call("close", || {
             drop(client);
             Ok(())
         })?;
     }
     let client = Client::open(store, TIMEOUT)?;
-    let prune_all = || client.list_conversations()?.iter().map(|it| client.prune_history(it.id, u64::MAX)).sum();
-    times.time_call::<u64>("prune_history of everything", prune_all)?;
+    times.time_call("prune_history of everything", || client.prune_history(None, u64::MAX))?;
     Ok(times)
 }
 
