@@ -30,7 +30,7 @@ With 4 nodes the replicas are unbalanced over 3 zones, and those runs were disca
 | A catch-up with live envelopes behind it is urgent up to 8,192 envelopes | See below |
 | Read threads at the loop's priority, 8 instead of 4 | See below |
 | Chunks are read in place instead of decoded | Not measured by itself |
-| Followers redirect 80 devices per second to a leader that is back | No effect on the p99 was visible. Before, a recovered node stayed almost empty of devices |
+| Followers redirect their devices to a leader that is back, over 5 minutes | Before, a recovered node stayed almost empty of devices. The first version moved 80 per second and replica. That was invisible on 6 nodes, but with 36 nodes it gave the generators a second of lag, and a one-core machine would have had 960 logins per second |
 
 ### The catch-up budget
 

@@ -50,8 +50,9 @@ pub struct NodeOptions {
     pub max_drain_duration: Duration,
     /// How the node reaches those with which it shares no shard.
     pub routing: Routing,
-    /// How long messages to those nodes wait for others to share their packet. It saves packets only where a link carries
-    /// several messages in that time, and adds up to that time to each hop. See `journal/forwarding-at-scale.md`.
+    /// How long messages to those nodes wait for others to share their packet. Off by default: with the grid, 20 ms
+    /// saved 2 to 7% of all packets and added 10 to 19 ms to the median delivery. Turn it on where packets are the
+    /// bottleneck and a link carries several messages in that time. See `journal/forwarding-at-scale.md`.
     #[serde(with = "humantime_serde")]
     pub peer_batch_delay: Duration,
     /// The latest steps of traced sends that the node remembers. Each takes 56 bytes.

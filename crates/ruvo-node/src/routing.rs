@@ -13,7 +13,7 @@ use crate::peer_wire::peer_message::Kind;
 use crate::peer_wire::{PeerMessage, Probe, Relayed, Unreachable};
 
 /// The size from which [`Routing::Auto`] uses the grid. `journal/forwarding-at-scale.md` has the measurements.
-const MIN_GRID_NODE_COUNT: usize = 1_000;
+const MIN_GRID_NODE_COUNT: usize = 200;
 
 /// How a node reaches those with which it shares no shard. Nodes with different settings work together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
