@@ -44,8 +44,10 @@ fn start_behind_haproxy(routes_by_server_name: bool) -> (TestCluster, Server) {
         config = config.replace(&format!("10.0.0.{}:7400 port 7403", index + 1), &address);
     }
     if !routes_by_server_name {
-        // The second form of the header, for the other half of the tests.
-        config = config.replace("use-server", "#").replace("send-proxy-v2", "send-proxy");
+        // Every connection goes to the first node that is up, with the text form of the header. A round robin could
+        // give each device to its leader.
+        config =
+            config.replace("use-server", "#").replace("roundrobin", "first").replace("send-proxy-v2", "send-proxy");
     }
     let config_path = cluster.directory().join("haproxy.cfg");
     fs::write(&config_path, config).unwrap();
