@@ -15,7 +15,7 @@ impl RelayConfig {
             document["listen"]["monitoring"] = Item::None;
         }
         for (name, item) in serialize_tables(self).iter() {
-            let Some(table) = item.as_table() else {
+            let Some(table) = item.as_table().filter(|_| document.contains_key(name)) else {
                 document[name] = item.clone();
                 continue;
             };
@@ -42,7 +42,11 @@ mod tests {
 
     #[test]
     fn commented_settings_are_the_defaults() {
-        let is_example = |line: &str| ["#address", "#2 ", "#io_thread_count"].iter().any(|key| line.starts_with(key));
+        let is_example = |line: &str| {
+            ["#address", "#2 ", "#io_thread_count", "#[push]", "#url", "#secret_file"]
+                .iter()
+                .any(|key| line.starts_with(key))
+        };
         let uncomment = |line: &'static str| match line.strip_prefix('#') {
             Some(setting) if !setting.starts_with(' ') && !is_example(line) => setting,
             _ => line,
@@ -58,6 +62,7 @@ mod tests {
         (config.node_id, config.listen.monitoring, config.node.page_bytes) = (NodeId(4), None, 5_000);
         config.load_balancer.address = Some("chat.test:443".to_owned());
         config.peer_address_overrides.insert(NodeId(1), "peer.test:1".to_owned());
+        config.push = Some(crate::PushConfig { url: "https://push.test/".to_owned(), ..Default::default() });
         let text = config.format_commented();
         assert_eq!(toml::from_str::<RelayConfig>(&text).unwrap(), config);
         assert!(text.contains("# This node's entry in the cluster map.\nnode_id = 4\n"), "{text}");

@@ -41,6 +41,9 @@ pub(super) fn encode_metrics(status: &RelayStatus, durations: &Durations) -> Str
     registry.register("node", "The node's ID and version", Info::new(labels));
     register_gauges(registry, status);
     register_counters(registry, status);
+    if let Some(push) = &status.push {
+        register_push_metrics(registry.sub_registry_with_prefix("push"), push);
+    }
     let (controllers, shards): (Vec<_>, Vec<_>) =
         status.node.shards.iter().partition(|shard| shard.shard_id == CONTROLLER_SHARD_ID);
     let leads_controller = controllers.iter().any(|controller| controller.replica.is_leader);
@@ -90,6 +93,7 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("logins", "Completed logins", node.login_count),
         ("accepted_sends", "Sends that consumed their sequence", node.accepted_send_count),
         ("refused_sends", "Retryable refusals of sends", node.refused_send_count),
+        ("rate_limited", "Sends and requests that were refused for a rate limit", node.rate_limited_count),
         ("delivered_envelopes", "Envelopes written to devices", node.delivered_envelope_count),
         ("resyncs_required", "ResyncRequired messages", node.resync_required_count),
         ("won_elections", "Elections that a replica of this node won", replication.won_election_count),
@@ -98,6 +102,19 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("accepted_device_sockets", "Accepted device sockets", transport.device_accept_count),
         ("rejected_device_sockets", "Closed for invalid input, a limit or a timeout", transport.device_rejection_count),
         ("established_peer_connections", "It grows while a link is unstable", transport.peer_connection_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_push_metrics(registry: &mut Registry, push: &ruvo_push::Statistics) {
+    registry.register("waiting_wake_ups", "Wake-ups in the queue", ConstGauge::new(push.waiting_count as f64));
+    let dropped_count = push.overflow_count + push.expired_count;
+    for (name, help, value) in [
+        ("delivered_wake_ups", "Accepted by the gateway", push.delivered_count),
+        ("rejected_wake_ups", "Refused by the gateway, or for an invalid token", push.rejected_count),
+        ("dropped_wake_ups", "Dropped from a full queue or at max_age", dropped_count),
+        ("failed_requests", "Requests to the gateway that are retried", push.failed_request_count),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
