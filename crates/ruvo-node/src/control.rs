@@ -197,7 +197,14 @@ impl Node {
     /// Starts the controller if this node leads it, proposes its changes, and sends the round's messages.
     pub(crate) fn flush_control(&mut self) {
         for (node_id, message) in std::mem::take(&mut self.control.outbox) {
-            self.send_to_node(node_id, peer_message::Kind::Control(encode_json(&message).into()));
+            let kind = peer_message::Kind::Control(encode_json(&message).into());
+            match message {
+                // The tree has few links per node. They do not depend on the map, so a removed node still has its own.
+                Message::Subscribe { .. } | Message::Version { .. } | Message::Delta(_) => {
+                    self.output.send_to_peer(node_id, kind);
+                }
+                _ => self.send_to_node(node_id, kind),
+            }
         }
         let Some(replica) = &mut self.control.replica else { return };
         if let Role::Starting { term, start_at } = replica.role

@@ -5,7 +5,7 @@ use ruvo_controller::ShardInfo;
 use ruvo_node::Routing;
 use ruvo_protocol::NodeId;
 
-use crate::fixture::{TIMEOUT, TestCluster};
+use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::restarts::Conversation;
 
 const CLUSTER_SIZE: usize = 9;
@@ -77,6 +77,7 @@ async fn forwards_continue_while_nodes_join_and_an_intermediate_one_leaves() {
     };
     tokio::time::timeout(TIMEOUT, sends).await.expect("the node drains");
     cluster.run_admin(&["remove-node", &index.to_string()]);
+    wait_until("the removed node to exit", || cluster.nodes()[index].find_pid().unwrap().is_none());
     conversation.send_messages(50).await;
     conversation.assert_delivered().await;
 }
