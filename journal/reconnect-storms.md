@@ -68,3 +68,15 @@ for the loop's scheduler slice after each disk access. The worst second of the r
 That run, at 20,000 operations/s, had not ended after 300 s. Nothing hung. The generator is open-loop and waits for every
 send, and the core completes 3,750 operations/s, so 70 s of that load take 370 s on an idle machine. A repeat with 22 s of
 load ended after 78 s, without a violation.
+
+## On 6 nodes and 6 cores
+
+Commit c3d158e, before the change of the read threads, on an idle 32-core machine. One shortened run each, without a
+violation.
+
+| Workload | Result |
+|---|---|
+| A crash at 19,000 operations/s (`crash.toml`) | A stall of 747 ms. The p99 was 2,375, 1,277, 191 and 33 ms in the next four seconds. Of the 23 seconds from the sixth on, 4 were above 50 ms: 86, 54, 51 and 54 ms, around the node's restart |
+| `overload.toml` | 30,300 to 43,200 operations in each second of the burst, with a peak RSS of 407 MiB |
+| A wiped disk at 12,000 operations/s | Ready 2.6 s after its restart, with a p99 of at most 30 ms meanwhile. It had 25 s of data, against 110 s in `failover.toml` |
+| `storm.toml` | Drained in 15.2 s. The p99 was 153 ms and 3.6 s in the first two seconds of the return, and above 100 ms until 7 s after the crash. The host withheld 300 vCPU-seconds during this run |
