@@ -44,3 +44,17 @@ Two wrong first drafts, both found on paper. Following each redirect's first add
 redirect to each other forever, so a round now tries each known replica once. Taking the latency of a `SendAck` as a
 sample would count an election as slowness of the node and delay the next failover, so without an outstanding ping a
 sample can only lower the estimate.
+
+## Retries that keep a node down
+
+On 100 one-core machines, power loss on five of them left the slowest and its ring neighbors saturated until the run was
+stopped ten minutes later: 13,000 sockets in `CLOSE-WAIT`, no idle time, 9% of the CPU for the relay, and 23 nodes not
+ready. Devices retried at least every 4 s. Each attempt costs 8 packets or more, and such a machine sends 2,300 a second.
+
+A device with nothing to send or sync now waits for between half of the outage so far and all of it, at most 2 minutes.
+A send, a request or a sync brings back the short delay. The next run with the same machines and faults recovered; the
+relay also sent 39% fewer packets by then, so the two changes were not measured apart. The cost: after a long outage an
+idle device can return that much later, and 2 envelopes of that run were still undelivered when the traffic had settled.
+
+Turning off Linux's quick acknowledgements on both ends cut a login and logout from 17 to 19 packets to 15 to 17, counted
+on loopback. I had expected 12.
