@@ -67,3 +67,43 @@ impl ControlKey {
         ServerConnection::new(self.server_config.clone())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_key(secret: &str) -> anyhow::Result<ControlKey> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(file.path(), secret)?;
+        ControlKey::read(file.path())
+    }
+
+    /// Returns the server's verdict on a client that trusts it, and presents the certificate of `client_key`.
+    fn authenticate_client(server_key: &ControlKey, client_key: &ControlKey) -> Result<(), rustls::Error> {
+        let mut config = ClientConfig::clone(&server_key.client_config);
+        config.client_auth_cert_resolver = client_key.client_config.client_auth_cert_resolver.clone();
+        let mut client = ControlKey { client_config: Arc::new(config), ..server_key.clone() }.create_client()?;
+        let mut server = server_key.create_server()?;
+        while server.is_handshaking() {
+            let mut bytes = Vec::new();
+            client.write_tls(&mut bytes).unwrap();
+            server.read_tls(&mut &bytes[..]).unwrap();
+            server.process_new_packets()?;
+            bytes.clear();
+            server.write_tls(&mut bytes).unwrap();
+            client.read_tls(&mut &bytes[..]).unwrap();
+            client.process_new_packets().unwrap();
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn server_accepts_only_a_client_with_its_secret() {
+        let secret = "a".repeat(MIN_SECRET_BYTES);
+        let key = create_key(&secret).unwrap();
+        assert_eq!(authenticate_client(&key, &create_key(&format!("{secret}\r\n")).unwrap()), Ok(()));
+        let result = authenticate_client(&key, &create_key(&secret.repeat(2)).unwrap());
+        assert!(matches!(result, Err(rustls::Error::InvalidCertificate(_))), "{result:?}");
+        assert!(create_key(&secret[1..]).is_err());
+    }
+}
