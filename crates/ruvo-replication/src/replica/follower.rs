@@ -75,9 +75,12 @@ impl Replica {
         }
     }
 
-    /// Accepts `leader` for `term`, which is not below the current one. Returns false if this replica leads that term.
+    /// Accepts `leader` for `term`, which is not below the current one. Returns false if this replica led that term.
     fn follow_leader(&mut self, leader: NodeId, term: u64, context: &mut Context) -> bool {
         if term == self.raft.term && self.is_leader() {
+            // Only groups that recovered from different losses, without a common voter, can share a term.
+            self.raft.become_follower(term + 1, raft::INVALID_ID);
+            self.collect_raft_output(context);
             return false;
         }
         if (term, Some(leader)) != (self.raft.term, self.leader()) {

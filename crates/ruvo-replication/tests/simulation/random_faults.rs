@@ -20,6 +20,8 @@ const DEFAULT_SEEDS: Range<u64> = 0..64;
 /// The first three lose appends while the next entry is only in the WAL. The others lose the end of a WAL,
 /// which has rewritten entries whose first copy was released.
 const REGRESSION_SEEDS: [u64; 6] = [148, 274, 569, 6665, 13607, 29455];
+/// Two single voters that recover from different losses reach the same term.
+const RECONFIGURATION_REGRESSION_SEEDS: [u64; 1] = [30153];
 const FAULT_PHASE_MS: u64 = 30_000;
 /// A replica's condition is durable this long after it changed, even on the slowest disk.
 const SETTLE_MS: u64 = 2500;
@@ -31,7 +33,7 @@ fn random_faults_with_fixed_shards_lose_nothing_and_end_in_convergence() {
 
 #[test]
 fn random_faults_with_moves_and_splits_lose_nothing_and_end_in_convergence() {
-    run_seeds(&[], true);
+    run_seeds(&RECONFIGURATION_REGRESSION_SEEDS, true);
 }
 
 #[test]
@@ -340,6 +342,7 @@ impl Run {
             retire_orphans(cluster);
         }
         cluster.run_until(5000, |cluster| {
+            (0..cluster.machines.len()).for_each(|node| cluster.synchronize_map(node));
             (0..cluster.machines.len()).all(|node| {
                 let expected_shards = cluster.list_groups(node).into_iter().map(|(shard, _)| shard);
                 expected_shards.eq(cluster.list_local_shards(node))
