@@ -37,6 +37,8 @@ pub struct Session {
     failure_count: u32,
     /// The first of those failures, unless [`Self::connect`] was called later.
     outage_start: Instant,
+    /// Whether the current attempt follows a redirect without the delay of an idle device.
+    is_following_redirect: bool,
     /// Whether an established connection has failed and has no successor yet.
     is_failing_over: bool,
     backoff: Backoff,
@@ -100,6 +102,7 @@ impl Session {
             addresses: AddressSelector::new(rng.random::<u32>() as usize),
             redirect_count: 0,
             failure_count: 0,
+            is_following_redirect: false,
             outage_start: now,
             is_failing_over: false,
             backoff: Backoff { rng, max_delay: config.options.max_backoff },

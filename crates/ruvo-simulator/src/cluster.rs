@@ -296,7 +296,9 @@ impl Cluster {
 }
 
 fn add_node_counters(node: &Node, scheduler: &mut Scheduler) {
-    let counters = node.status().replication;
+    let status = node.status();
+    scheduler.add_count("relayed_messages", status.counters.relayed_message_count);
+    let counters = status.replication;
     scheduler.add_count("elections", counters.won_election_count);
     scheduler.add_count("snapshots", counters.installed_snapshot_count);
     scheduler.add_count("wal_appends", counters.wal_append_count);

@@ -205,6 +205,7 @@ impl Scenario {
         }
         let mut options = NodeOptions {
             routing: random.choose(&[Routing::Direct, Routing::Grid]),
+            peer_batch_delay: Duration::from_millis(random.choose(&[0, 0, 2, 20])),
             account_cache_capacity: random.draw_size(1..=64) as usize,
             checkpoint_bytes: random.draw_size(2 << 10..=256 << 10) as usize,
             checkpoint_delay: random.draw_millis(1..=1_500),

@@ -153,8 +153,11 @@ impl Session {
                     self.outage_start = now;
                 }
                 let outage = now.saturating_duration_since(self.outage_start).min(self.config.options.max_idle_backoff);
+                // The first node that answers after an outage is rarely the right one, and one redirect ends the attempt.
+                self.is_following_redirect = matches!(reason, DisconnectReason::Redirected)
+                    && (!self.is_following_redirect || self.is_established());
                 // The first failures are one round over the replicas, of which some may only be silent.
-                let idle_delay = if self.failure_count > EXPECTED_FAILURE_COUNT {
+                let idle_delay = if self.failure_count > EXPECTED_FAILURE_COUNT && !self.is_following_redirect {
                     self.backoff.draw_idle_delay(outage)
                 } else {
                     Duration::ZERO

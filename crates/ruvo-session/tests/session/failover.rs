@@ -113,3 +113,17 @@ fn idle_device_backs_off_with_the_outage_until_something_waits() {
         assert!(fixture.wait_for_connect().1 <= Duration::from_secs(4));
     }
 }
+
+#[test]
+fn idle_device_follows_one_redirect_after_an_outage_without_waiting_again() {
+    let mut fixture = Fixture::start_logged_in(true);
+    for _ in 0..40 {
+        fixture.lose_connection();
+        fixture.wait_for_connect();
+    }
+    let delays = ["b", "c"].map(|address| {
+        fixture.receive(Server::Redirect(Redirect { addresses: vec![address.to_owned()] }));
+        fixture.wait_for_connect().1
+    });
+    assert!(delays[0] <= Duration::from_secs(4) && delays[1] >= Duration::from_secs(60), "delays are {delays:?}");
+}
