@@ -209,6 +209,8 @@ impl Node {
         let Some(replica) = &mut self.control.replica else { return };
         if let Role::Starting { term, start_at } = replica.role
             && start_at <= self.now.instant
+            // A read index does not cover the proposals of an earlier controller of this term that have yet to commit.
+            && self.replication.begin_checkpoint(CONTROLLER_SHARD_ID).index() == self.replication.replica_status(CONTROLLER_SHARD_ID).last_index
         {
             tracing::info!(term, "this node leads the controller");
             let controller = Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, self.now);

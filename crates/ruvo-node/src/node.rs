@@ -131,7 +131,8 @@ impl Node {
         let NodeConfig { node_id, mut cluster_map, options } = config;
         check_cluster_map(&cluster_map, node_id)?;
         let store = Arc::clone(&storage.store);
-        if storage.condition() == DiskCondition::Behind {
+        // After a reboot, an old disk looks current, and its map may lack replicas that this node has lost.
+        if matches!(storage.condition(), DiskCondition::Behind | DiskCondition::Rebooted) {
             set_map_confirmed(&*store, false)?;
         }
         let mut rng = ChaCha12Rng::from_seed(seed);
