@@ -157,7 +157,9 @@ impl Router {
 impl Node {
     /// Sends `message` to the shard's leader. Without one, it is dropped, and the route changes once one is found.
     pub(crate) fn send_to_leader(&mut self, key: RouteKey, message: peer_message::Kind) {
-        match self.router.select_leader(key, &self.cluster_map, self.now.instant) {
+        // A route may name a node that has left the shard and does not answer, and nothing repeats a trim.
+        let local_leader = self.find_local_shard(key.0).and_then(|shard_id| self.replicas[&shard_id].leader);
+        match local_leader.or(self.router.select_leader(key, &self.cluster_map, self.now.instant)) {
             Some(leader) => self.send_to_node(leader, message),
             None => self.search_leader(key),
         }
