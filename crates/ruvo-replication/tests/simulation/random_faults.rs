@@ -364,7 +364,11 @@ impl Run {
         }
         if !cluster.checker.permits_epoch_change {
             let value_count: usize = histories.iter().map(|history| history.values.len() + 1).sum();
-            assert_eq!(value_count, cluster.checker.count_values().into_values().sum(), "a range has no shard");
+            assert_eq!(
+                value_count,
+                cluster.checker.count_values().into_values().sum::<usize>(),
+                "a range has no shard"
+            );
         }
         cluster.run_until(10_000, |cluster| (0..cluster.machines.len()).all(|node| !has_garbage(cluster, node)));
         histories
