@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::NodeId;
 
-use crate::{ClusterMap, Message, Outbox};
+use crate::{ClusterMap, Message, NodeState, Outbox};
 
 const CHILD_COUNT: u32 = 8;
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -66,6 +66,22 @@ impl MapGossip {
         self.upstream = candidates.get(self.skipped_count % candidates.len().max(1)).copied();
         self.has_upstream_answered = false;
         outbox.extend(self.upstream.map(|node_id| (node_id, Message::Subscribe { version: map.version })));
+        self.contact_adopted_nodes(map, outbox);
+    }
+
+    /// Tells the version to the children of removed nodes that should subscribe to this one, until they do. A removed
+    /// node that still runs gets no newer map, and answers its children with the old one.
+    fn contact_adopted_nodes(&self, map: &ClusterMap, outbox: &mut Outbox) {
+        let removed_nodes = map.nodes.iter().filter(|node| node.state == NodeState::Removed);
+        let first_child_ids = removed_nodes.filter_map(|node| node.node_id.0.checked_add(1)?.checked_mul(CHILD_COUNT));
+        for node_id in first_child_ids.flat_map(|first_id| first_id..=first_id + (CHILD_COUNT - 1)).map(NodeId) {
+            if map.find_node(node_id).is_some_and(|node| node.state != NodeState::Removed && !node.is_dead)
+                && !self.neighbors.contains_key(&node_id)
+                && list_upstream_candidates(map, node_id).first() == Some(&self.node_id)
+            {
+                outbox.push((node_id, Message::Version { version: map.version }));
+            }
+        }
     }
 
     /// Handles `Subscribe`, `Version` or `Delta`, and returns whether `map` changed. Call [`Self::publish`] then.

@@ -5,6 +5,8 @@ struct Network {
     nodes: Vec<(MapGossip, ClusterMap)>,
     now: Instant,
     stopped_nodes: BTreeSet<NodeId>,
+    /// Each is a source and a destination.
+    cut_links: BTreeSet<(NodeId, NodeId)>,
     received_counts: Vec<usize>,
 }
 
@@ -12,7 +14,13 @@ impl Network {
     fn new(node_count: u32) -> Self {
         let (map, now) = (build_map(node_count, 3, 1), Instant::now());
         let nodes = (0..node_count).map(|index| (MapGossip::new(NodeId(index), now), map.clone())).collect();
-        Self { nodes, now, stopped_nodes: BTreeSet::new(), received_counts: vec![0; node_count as usize] }
+        Self {
+            nodes,
+            now,
+            stopped_nodes: BTreeSet::new(),
+            cut_links: BTreeSet::new(),
+            received_counts: vec![0; node_count as usize],
+        }
     }
 
     fn run_seconds(&mut self, second_count: usize) {
@@ -36,7 +44,10 @@ impl Network {
 
     fn deliver(&mut self, source: NodeId, messages: Outbox) {
         for (destination, message) in messages {
-            if !self.stopped_nodes.contains(&source) && !self.stopped_nodes.contains(&destination) {
+            if !self.stopped_nodes.contains(&source)
+                && !self.stopped_nodes.contains(&destination)
+                && !self.cut_links.contains(&(source, destination))
+            {
                 self.received_counts[destination.0 as usize] += 1;
                 let ((gossip, map), mut outbox) = (&mut self.nodes[destination.0 as usize], Vec::new());
                 let message = decode_json(&encode_json(&message)).unwrap();
@@ -86,4 +97,19 @@ fn change_passes_a_lost_zone_and_reaches_it_on_return() {
     network.stopped_nodes.clear();
     network.run_seconds(4);
     assert_eq!(network.count_stale_nodes(1), 0);
+}
+
+#[test]
+fn change_reaches_the_subtree_of_a_removed_node_that_still_answers() {
+    let mut network = Network::new(300);
+    network.run_seconds(3);
+    let removed_id = NodeId(3);
+    network.cut_links = (0..3).map(|index| (NodeId(index), removed_id)).collect();
+    let map = &mut network.nodes[0].1;
+    let mut delta = MapDelta::start(map);
+    delta.add_node(NodeInfo { state: NodeState::Removed, ..map.nodes[3].clone() });
+    map.apply_delta(delta);
+    network.run_seconds(6);
+    network.stopped_nodes.insert(removed_id);
+    assert_eq!(network.count_stale_nodes(0), 0);
 }
