@@ -40,6 +40,21 @@ rounds are longer than the interval. Batching frees CPU below saturation, which 
 `socket_writes_per_delivery` is unchanged (1.21 at 3,000/s, with `SendAck`), so the gain is not from coalescing a
 device's writes. `max_flush_interval = "0s"` flushes at once.
 
+## From the square to the fourth power
+
+Once capacity had grown, the p50 at 7,500 operations/s of `reference.toml` was 5.1 ms, with a target of 5 at a quarter of
+capacity. A delivery between two shards passes seven or eight rounds. Half of `reference.toml` at 3,500 operations/s, on 3
+pinned nodes of an 8-core machine, alternating:
+
+| Interval | p50, ms | p99, ms | Operations per CPU-second |
+|---|---|---|---|
+| 4 ms × busy² | 4.8; 4.9; 5.5 | 16; 17; 19 | 2,250; 2,228; 2,146 |
+| 5 ms × busy³ | 4.3; 4.2 | 19; 17 | 2,040; 2,019 |
+| 6 ms × busy⁴ | 3.7; 4.0; 3.6 | 16; 18; 16 | 1,904; 1,898; 1,926 |
+
+The default is now 5 ms × busy⁴, which I did not run in this series. It equals the old interval when the loop is 90% busy,
+and spends CPU that is idle anyway. Where nodes share their cores with other work, raise `max_flush_interval`.
+
 ## What did not help
 
 Delivery p99 in ms at 12,000/s, three alternating runs each:

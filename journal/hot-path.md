@@ -49,3 +49,20 @@ address's alignment, so its branch waited for the miss that it was meant to hide
 avoids that load, and was no faster: the miss moves to the first write. It uses 50 MiB less, which decided for it.
 
 **Fat LTO** gains 2% and doubles the time of a release build.
+
+## Why the p99 broke with idle CPU
+
+At nice +5, a checkpoint took a quarter of the node's core for several hundred milliseconds, which overloads a loop that
+needs more than three quarters. A lower priority had shown nothing while nodes shared their cores. With pinned nodes, at
+9,000 operations/s on the 8-core machine, the runs fall into two groups by the host's state:
+
+| Store threads | Slow host (about 3,650 per CPU-second): p50, p99 | Faster host (4,100 to 4,600) |
+|---|---|---|
+| nice +5 | 23, 75 | 12, 40; 14, 63 |
+| nice +5, and short scheduler slices for the WAL thread and the loop | 22, 85 | 12, 45; 10, 29 |
+| **nice +10** | 18, 49; 25, 59 | 9, 26 |
+| nice +10 and those slices | 20, 51; 21, 60 | 10, 25 |
+
+`SCHED_IDLE` was no better than nice +12 in an earlier series, and would starve the store in an overload. The slices gained
+nothing measurable. A real-time priority for the WAL thread lowered the p50 from 16.5 to 14.8 ms in one pair of runs on the
+32-core machine, but needs a privilege.
