@@ -72,9 +72,9 @@ impl Connection {
     /// Starts the thread. Without `is_subscribed`, it only sends and makes requests until it is told to subscribe or
     /// to sync.
     pub fn start(shared: Arc<Shared>, is_subscribed: bool) -> Result<Self> {
-        let (connector, mut session) = {
+        let (connector, mut session, session_number) = {
             let mut device = shared.lock_device();
-            (Connector::new(device.config())?, device.start_session(Instant::now())?)
+            (Connector::new(device.config())?, device.start_session(Instant::now())?, device.session_number())
         };
         if is_subscribed {
             session.subscribe();
@@ -88,6 +88,7 @@ impl Connection {
             driver: Driver::new(connector.clone()),
             connector,
             session,
+            session_number,
             is_subscribed,
             calls: Vec::new(),
         };
@@ -212,6 +213,8 @@ struct Worker {
     connector: Connector,
     driver: Driver,
     session: Session,
+    /// If the device's differs, this connection is closing, and another thread has already started the next.
+    session_number: u64,
     is_subscribed: bool,
     calls: Vec<PendingCall>,
 }
@@ -222,6 +225,8 @@ impl Worker {
             Ok(()) => self.driver.close(&mut self.session).await,
             // The session may hold sends that were rolled back, so it must not transmit again.
             Err(error) => {
+                // Erasures wait for the end of a session's catch-up. The first error is the one to report.
+                let _ = self.end_session();
                 self.handle.status.lock().failure = Some(error.clone());
                 self.inputs.close();
                 self.shared.publish_events(vec![Event::Stopped(error)]);
@@ -286,6 +291,9 @@ impl Worker {
         input.session_events.iter().for_each(|event| self.observe_event(event));
         let shared = Arc::clone(&self.shared);
         let mut device = shared.device.lock();
+        if device.session_number() != self.session_number {
+            return Ok(None);
+        }
         let result = device.step(&mut self.session, input, Instant::now()).and_then(|is_session_usable| {
             if !is_session_usable {
                 self.restart_session(&mut device)?;
@@ -309,6 +317,9 @@ impl Worker {
 
     fn end_session(&mut self) -> Result<()> {
         let mut device = self.shared.device.lock();
+        if device.session_number() != self.session_number {
+            return Ok(());
+        }
         let (result, events) = (device.end_session(), device.take_events());
         drop(device);
         self.shared.publish_events(events);
@@ -334,6 +345,7 @@ impl Worker {
 
     fn restart_session(&mut self, device: &mut Device) -> Result<()> {
         self.session = device.start_session(Instant::now())?;
+        self.session_number = device.session_number();
         self.driver = Driver::new(self.connector.clone());
         if self.is_subscribed {
             self.session.subscribe();

@@ -43,6 +43,7 @@ impl Device {
         self.resume_transfers()?;
         session.prefer_addresses(self.progress.replica_addresses.clone());
         session.connect(now);
+        self.session_number += 1;
         Ok(session)
     }
 

@@ -61,6 +61,7 @@ pub struct Device {
     directory: Directory,
     history: HistoryAccess,
     session_state: SessionState,
+    session_number: u64,
     /// The relay's wall clock at the start of the current step.
     relay_time_ms: u64,
     counters: Counters,
@@ -108,6 +109,7 @@ impl Device {
             progress,
             directory: Directory::default(),
             session_state: SessionState::default(),
+            session_number: 0,
             relay_time_ms: 0,
             counters: Counters::default(),
             transaction: None,
@@ -115,6 +117,11 @@ impl Device {
             refusals: outbox::Refusals::default(),
             registration: registration::Registration::default(),
         })
+    }
+
+    /// Identifies the session that [`Self::start_session`] returned last. Only that one may step or end.
+    pub fn session_number(&self) -> u64 {
+        self.session_number
     }
 
     pub fn config(&self) -> &ClientConfig {

@@ -1,7 +1,7 @@
 //! Crashes of a device and outages of a shard cost time, but no operation.
 
 use std::process::{Command, Stdio};
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use ruvo_client::{Change, Content, Error, Event};
@@ -106,4 +106,36 @@ fn delete_stays_pending_while_a_shard_is_down_and_completes_without_its_sender()
         friend.read_texts(conversation_id) == [DELETED]
     });
     assert_eq!(laptop.sync_once().pending_count, 0);
+}
+
+#[test]
+fn closing_connection_does_not_disturb_the_catch_up_of_the_next() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    let texts = generate_texts("text", 10_000);
+    friend.send_all(conversation_id, &texts);
+
+    // The listener blocks the first connection's thread, so that it ends only during the second's catch-up.
+    let ((blocked_sender, blocked), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+    let released = Mutex::new(Some(released));
+    laptop.set_listener(move |event| {
+        let released = released.lock().unwrap().take_if(|_| matches!(event, Event::Connected));
+        if let Some(released) = released {
+            blocked_sender.send(()).unwrap();
+            let _ = released.recv();
+        }
+    });
+    laptop.connect().unwrap();
+    blocked.recv().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| laptop.disconnect());
+        while laptop.get_conversation(conversation_id).is_err() {
+            laptop.connect().unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        drop(release);
+    });
+    laptop.sync(TIMEOUT).unwrap();
+    assert_eq!(laptop.read_texts(conversation_id).len(), texts.len());
 }
