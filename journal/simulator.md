@@ -32,9 +32,9 @@ simulator was not optimized further.
 | 17,024, the only failure of the first 100,000 | Envelopes expired 0.6 s early, with every clock right | Delayed frames make peers' clocks look behind, and the median of the clocks dated the envelopes | The date is at least the leader's own clock. A leader whose clock is ahead thus expires late, until another leader corrects it. The seed is a test. A leader whose clock is behind and whose peers' frames are delayed can still expire early by that delay |
 | 23,926 | A map had one shard ID twice, and a node refused to start | A refused proposal restarted the controller in its term. It planned from the committed map, while its earlier delta was still in the log | A controller starts only once the whole log is applied |
 | 23,389 | An epoch changed, although only one disk had been lost | A node that rebooted with an old disk was ready, because its old map lacked the replicas that it had lost | After a reboot, a node is ready only once the controller has confirmed its map |
-| 18,872 | A node never got the map again | Its parent in the tree had been removed, got no more maps, and still answered | The new parent contacts the children; a controller test covers it |
+| 18,872 and 32,209 | A node never got the map again | Its upstream in the tree had been removed, got no more maps, and still answered | The proper upstream contacts it. The first fix missed the top nodes, whose upstream is a replica of the controller |
 | 19,731 | A mailbox was never trimmed | The route named a former member, which dropped the trim without a hint | A replica's commands go to the leader that it follows |
-| 3,707 and 5 more of 32,000 | An idle device did not reconnect within 25 s | It backs off for the length of the outage, and did so again after a healthy node's redirect | Each attempt follows one redirect without that wait; a session test covers it |
+| 3,707 and 5 more of 32,000 | An idle device did not reconnect within 25 s | It backs off for the length of the outage, and did so again after a healthy node's redirect | Each attempt follows one redirect without that wait, and `connect` ends the wait; session tests cover both |
 | None | A claimed one-time key could be offered again | A new epoch resets the publication sequence, and a node retries requests from before it. Found while writing the rules for data loss, and reproduced in a shard test | A publication needs a login in the current epoch |
 
 ## Failures that were the simulator's

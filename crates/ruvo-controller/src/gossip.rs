@@ -69,12 +69,14 @@ impl MapGossip {
         self.contact_adopted_nodes(map, outbox);
     }
 
-    /// Tells the version to the children of removed nodes that should subscribe to this one, until they do. A removed
-    /// node that still runs gets no newer map, and answers its children with the old one.
+    /// Tells the version to the top nodes and to the children of removed nodes that should subscribe to this one, until
+    /// they do. Their upstream may be a removed node that still runs, and answers them with its last map.
     fn contact_adopted_nodes(&self, map: &ClusterMap, outbox: &mut Outbox) {
         let removed_nodes = map.nodes.iter().filter(|node| node.state == NodeState::Removed);
         let first_child_ids = removed_nodes.filter_map(|node| node.node_id.0.checked_add(1)?.checked_mul(CHILD_COUNT));
-        for node_id in first_child_ids.flat_map(|first_id| first_id..=first_id + (CHILD_COUNT - 1)).map(NodeId) {
+        for node_id in
+            first_child_ids.chain([0]).flat_map(|first_id| first_id..=first_id + (CHILD_COUNT - 1)).map(NodeId)
+        {
             if map.find_node(node_id).is_some_and(|node| node.state != NodeState::Removed && !node.is_dead)
                 && !self.neighbors.contains_key(&node_id)
                 && list_upstream_candidates(map, node_id).first() == Some(&self.node_id)

@@ -116,10 +116,16 @@ impl Session {
         }
     }
 
-    /// Makes the session connect, and reconnect until [`Self::disconnect`]. No effect unless it is offline.
+    /// Makes the session connect, and reconnect until [`Self::disconnect`]. If it is already trying to, this ends
+    /// the longer backoff of an idle device.
     pub fn connect(&mut self, now: Instant) {
         if matches!(self.state, State::Offline) {
             (self.state, self.outage_start) = (State::BackingOff { connect_at: now, idle_connect_at: now }, now);
+        } else if !self.is_established() {
+            self.outage_start = now;
+            if let State::BackingOff { connect_at, idle_connect_at } = &mut self.state {
+                *idle_connect_at = *connect_at;
+            }
         }
     }
 

@@ -98,8 +98,11 @@ fn session_stays_small() {
 
 #[test]
 fn idle_device_backs_off_with_the_outage_until_something_waits() {
-    let inputs: [fn(&mut Fixture); 2] =
-        [|fixture| _ = fixture.send_operation(), |fixture| _ = fixture.session.check_mailbox()];
+    let inputs: [fn(&mut Fixture); 3] = [
+        |fixture| _ = fixture.send_operation(),
+        |fixture| _ = fixture.session.check_mailbox(),
+        |fixture| fixture.session.connect(fixture.now),
+    ];
     for start_waiting in inputs {
         let mut fixture = Fixture::start_logged_in(true);
         let mut delay = Duration::ZERO;
