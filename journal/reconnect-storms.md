@@ -58,6 +58,23 @@ for the loop's scheduler slice after each disk access. The worst second of the r
 | 16 at nice +5 | 32 | 216, 168 | 91, 75 | 365, 341 |
 | **8 at nice 0** | 32 | 135, 145 | 68, 64 | 300, 290 |
 
+### Profile
+
+The scaled copy, in percent of the relay's cores, with the round-time budget in place. Each node had 667 logins and 1,333
+operations per second.
+
+| | During the return | Only backlogs left |
+|---|---|---|
+| Kernel, on the loop: sockets of live traffic, logins and pages | 27 to 29 | 24 |
+| Handshakes and login signatures | 13 to 15 | 1 |
+| The rest of the loop | 32 to 33 | 28 |
+| Store reads | 13 to 16 | 21, of which 14 copy from the page cache |
+| WAL, checkpoints and compaction | 7 to 8 | 14 |
+| Idle | 0 | 12 |
+
+So a node has no slack during the return, and each checkpoint or slow sync shows in the p99. Direct reads of large values
+would remove the copy. They were not tried, since they lose the readahead on which one backlog's drain depends.
+
 ### Not built
 
 - **TLS resumption** saves 15% of the cryptography of a handshake, 17 µs of a 450 µs login, and needs shared ticket keys.
