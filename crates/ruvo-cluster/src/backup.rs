@@ -42,8 +42,12 @@ pub struct BackupManifest {
 type CommitIndexes = BTreeMap<ShardId, u64>;
 
 impl Administrator {
-    /// Copies each shard from its leader to `directory`, which must not contain a backup. The cluster keeps serving.
+    /// Copies each shard from its leader to `directory`, which must be new or empty. The cluster keeps serving.
     pub fn create_backup(&self, directory: &Path) -> Result<BackupManifest> {
+        if std::fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
+            let (expectation, value) = ("new or empty".to_owned(), format!("{}, which has files", directory.display()));
+            return Err(ClusterError::InvalidSetting { name: "the backup's directory", expectation, value });
+        }
         let (cluster_map, started_at) = (self.fetch_current_map()?, SystemTime::now());
         let mut leaders = BTreeMap::new();
         for (node_id, status) in self.list_statuses() {

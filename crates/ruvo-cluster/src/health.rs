@@ -178,6 +178,14 @@ impl ClusterSurvey {
                 .is_none()
                 .then(|| format!("{description} {}", shard.replicas.iter().sorted().join(", ")));
         }
+        let is_empty = |&(node_id, replica): &(NodeId, Option<&ReplicaStatus>)| {
+            self.find_status(node_id).is_some() && replica.is_none_or(|replica| replica.last_index == 0)
+        };
+        if replicas.iter().all(is_empty) {
+            let description = "every replica is empty. Mount the disks or restore a backup; if the cluster is new, \
+                               its nodes were started before `ruvo relay --bootstrap`";
+            return Some(description.to_owned());
+        }
         let waits = replicas.iter().filter_map(|&(node_id, replica)| Some((node_id, replica?.waiting_for?)));
         Some(match waits.min() {
             Some((node_id, awaited_id)) => format!(

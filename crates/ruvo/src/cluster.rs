@@ -146,6 +146,9 @@ fn print_status(cluster: &LocalCluster, output: Output) -> Result<(), Failure> {
             let _ =
                 writeln!(text, "{:<6}{pid:<10}{state:<11}{:<9}{}", node.index, node.leader_count, info.device_address);
         }
-        text + &format!("\nDevices connect with --relay {}", cluster.client_config_path().display())
+        match status.nodes.iter().any(|node| node.running) {
+            true => text + &format!("\nDevices connect with --relay {}", cluster.client_config_path().display()),
+            false => text + "\nThe cluster is stopped, and keeps its data",
+        }
     })
 }

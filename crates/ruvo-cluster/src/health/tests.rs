@@ -131,6 +131,14 @@ fn an_unavailable_shard_names_what_it_waits_for() {
     assert_eq!(description, "no majority: node 1 is unreachable, and node 2 is unreachable");
     let description = describe_outage(|survey| get_status(survey, 2).node.is_disk_low = true);
     assert_eq!(description, "waiting for free disk space on node 2");
+    let description = describe_outage(|survey| (0..3).for_each(|id| get_status(survey, id).node.shards.clear()));
+    assert!(description.starts_with("every replica is empty"), "{description}");
+    // An unreachable node may still have the data.
+    let description = describe_outage(|survey| {
+        (0..2).for_each(|id| get_status(survey, id).node.shards.clear());
+        stop_nodes(survey, |id| id == 2);
+    });
+    assert!(description.starts_with("no majority"), "{description}");
     let description = describe_outage(|survey| {
         (0..3).for_each(|id| get_status(survey, id).node.shards.iter_mut().for_each(|it| it.replica.is_leader = false))
     });

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use itertools::Itertools;
 use ruvo_cluster::{Administrator, ClusterHealth, ClusterSurvey, HealthState, Problem};
-use ruvo_controller::CONTROLLER_SHARD_ID;
+use ruvo_controller::{CONTROLLER_SHARD_ID, NodeState};
 use ruvo_protocol::{NodeId, ShardId};
 use serde_json::{Value, json};
 
@@ -80,9 +80,11 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
         HealthState::Unavailable => "UNAVAILABLE: sends to and from some accounts wait".to_owned(),
     };
     let versions = health.versions.iter().map(|(version, count)| format!("{count} on {}", version.escape_debug()));
+    let versions =
+        if health.versions.is_empty() { "none answered".to_owned() } else { versions.take(MAX_ID_COUNT).join(", ") };
     let mut lines = vec![
         verdict,
-        format!("nodes    {ready_node_count} of {node_count} ready ({})", versions.take(MAX_ID_COUNT).join(", ")),
+        format!("nodes    {ready_node_count} of {node_count} ready ({versions})"),
         format!(
             "shards   {serving_shard_count} of {shard_count} serving, {} of them with a replica that is not ready",
             health.degraded_shard_count
@@ -101,10 +103,15 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
         lines.extend(survey.cluster_map.list_members().map(|node| {
             let start = format!("{:<6}{:<14}", node.node_id.0, node.zone.escape_debug().to_string());
             let Some(status) = survey.find_status(node.node_id) else { return format!("{start}unreachable") };
-            let state = if status.describe_unreadiness().is_none() { "ready" } else { "not ready" };
-            let free_gib = status.disk_space.map_or(0, |space| space.available_bytes) as f64 / f64::from(1 << 30);
             let (leader_count, replica_count) =
                 (status.node.leader_count, survey.cluster_map.list_node_shards(node.node_id).count());
+            let state = match node.state {
+                _ if status.describe_unreadiness().is_some() => "not ready",
+                NodeState::Draining if survey.cluster_map.list_node_groups(node.node_id).next().is_none() => "drained",
+                NodeState::Draining => "draining",
+                _ => "ready",
+            };
+            let free_gib = status.disk_space.map_or(0, |space| space.available_bytes) as f64 / f64::from(1 << 30);
             let device_count = status.node.connection_count;
             format!("{start}{state:<13}{leader_count:>7}{replica_count:>10}{device_count:>10}{free_gib:>7.1} GiB")
         }));

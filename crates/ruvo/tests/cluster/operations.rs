@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 use ruvo_cluster::LocalNode;
@@ -66,6 +67,38 @@ fn status_check_restart_and_readyz_name_the_awaited_node() {
 
     nodes[2].start().unwrap();
     assert_eq!(cluster.run_admin(&["status", "--wait", "2m"])["health"]["state"], "healthy");
+}
+
+#[test]
+fn text_status_names_a_drained_node_and_a_stopped_cluster() {
+    let cluster = TestCluster::start();
+    let read_text = |arguments: &[&str], path: &Path| {
+        let output = Command::new(env!("CARGO_BIN_EXE_ruvo")).args(arguments).arg(path).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let read_status = || read_text(&["admin", "status", "--config"], &cluster.admin_config_path());
+    let find_state = |node_id: &str| {
+        let status = read_status();
+        status.lines().find(|line| line.starts_with(node_id))?.split_whitespace().nth(2).map(str::to_owned)
+    };
+    run_command(&["cluster", "add-node", "--dir", cluster.directory().to_str().unwrap()]);
+    cluster.run_admin(&["drain-node", "0", "--wait", "2m"]);
+    wait_until("the state drained", || find_state("0 ").as_deref() == Some("drained"));
+
+    let text = read_text(&["cluster", "stop", "--dir"], cluster.directory());
+    assert!(text.contains("The cluster is stopped"), "{text}");
+    assert!(read_status().contains("ready (none answered)"));
+}
+
+#[test]
+fn status_names_the_causes_of_a_cluster_without_data() {
+    let cluster = TestCluster::start();
+    cluster.apply_to_nodes(LocalNode::wipe_disk).unwrap();
+    cluster.apply_to_nodes(LocalNode::start).unwrap();
+    wait_until("a problem that names --bootstrap", || {
+        let health = cluster.run_admin(&["status"])["health"].take();
+        ["shard_problems", "controller_problem"].iter().all(|key| health[key].to_string().contains("--bootstrap"))
+    });
 }
 
 #[tokio::test]

@@ -74,6 +74,10 @@ fn restore_refuses_a_used_disk_and_a_damaged_or_foreign_backup() {
     let backup_path = cluster.directory().join("backup");
     let backup_directory = backup_path.to_str().unwrap();
     cluster.run_admin(&["backup", "--output", backup_directory]);
+    let admin_config = cluster.admin_config_path();
+    let (exit_code, result) =
+        run_command(&["admin", "--config", admin_config.to_str().unwrap(), "backup", "--output", backup_directory]);
+    assert!(exit_code == 2 && result.to_string().contains("must be new or empty"), "{result}");
     let assert_refused = |node: &LocalNode, expected_text: &str| {
         let (exit_code, result) = restore_node(node, backup_directory);
         assert!(exit_code != 0 && result["error"]["message"].as_str().unwrap().contains(expected_text), "{result}");

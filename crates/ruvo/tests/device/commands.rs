@@ -258,7 +258,7 @@ fn watch_prints_changes_reconnects_and_lets_other_commands_run() {
     laptop.run(&["send", id, "already shown"]);
     friend.run(&["sync"]);
     let mut command = friend.build_command(&["--json", "watch", "--count", "4"]);
-    let mut watch = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut watch = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
     let mut expect_line = |text: Value| {
         let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
@@ -275,7 +275,8 @@ fn watch_prints_changes_reconnects_and_lets_other_commands_run() {
     expect_line(json!("edited"));
     laptop.run(&["delete", id, &message_id]);
     expect_line(Value::Null);
-    assert!(watch.wait().unwrap().success());
+    let output = watch.wait_with_output().unwrap();
+    assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("close_notify"), "{output:?}");
 }
 
 #[test]
