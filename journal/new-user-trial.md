@@ -53,9 +53,12 @@ the times show that nothing blocked, not how long a person needs.
 Not fixed:
 
 - A rate-limited call fails with a plain timeout, so an app cannot tell it from an outage.
-- After an outage of 110 s behind HAProxy, a waiting send had still not succeeded 14 s after `status` was healthy, while a
-  new process then needed 0.2 s. A round over four addresses with up to 4 s between attempts would explain it, but that is
-  unconfirmed: after an outage of 20 s, the send completed within a second.
+- **A waiting send resumes up to 16 s after a long outage.** After one of 110 s behind HAProxy, a send had still not succeeded
+  14 s after `status` was healthy, while a new process then needed 0.2 s. One repetition with one device took under a second,
+  which was luck: of 12 devices after an outage of 27 s, the first finished 2.2 s after `status` was healthy, the median after
+  9 s and the last after 16.4 s. That fits the session's round over three replicas and the configured address, with 2 to 4 s
+  before each attempt, even after a redirect. Following redirects sooner would change the load of a reconnect storm, so it
+  needs that measurement first.
 - During that outage, the device's error named the last attempt (`tls handshake eof`), not the missing leader.
 - `--check-config` accepts a `runtime_directory` that is not on tmpfs, of which the node warns when it opens its disk, and a
   `listen.peer` on loopback with a remote `peer_address`.
