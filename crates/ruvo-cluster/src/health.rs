@@ -123,7 +123,9 @@ impl ClusterSurvey {
             let awaited_ids = voters.iter().filter(|id| !is_stopped(id) && unready_ids.contains(id)).collect_vec();
             let description = match awaited_ids.is_empty() {
                 true => "these nodes hold a majority of the replicas".to_owned(),
-                false => awaited_ids.into_iter().map(|&id| self.describe_unready_replica(shard, id)).join(", and "),
+                false => {
+                    awaited_ids.into_iter().sorted().map(|&id| self.describe_unready_replica(shard, id)).join(", ")
+                }
             };
             Some((shard.shard_id, description))
         };
@@ -194,7 +196,7 @@ impl ClusterSurvey {
             ),
             None => {
                 let causes = missing_ids.into_iter().sorted().map(|id| self.describe_unready_replica(shard, id));
-                format!("no majority: {}", causes.format(", and "))
+                format!("no majority: {}", causes.format(", "))
             }
         })
     }

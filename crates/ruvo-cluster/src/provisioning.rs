@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, create_toml_file, replace_toml_file};
+use crate::status::query_nodes;
 use crate::tokens::TokenIssuer;
 
 /// How long an unacknowledged envelope is kept unless the operator chooses otherwise.
@@ -226,9 +227,9 @@ pub fn provision_cluster(directory: &Path, spec: &ClusterSpec) -> Result<Cluster
     let token_issuer = TokenIssuer::create(cluster_id, &directory.join(TOKEN_KEY_NAME))?;
     cluster_map.token_public_key = token_issuer.public_key();
     create_toml_file(&directory.join(CLUSTER_MAP_NAME), &cluster_map)?;
-    for (node_id, node) in spec.enumerate_nodes() {
-        write_node_directory(directory, spec, &authority, node_id, node)?;
-    }
+    // Each file is synced, so thousands of nodes would take a minute in sequence.
+    let write_node = |&(node_id, node): &(_, _)| write_node_directory(directory, spec, &authority, node_id, node);
+    query_nodes(&spec.enumerate_nodes().collect::<Vec<_>>(), write_node).into_iter().collect::<Result<()>>()?;
     create_toml_file(&directory.join(SETTINGS_NAME), &ClusterSpec { nodes: Vec::new(), ..spec.clone() })?;
 
     let admin_config = AdminConfig {

@@ -1,7 +1,7 @@
 //! The status of a cluster's nodes.
 
 use rayon::prelude::*;
-use ruvo_relay::admin::{AdminNode, RelayStatus};
+use ruvo_relay::admin::RelayStatus;
 use serde::Serialize;
 
 /// Requests mostly wait, so their concurrency does not depend on the core count.
@@ -41,7 +41,7 @@ impl LocalNodeStatus {
 }
 
 /// Calls `query` for each node concurrently, so that the timeouts of unresponsive nodes overlap.
-pub(crate) fn query_nodes<T: Send>(nodes: &[AdminNode], query: impl Fn(&AdminNode) -> T + Sync) -> Vec<T> {
+pub(crate) fn query_nodes<N: Sync, T: Send>(nodes: &[N], query: impl Fn(&N) -> T + Sync) -> Vec<T> {
     let thread_count = nodes.len().clamp(1, MAX_CONCURRENT_REQUEST_COUNT);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().expect("threads can be created");
     pool.install(|| nodes.par_iter().with_max_len(1).map(&query).collect())

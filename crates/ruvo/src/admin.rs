@@ -149,7 +149,7 @@ fn initialize_cluster(spec_path: &Path, directory: &Path, output: Output) -> Res
             "Created cluster {cluster_id} with {node_count} nodes and {shard_count} shards.\n\
              Copy each {} to its host, and run there:\n  \
              ruvo relay --config relay.toml --bootstrap   # only this once\n  \
-             ruvo relay --config relay.toml",
+             ruvo relay --config relay.toml               # under a supervisor; see docs/operations.md",
             directory.join("node-N").display()
         )
     })

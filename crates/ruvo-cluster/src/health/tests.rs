@@ -128,7 +128,7 @@ fn an_unavailable_shard_names_what_it_waits_for() {
     };
     // A leader that has not noticed its isolation yet does not count.
     let description = describe_outage(|survey| stop_nodes(survey, |id| id > 0));
-    assert_eq!(description, "no majority: node 1 is unreachable, and node 2 is unreachable");
+    assert_eq!(description, "no majority: node 1 is unreachable, node 2 is unreachable");
     let description = describe_outage(|survey| get_status(survey, 2).node.is_disk_low = true);
     assert_eq!(description, "waiting for free disk space on node 2");
     let description = describe_outage(|survey| (0..3).for_each(|id| get_status(survey, id).node.shards.clear()));

@@ -5,7 +5,6 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_node::ShardStatus;
@@ -37,8 +36,10 @@ pub(super) fn encode_metrics(status: &RelayStatus, durations: &Durations) -> Str
         tracing::debug!(%error, "cannot read the process's metrics");
     }
     let registry = root.sub_registry_with_prefix("ruvo");
-    let labels = vec![("node_id", status.node_id.to_string()), ("version", status.version.clone())];
-    registry.register("node", "The node's ID and version", Info::new(labels));
+    // A gauge, since parsers of the older text format reject the type `info`.
+    let info = Family::<[(&str, String); 2], Gauge>::default();
+    info.get_or_create(&[("node_id", status.node_id.to_string()), ("version", status.version.clone())]).set(1);
+    registry.register("node_info", "The node's ID and version", info);
     register_gauges(registry, status);
     register_counters(registry, status);
     if let Some(push) = &status.push {
