@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ruvo_node::{Node, NodeConfig, NodeError};
 use ruvo_protocol::Now;
-use ruvo_storage::{Storage, StorageError, read_disk_space, read_store_size};
+use ruvo_storage::{Storage, StorageError, is_on_tmpfs, read_disk_space, read_store_size};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -50,10 +50,15 @@ pub enum RelayError {
     Runtime(#[source] io::Error),
 }
 
-/// Checks the cluster map and the certificates as [`run_relay`] would, without touching the disk or the network.
+/// Checks the cluster map and the certificates as [`run_relay`] would, and that `runtime_directory` is on tmpfs, of
+/// which that only warns. It writes nothing and uses no network.
 pub fn check_config(config: &RelayConfig) -> Result<(), RelayError> {
     config.read_cluster_map()?;
     NodeTls::read(config)?;
+    if !is_on_tmpfs(&config.runtime_directory) {
+        let (value, expectation) = (format!("{:?}", config.runtime_directory), "a directory on tmpfs".to_owned());
+        return Err(ConfigError::InvalidValue { key: "runtime_directory", value, expectation }.into());
+    }
     Ok(config.push.iter().try_for_each(ruvo_push::PushConfig::validate)?)
 }
 

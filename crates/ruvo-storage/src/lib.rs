@@ -40,7 +40,7 @@ mod wal;
 pub use error::StorageError;
 pub use file_system::{DiskSpace, read_disk_space};
 pub use job::{Job, JobQueue};
-pub use local_disk::read_store_size;
+pub use local_disk::{is_on_tmpfs, read_store_size};
 pub use options::{StorageOptions, ValuePlacement};
 pub use prefetch::prefetch;
 pub use simulation::{DiskImage, SimulatedDisk};

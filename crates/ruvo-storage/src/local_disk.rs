@@ -25,6 +25,13 @@ pub fn read_store_size(data_directory: &Path) -> u64 {
     entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|metadata| metadata.len()).sum()
 }
 
+/// Whether `path` is on tmpfs or, if it does not exist yet, would be.
+pub fn is_on_tmpfs(path: &Path) -> bool {
+    let path = std::path::absolute(path).unwrap_or_default();
+    let statistics = path.ancestors().find_map(|ancestor| rustix::fs::statfs(ancestor).ok());
+    statistics.is_some_and(|statistics| statistics.f_type == TMPFS_MAGIC)
+}
+
 struct LocalDisk<'a> {
     data_directory: Arc<OsDirectory>,
     runtime_directory: Arc<OsDirectory>,
@@ -47,7 +54,7 @@ impl Storage {
             runtime_directory: Arc::new(create_directory(runtime_directory)?),
             options,
         };
-        if rustix::fs::statfs(runtime_directory).is_ok_and(|statistics| statistics.f_type != TMPFS_MAGIC) {
+        if !is_on_tmpfs(runtime_directory) {
             tracing::warn!(?runtime_directory, "runtime_directory is not on tmpfs, so an old disk may go undetected");
         }
         Self::open_disk(&disk, options)

@@ -38,6 +38,7 @@ fn check_config_names_the_cause() {
         ("node_id = 0", "node_id = 7", "node 7, which is not in the cluster map"),
         ("node_id = 0", "node_id = 1", "does not carry the name node-1."),
         ("private_key = \"", "private_key = \"missing/", "missing/"),
+        ("runtime_directory = \"", "runtime_directory = \"/proc", "expected a directory on tmpfs"),
     ];
     for (original, replacement, expected_text) in cases {
         std::fs::write(node.config_path(), text.replace(original, replacement)).unwrap();
