@@ -79,11 +79,12 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
         HealthState::Degraded => "DEGRADED: every shard serves".to_owned(),
         HealthState::Unavailable => "UNAVAILABLE: sends to and from some accounts wait".to_owned(),
     };
+    let versions = health.versions.iter().map(|(version, count)| format!("{count} on {}", version.escape_debug()));
     let versions =
-        health.versions.iter().map(|(version, count)| format!(", {count} on version {}", version.escape_debug()));
+        if health.versions.is_empty() { "none answered".to_owned() } else { versions.take(MAX_ID_COUNT).join(", ") };
     let mut lines = vec![
         verdict,
-        format!("nodes    {ready_node_count} of {node_count} ready{}", versions.take(MAX_ID_COUNT).join("")),
+        format!("nodes    {ready_node_count} of {node_count} ready ({versions})"),
         format!(
             "shards   {serving_shard_count} of {shard_count} serving, {} of them with a replica that is not ready",
             health.degraded_shard_count
