@@ -53,3 +53,7 @@ the control requests gave an error bound of 1.7 to 1.9 ms on 10 machines, and at
 - One preload stream got no acknowledgement for 30 s, which failed its generator. Remote generators now wait 150 s.
 - A collapsed cluster of 100 machines was still "settling" 5 minutes after the traffic, since something always progressed.
   There is now a limit of 200 s.
+- The first attempt on 1,000 machines had 6 M connections open when one device's login timed out, which ended the run. Some
+  machines could not reach some others. A remote generator now continues without a few devices, and the coordinator
+  without a few generators. Giving each generator only accounts on a few machines would avoid most machine pairs, but needs a
+  search for keys with those hashes; it was not built.

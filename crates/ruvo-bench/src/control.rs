@@ -3,6 +3,7 @@
 //! It needs only a byte stream. No message refers to a file or a process. A worker that has restarted gets its last
 //! command again, so every command is idempotent.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 
 use ruvo_checker::{DeviceNumber, Operation, OperationId, Report};
@@ -42,13 +43,13 @@ pub struct ShardRoute {
 pub enum Command {
     /// Signs up the worker's accounts and links their devices.
     CreateAccounts,
-    /// Logs in the devices that start online.
+    /// Logs in the devices that start online. The reply is [`Reply::ExcludedDevices`].
     Connect,
     /// Computes the worker's part of the phase with this index. The reply is [`Reply::AwaitedCounts`].
-    Prepare { phase_index: usize, phase: Phase },
+    Prepare { phase_index: usize, phase: Phase, excluded_devices: BTreeSet<DeviceNumber> },
     /// Executes the prepared phase and waits until it has settled. The reply is [`Reply::Measurements`].
     Execute { start_us: u64, awaited_envelope_count: u64 },
-    /// Connects every device until it has caught up.
+    /// Connects every device until it has caught up. The reply is [`Reply::Drained`].
     Drain,
     /// Ends the recording. The reply is [`Reply::Digests`].
     Summarize,
@@ -62,15 +63,22 @@ pub enum Command {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Done,
+    /// The devices that could not sign up or log in, and that take no part in the traffic.
+    ExcludedDevices(Vec<DeviceNumber>),
     /// Per generator, the worker's envelopes for devices that stay online through the end of the phase.
     AwaitedCounts(Vec<u64>),
     Measurements(Box<Measurements>),
+    /// A send that completes during a drain may reach a mailbox after its device has caught up.
+    Drained {
+        has_completed_send: bool,
+    },
     Digests(Digests),
     /// Each list after the index of its destination.
     SentOperations(Vec<(u32, Vec<SentOperation>)>),
     CheckResult {
         report: Report,
         resync_required_count: u64,
+        undrained_device_count: usize,
     },
     /// The worker ends after this reply.
     Failed(String),

@@ -8,13 +8,15 @@ mod sdk_sample;
 mod traffic;
 mod worker_pool;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, getrlimit};
+use ruvo_checker::DeviceNumber;
 use ruvo_controller::ClusterMap;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -22,7 +24,7 @@ use self::local_relay::LocalRelay;
 use self::sdk_sample::SdkSample;
 use self::worker_pool::{WorkerPool, WorkerReply};
 use crate::clock::Clock;
-use crate::control::{Command, ShardRoute, WorkerSetup};
+use crate::control::{Command, Reply, ShardRoute, WorkerSetup};
 use crate::options::{BenchOptions, CpuList, RelayTarget};
 use crate::population::{Partition, Population};
 use crate::report::{Report, SetupReport};
@@ -33,6 +35,8 @@ use crate::{print_message, raise_file_limit};
 const MIN_DEVICES_PER_GENERATOR: u32 = 1_000;
 /// A generator's planned connections are at most this, and at most three quarters of its file limit.
 const MAX_CONNECTIONS_PER_GENERATOR: u64 = 15_000;
+/// More failures before the traffic suggest a wrong setup, and end the run.
+const GENERATORS_PER_SETUP_FAILURE: usize = 20;
 /// Without the map of an existing cluster, stalls are measured per one of this many equal hash ranges.
 const ASSUMED_SHARD_COUNT: u64 = 16;
 
@@ -45,6 +49,7 @@ struct Coordinator<'a> {
     has_remote_workers: bool,
     /// The index of the next phase.
     phase_count: usize,
+    excluded_devices: BTreeSet<DeviceNumber>,
     clock: Clock,
     is_interrupted: &'a AtomicBool,
 }
@@ -155,14 +160,17 @@ fn run_in_directory(
         relay: relay.as_ref(),
         has_remote_workers,
         phase_count: 0,
+        excluded_devices: BTreeSet::new(),
         clock,
         is_interrupted,
     };
 
     let sdk_sample = SdkSample::start(&directory.join("sdk-sample"), &client_config, &coordinator.workload)?;
+    // Among many machines some may be lost for good, which must not cost the results of the others.
+    let remote_count = if has_remote_workers { worker_count as usize } else { 0 };
+    coordinator.workers.max_failure_count = remote_count / GENERATORS_PER_SETUP_FAILURE;
     let setup_report = coordinator.set_up_devices(population)?;
-    // Among many machines one may be lost for good, which must not cost the results of the others.
-    coordinator.workers.tolerates_failures = has_remote_workers;
+    coordinator.workers.max_failure_count = remote_count.saturating_sub(1);
     let ramp = coordinator.run_ramp()?;
     let (outcome, capacity) = if options.find_capacity {
         coordinator.find_capacity().map(|(outcome, capacity)| (outcome, Some(capacity)))?
@@ -227,9 +235,21 @@ impl Coordinator<'_> {
         let online_count = population.online_count();
         self.log_progress(&format!("logging in {online_count} devices"));
         let started_at = Instant::now();
-        self.broadcast_command(Command::Connect, |_| Ok(()))?;
+        let mut excluded_devices = BTreeSet::new();
+        self.broadcast_command(Command::Connect, |worker| {
+            let Reply::ExcludedDevices(devices) = worker.reply else {
+                bail!("expected ExcludedDevices from a generator")
+            };
+            excluded_devices.extend(devices);
+            Ok(())
+        })?;
+        let excluded_device_count = excluded_devices.len();
+        if excluded_device_count > 0 {
+            print_message(&format!("warning: {excluded_device_count} devices could not sign up or log in"));
+        }
+        self.excluded_devices = excluded_devices;
         let initial_logins_per_s = f64::from(online_count) / started_at.elapsed().as_secs_f64();
-        Ok(SetupReport { generator_count, sign_up_s, initial_logins_per_s })
+        Ok(SetupReport { generator_count, sign_up_s, initial_logins_per_s, excluded_device_count })
     }
 
     /// Runs `command` on all workers.

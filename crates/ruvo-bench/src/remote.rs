@@ -20,7 +20,7 @@ use crate::control::{Command, WorkerSetup};
 /// The longest time between two requests on a healthy connection.
 pub const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The TLS application protocol, which names the version of the messages and of the schedule.
-const PROTOCOL_NAME: &[u8] = b"ruvo-bench/1";
+const PROTOCOL_NAME: &[u8] = b"ruvo-bench/2";
 
 #[derive(Serialize, Deserialize)]
 struct Request<'a> {

@@ -25,6 +25,7 @@ pub struct Report {
     violations: Violations,
     violation_examples: Vec<String>,
     generator_failures: Vec<String>,
+    undrained_device_count: usize,
     checked_envelope_count: u64,
     resync_required_count: u64,
     #[serde(flatten)]
@@ -120,6 +121,7 @@ pub(crate) struct SetupReport {
     pub generator_count: usize,
     pub sign_up_s: f64,
     pub initial_logins_per_s: f64,
+    pub excluded_device_count: usize,
 }
 
 /// The accounts that ran the full SDK.
@@ -159,6 +161,7 @@ pub(crate) struct Findings {
     pub unexpected_exits: Vec<String>,
     /// One description per generator whose records are not checked.
     pub generator_failures: Vec<String>,
+    pub undrained_device_count: usize,
     pub sdk_sample: SdkSampleReport,
 }
 
@@ -230,13 +233,21 @@ impl Report {
         ramp: Option<RampReport>,
         capacity: Option<CapacityReport>,
     ) -> Self {
-        let Findings { verdict, resync_required_count, unexpected_exits, generator_failures, sdk_sample } = findings;
+        let Findings {
+            verdict,
+            resync_required_count,
+            unexpected_exits,
+            generator_failures,
+            undrained_device_count,
+            sdk_sample,
+        } = findings;
         Self {
             violations: Violations { promises: verdict.counts, unexpected_exit: unexpected_exits.len() as u64 },
             violation_examples: [verdict.examples, unexpected_exits].concat(),
             checked_envelope_count: verdict.envelope_count,
             resync_required_count,
             generator_failures,
+            undrained_device_count,
             traffic: TrafficReport::new(outcome),
             setup,
             sdk_sample,
@@ -252,6 +263,12 @@ impl Report {
         }
         if let Some(failure) = self.generator_failures.first() {
             return Some(format!("the check is incomplete: {failure}"));
+        }
+        if self.undrained_device_count > 0 {
+            return Some(format!(
+                "the check is incomplete: {} mailboxes were not drained",
+                self.undrained_device_count
+            ));
         }
         if self.traffic.unacknowledged_count > 0 {
             return Some(format!("the relay stopped with {} sends unacknowledged", self.traffic.unacknowledged_count));

@@ -6,7 +6,7 @@
 mod presence;
 mod sources;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::{Context, ensure};
 use foldhash::HashSet;
@@ -209,11 +209,12 @@ impl<'a> Schedule<'a> {
     }
 
     /// Returns, per generator, how many envelopes of `events` it waits for. They are those of the last generated phase.
-    pub fn count_awaited_envelopes(&self, events: &[Event]) -> Vec<u64> {
+    pub fn count_awaited_envelopes(&self, events: &[Event], excluded_devices: &BTreeSet<DeviceNumber>) -> Vec<u64> {
         let mut counts = vec![0; self.partition.count as usize];
-        for (event, operation) in list_sends(events) {
+        for (event, operation) in list_sends(events).filter(|(event, _)| !excluded_devices.contains(&event.device)) {
             for (account, device) in operation.audience.list_recipients(self.population, event.device) {
-                let is_awaited = self.find_awaited_from_us(device).is_some_and(|from_us| from_us <= event.time_us);
+                let is_awaited = self.find_awaited_from_us(device).is_some_and(|from_us| from_us <= event.time_us)
+                    && !excluded_devices.contains(&device);
                 counts[self.partition.find_owner(account) as usize] += u64::from(is_awaited);
             }
         }

@@ -139,12 +139,17 @@ async fn execute_command(worker: &mut Worker<'_>, command: Command) -> anyhow::R
     worker.update_clock()?;
     Ok(match command {
         Command::CreateAccounts => worker.create_accounts().await.map(|()| Reply::Done)?,
-        Command::Connect => worker.connect_online_devices().await.map(|()| Reply::Done)?,
-        Command::Prepare { phase_index, phase } => Reply::AwaitedCounts(worker.prepare_phase(phase_index, phase)?),
+        Command::Connect => {
+            worker.connect_online_devices().await?;
+            Reply::ExcludedDevices(worker.ledger.excluded_devices.keys().copied().collect())
+        }
+        Command::Prepare { phase_index, phase, excluded_devices } => {
+            Reply::AwaitedCounts(worker.prepare_phase(phase_index, phase, &excluded_devices)?)
+        }
         Command::Execute { start_us, awaited_envelope_count } => {
             Reply::Measurements(Box::new(worker.execute_phase(start_us, awaited_envelope_count).await?))
         }
-        Command::Drain => worker.drain_mailboxes().await.map(|()| Reply::Done)?,
+        Command::Drain => Reply::Drained { has_completed_send: worker.drain_mailboxes().await? },
         Command::Summarize => Reply::Digests(worker.build_check().compute_digests()),
         Command::ListOperations(destinations) => {
             Reply::SentOperations(worker.build_check().list_operations(&destinations))
@@ -152,6 +157,7 @@ async fn execute_command(worker: &mut Worker<'_>, command: Command) -> anyhow::R
         Command::Check(sources) => Reply::CheckResult {
             report: worker.build_check().check_mailboxes(sources),
             resync_required_count: worker.ledger.resync_required_count,
+            undrained_device_count: worker.ledger.mailboxes.iter().filter(|mailbox| !mailbox.record.is_drained).count(),
         },
     })
 }

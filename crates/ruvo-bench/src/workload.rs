@@ -19,6 +19,8 @@ const MAX_SIZE_CLASS_COUNT: usize = 64;
 /// Operation IDs have 31 bits, and a capacity search runs the workload several times.
 const MAX_OPERATION_COUNT: f64 = 4e8;
 const MAX_SECONDS: f64 = 86_400.0;
+/// Below the time without progress after which a remote generator fails.
+const MAX_UNREACHABLE_TIMEOUT_S: f64 = 120.0;
 const DEFAULT_RETENTION_S: f64 = 30.0 * 86_400.0;
 const MAX_RETENTION_S: f64 = 3_650.0 * 86_400.0;
 
@@ -66,6 +68,22 @@ pub(crate) struct Workload {
     #[serde(default, rename = "fault")]
     pub faults: Vec<FaultSpec>,
     pub ramp: Option<RampSpec>,
+    #[serde(default)]
+    pub unreachable: UnreachableSpec,
+}
+
+/// When a remote generator continues without a device that cannot sign up, log in or drain its mailbox.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct UnreachableSpec {
+    pub timeout_s: f64,
+    pub max_fraction: f64,
+}
+
+impl Default for UnreachableSpec {
+    fn default() -> Self {
+        Self { timeout_s: 60.0, max_fraction: 0.01 }
+    }
 }
 
 /// Runs at ascending rates, which precede the workload's own traffic and end with the first that misses the limit.
@@ -282,6 +300,8 @@ impl Workload {
         check_range("duration_s", workload.duration_s, 1.0..=MAX_SECONDS)?;
         check_range("warmup_s", workload.warmup_s, 0.0..=MAX_SECONDS)?;
         check_range("retention_s", workload.retention_s.unwrap_or(DEFAULT_RETENTION_S), 1.0..=MAX_RETENTION_S)?;
+        check_range("unreachable.timeout_s", workload.unreachable.timeout_s, 1.0..=MAX_UNREACHABLE_TIMEOUT_S)?;
+        check_range("unreachable.max_fraction", workload.unreachable.max_fraction, 0.0..=1.0)?;
         workload.validate_population()?;
         workload.validate_traffic()?;
         workload.validate_events()?;

@@ -97,8 +97,9 @@ fn assert_no_violations(report: Value) -> Value {
     report
 }
 
-fn start_cluster() -> LocalCluster {
-    let cluster = LocalCluster::create_temporary(ClusterOptions::new(RUVO_PATH)).unwrap();
+fn start_cluster(node_count: usize) -> LocalCluster {
+    let cluster =
+        LocalCluster::create_temporary(ClusterOptions { node_count, ..ClusterOptions::new(RUVO_PATH) }).unwrap();
     cluster.start().unwrap();
     cluster.wait_until_ready(Duration::from_secs(120)).unwrap();
     cluster
@@ -168,7 +169,7 @@ fn expiry_hot_accounts_and_slow_readers_have_no_violations() {
 
 #[test]
 fn existing_cluster_serves_repeated_runs() {
-    let cluster = start_cluster();
+    let cluster = start_cluster(3);
     let config_path = cluster.client_config_path();
     for rate in ["100", "50"] {
         let report =
@@ -246,11 +247,12 @@ const SECRET: &str = "0123456789abcdef0123456789abcdef";
 /// whether the run succeeded, and those lines.
 fn run_distributed(
     run: &BenchRun,
+    node_count: usize,
     generator_secret: &str,
-    mut handle_line: impl FnMut(&str, &mut [Generator]),
+    mut handle_line: impl FnMut(&str, &mut [Generator], &LocalCluster),
 ) -> (bool, String) {
     let _guard = lock_small_machine();
-    let cluster = start_cluster();
+    let cluster = start_cluster(node_count);
     let start_generator =
         |node: &ruvo_cluster::LocalNode| Generator::start(generator_secret, node.find_pid().unwrap().unwrap());
     let mut generators: Vec<_> = cluster.nodes().iter().map(start_generator).collect();
@@ -263,7 +265,7 @@ fn run_distributed(
     command.arg("--cluster-map").arg(cluster.directory().join("cluster.toml"));
     let mut coordinator = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let lines = BufReader::new(coordinator.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let lines: Vec<_> = lines.inspect(|line| handle_line(line, &mut generators)).collect();
+    let lines: Vec<_> = lines.inspect(|line| handle_line(line, &mut generators, &cluster)).collect();
     (coordinator.wait().unwrap().success(), lines.join("\n"))
 }
 
@@ -283,7 +285,7 @@ fn remote_generators_resume_after_a_kill_in_each_phase() {
         ("checking", 0),
     ];
     let mut kill_count = 0;
-    let (is_success, progress) = run_distributed(&run, SECRET, |line, generators| {
+    let (is_success, progress) = run_distributed(&run, 3, SECRET, |line, generators, _| {
         if let Some(&(_, delay_ms)) = kills.iter().find(|(text, _)| line.contains(text)) {
             std::thread::sleep(Duration::from_millis(delay_ms));
             generators[1].restart(append_torn_batch);
@@ -312,7 +314,7 @@ fn remote_generators_resume_after_a_kill_in_each_phase() {
 #[test]
 fn generator_without_its_records_fails_the_run_but_not_the_report() {
     let run = BenchRun::new(SMALL_WORKLOAD);
-    let (is_success, progress) = run_distributed(&run, SECRET, |line, generators| {
+    let (is_success, progress) = run_distributed(&run, 3, SECRET, |line, generators, _| {
         if line.contains("running for") {
             std::thread::sleep(Duration::from_secs(2));
             generators[2].restart(|path| std::fs::remove_file(path).unwrap());
@@ -325,8 +327,27 @@ fn generator_without_its_records_fails_the_run_but_not_the_report() {
 }
 
 #[test]
+fn unreachable_devices_are_counted_and_cause_no_violation() {
+    let workload = SMALL_WORKLOAD.replace("rate = [[0, 200]]", "rate = [[0, 30]]");
+    let run = BenchRun::new(&format!("{workload}unreachable = {{ timeout_s = 5, max_fraction = 1 }}"));
+    let (is_success, progress) = run_distributed(&run, 6, SECRET, |line, generators, cluster| {
+        // The shards that these two nodes share have no majority without them.
+        let nodes = &cluster.nodes()[3..5];
+        if line.contains("creating") || line.contains("draining") {
+            nodes.iter().for_each(|node| node.kill().unwrap());
+        } else if line.contains("running for") || line.contains("checking") {
+            nodes.iter().for_each(|node| node.start().unwrap());
+            generators[0].restart(|_| ());
+        }
+    });
+    assert!(!is_success && progress.ends_with("mailboxes were not drained"), "{progress}");
+    let report = assert_no_violations(run.read_report());
+    assert_positive(&report, &["/excluded_device_count", "/undrained_device_count"]);
+}
+
+#[test]
 fn generator_with_another_key_is_refused() {
-    let (is_success, progress) = run_distributed(&BenchRun::new(SMALL_WORKLOAD), &SECRET.repeat(2), |_, _| ());
+    let (is_success, progress) = run_distributed(&BenchRun::new(SMALL_WORKLOAD), 3, &SECRET.repeat(2), |_, _, _| ());
     assert!(!is_success && progress.contains("the keys or the versions may differ"), "{progress}");
 }
 

@@ -28,8 +28,19 @@ struct Round {
 impl Coordinator<'_> {
     /// Makes every device receive everything that its mailbox holds.
     pub fn drain_mailboxes(&mut self) -> anyhow::Result<()> {
-        self.log_progress("draining all mailboxes");
-        self.broadcast_command(Command::Drain, |_| Ok(()))
+        let mut is_repeated = true;
+        // A drain starts no send, so this ends.
+        while std::mem::take(&mut is_repeated) {
+            self.log_progress("draining all mailboxes");
+            self.broadcast_command(Command::Drain, |worker| {
+                let Reply::Drained { has_completed_send } = worker.reply else {
+                    bail!("expected Drained from a generator")
+                };
+                is_repeated |= has_completed_send;
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     /// Drains the mailboxes, and checks every record.
@@ -43,7 +54,7 @@ impl Coordinator<'_> {
             digests.insert(worker.index, part);
             Ok(())
         })?;
-        let mut total_resync_count = 0;
+        let (mut total_resync_count, mut total_undrained_count) = (0, 0);
         for mut round in plan_rounds(&digests) {
             let mut sources: BTreeMap<_, _> = round.destinations.iter().map(|&index| (index, Vec::new())).collect();
             self.run_commands(
@@ -62,11 +73,13 @@ impl Coordinator<'_> {
             self.run_commands(
                 |index| Some(Arc::new(Command::Check(sources.remove(&index)?))),
                 |worker| {
-                    let Reply::CheckResult { report, resync_required_count } = worker.reply else {
+                    let Reply::CheckResult { report, resync_required_count, undrained_device_count } = worker.reply
+                    else {
                         bail!("expected CheckResult from a generator")
                     };
                     merged_report.merge(report);
                     total_resync_count += resync_required_count;
+                    total_undrained_count += undrained_device_count;
                     Ok(())
                 },
                 || (),
@@ -77,6 +90,7 @@ impl Coordinator<'_> {
             resync_required_count: total_resync_count,
             unexpected_exits: self.relay.map(LocalRelay::list_unexpected_exits).unwrap_or_default(),
             generator_failures: self.workers.failures.values().cloned().collect(),
+            undrained_device_count: total_undrained_count,
             sdk_sample,
         })
     }

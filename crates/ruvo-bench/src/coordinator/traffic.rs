@@ -51,8 +51,7 @@ impl Coordinator<'_> {
             let outcome = self.run_traffic(plan)?;
             let step = build_step_reports(&outcome).remove(0);
             self.log_progress(&step.to_string());
-            let incomplete_count = outcome.measurements.unacknowledged_count + outcome.measurements.undelivered_count;
-            let is_within_limit = step.delivery_ms.p99 <= spec.max_delivery_p99_ms && incomplete_count == 0;
+            let is_within_limit = step.delivery_ms.p99 <= spec.max_delivery_p99_ms;
             report.steps.push(step);
             if !is_within_limit {
                 break;
@@ -116,11 +115,16 @@ impl Coordinator<'_> {
     fn prepare_phase(&mut self, phase: Phase) -> anyhow::Result<Vec<u64>> {
         let (phase_index, mut awaited_counts) = (self.phase_count, vec![0; self.workers.worker_count()]);
         self.phase_count += 1;
-        self.broadcast_command(Command::Prepare { phase_index, phase }, |worker| {
-            let Reply::AwaitedCounts(counts) = worker.reply else { bail!("expected AwaitedCounts from a generator") };
-            awaited_counts.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
-            Ok(())
-        })?;
+        self.broadcast_command(
+            Command::Prepare { phase_index, phase, excluded_devices: self.excluded_devices.clone() },
+            |worker| {
+                let Reply::AwaitedCounts(counts) = worker.reply else {
+                    bail!("expected AwaitedCounts from a generator")
+                };
+                awaited_counts.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
+                Ok(())
+            },
+        )?;
         Ok(awaited_counts)
     }
 

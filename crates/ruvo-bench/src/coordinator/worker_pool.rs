@@ -43,8 +43,8 @@ pub struct WorkerPool {
     is_cancelled: Arc<AtomicBool>,
     reply_sender: Sender<(usize, ReplyResult)>,
     replies: Receiver<(usize, ReplyResult)>,
-    /// Whether the run continues without a worker that fails.
-    pub tolerates_failures: bool,
+    /// The run continues without this many workers.
+    pub max_failure_count: usize,
     /// By the index of the worker, the message about its failure.
     pub failures: BTreeMap<usize, String>,
 }
@@ -59,7 +59,7 @@ impl WorkerPool {
             is_cancelled: Arc::default(),
             reply_sender,
             replies,
-            tolerates_failures: false,
+            max_failure_count: 0,
             failures: BTreeMap::new(),
         }
     }
@@ -167,7 +167,7 @@ impl WorkerPool {
 
     fn handle_failure(&mut self, index: usize, cause: &str) -> anyhow::Result<()> {
         let message = format!("{} failed: {cause}", self.workers[index].0);
-        if !self.tolerates_failures || self.failures.len() + 1 == self.workers.len() {
+        if self.failures.len() >= self.max_failure_count {
             bail!(message);
         }
         print_message(&format!("warning: {message}"));

@@ -101,7 +101,10 @@ fn presence_continues_across_phases_and_determines_the_awaited_envelopes() {
                     action => (presence[index], awaited_counts[index]) = (action == Action::Connect, 0),
                 }
             }
-            assert_eq!(schedule.count_awaited_envelopes(&events), [awaited_counts.iter().sum::<u64>()]);
+            assert_eq!(
+                schedule.count_awaited_envelopes(&events, &BTreeSet::new()),
+                [awaited_counts.iter().sum::<u64>()]
+            );
         }
     }
 }

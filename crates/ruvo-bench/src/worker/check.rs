@@ -108,7 +108,10 @@ impl Check<'_> {
         self.ledger.phases.iter().zip(self.phase_events).flat_map(move |((_, start_us), events)| {
             list_sends(events).map(move |(event, operation)| {
                 let sent_ms = ((start_us.unwrap_or(0) + event.time_us) / 1_000) as u32;
-                let outcome = self.ledger.get_outcome(self.partition.find_local_index(operation.id));
+                let outcome = match self.ledger.excluded_devices.contains_key(&event.device) {
+                    true => Outcome::Refused,
+                    false => self.ledger.get_outcome(self.partition.find_local_index(operation.id)),
+                };
                 (operation.id, Operation { sender: event.device, sent_ms, outcome }, operation.audience)
             })
         })

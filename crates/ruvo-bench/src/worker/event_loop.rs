@@ -71,7 +71,6 @@ pub struct Worker<'a> {
     pub devices: Vec<Device>,
     /// For each own account, the index in `devices` of its first device.
     first_device_indexes: Vec<u32>,
-    pub active_task_count: usize,
     /// The sends whose outcome, or that of an earlier send of their device, is not durable.
     pub unconfirmed_send_count: usize,
     pub last_progress_at: Instant,
@@ -145,7 +144,6 @@ impl<'a> Worker<'a> {
             account_ids: HashMap::default(),
             devices: Vec::with_capacity(device_count),
             first_device_indexes,
-            active_task_count: 0,
             unconfirmed_send_count: 0,
             last_progress_at: Instant::now(),
             last_disconnect_cause: None,

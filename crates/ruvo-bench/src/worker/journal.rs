@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use crate::control::read_frame;
 
 /// The format and its version. The run's ID follows.
-const MAGIC: &[u8] = b"ruvo-bench journal 1\n";
+const MAGIC: &[u8] = b"ruvo-bench journal 2\n";
 
 /// The writing end of a journal.
 pub struct Journal {

@@ -1,6 +1,6 @@
 //! Everything that a worker has observed. It changes only through [`Record`]s, so a journal of them restores it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use prost::Message;
 use ruvo_checker::payload::Stamp;
@@ -17,6 +17,15 @@ use crate::usage::Usage;
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     StageReached(Stage),
+    /// The device could not leave `stage`. It sends nothing and stays offline, except that it drains if it has signed up.
+    DeviceExcluded {
+        device: DeviceNumber,
+        stage: Stage,
+    },
+    /// Every mailbox but these is drained.
+    MailboxesDrained {
+        undrained_indexes: Vec<usize>,
+    },
     PhasePrepared(Phase),
     PhaseStarted {
         start_us: u64,
@@ -95,6 +104,8 @@ pub enum Stage {
 #[derive(Default)]
 pub struct Ledger {
     pub stage: Stage,
+    /// Each with the stage that it could not leave.
+    pub excluded_devices: BTreeMap<DeviceNumber, Stage>,
     /// Each with its start time, once it has started.
     pub phases: Vec<(Phase, Option<u64>)>,
     /// By the index of the device.
@@ -125,9 +136,7 @@ pub const NO_SENDER: DeviceNumber = DeviceNumber::MAX;
 impl Ledger {
     /// Creates an empty ledger.
     pub fn new(device_count: usize) -> Self {
-        let mut mailbox = Mailbox { record: MailboxRecord::default(), senders: Vec::new(), cursor: None };
-        // No record is checked before every mailbox is drained.
-        mailbox.record.is_drained = true;
+        let mailbox = Mailbox { record: MailboxRecord::default(), senders: Vec::new(), cursor: None };
         Self { mailboxes: vec![mailbox; device_count], ..Self::default() }
     }
 
@@ -141,6 +150,11 @@ impl Ledger {
         let measurements = &mut self.measurements;
         match record {
             Record::StageReached(stage) => self.stage = stage,
+            Record::DeviceExcluded { device, stage } => _ = self.excluded_devices.insert(device, stage),
+            Record::MailboxesDrained { undrained_indexes } => {
+                self.mailboxes.iter_mut().for_each(|mailbox| mailbox.record.is_drained = true);
+                undrained_indexes.into_iter().for_each(|index| self.mailboxes[index].record.is_drained = false);
+            }
             Record::PhasePrepared(phase) => self.phases.push((phase, None)),
             Record::PhaseStarted { start_us, connection_count } => {
                 let (phase, phase_start_us) = self.phases.last_mut().expect("a phase starts after it is prepared");

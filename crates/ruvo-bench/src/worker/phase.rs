@@ -1,16 +1,17 @@
 //! Prepares and executes the worker's part of one phase of the schedule, and restores its position after a restart.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use bytes::Bytes;
 use ruvo_checker::payload::Stamp;
-use ruvo_checker::{OperationId, Outcome};
+use ruvo_checker::{DeviceNumber, OperationId, Outcome};
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{DeviceHeader, Recipient, Send};
 use ruvo_session::test_identity::TestAccount;
 
-use super::device::PendingSend;
+use super::device::{Device, PendingSend};
 use super::event_loop::{Worker, compute_account_seed};
 use super::ledger::Record;
 use crate::measurements::{DISCONNECTED_SENDER_FLAG, Measurements, UNSIZED_CLASS, find_latency_class};
@@ -56,7 +57,12 @@ pub fn mask_body(body: &mut [u8], sender_account_id: &[u8]) {
 
 impl Worker<'_> {
     /// Generates a phase before it starts, and returns how many of its envelopes each generator must wait for.
-    pub fn prepare_phase(&mut self, phase_index: usize, phase: Phase) -> anyhow::Result<Vec<u64>> {
+    pub fn prepare_phase(
+        &mut self,
+        phase_index: usize,
+        phase: Phase,
+        excluded_devices: &BTreeSet<DeviceNumber>,
+    ) -> anyhow::Result<Vec<u64>> {
         if phase_index == self.phase_events.len() {
             self.skip_past_events()?;
             self.phase_events.push(self.schedule.generate_phase(&phase)?);
@@ -64,7 +70,7 @@ impl Worker<'_> {
             self.add_record(Record::PhasePrepared(phase));
         }
         let events = self.phase_events.get(phase_index).context("an earlier phase is missing")?;
-        let counts = self.schedule.count_awaited_envelopes(events);
+        let counts = self.schedule.count_awaited_envelopes(events, excluded_devices);
         let list_accounts =
             |(event, operation): (&Event, Operation)| operation.audience.list_accounts(self.population, event.device);
         for account in list_sends(events).flat_map(list_accounts) {
@@ -117,6 +123,7 @@ impl Worker<'_> {
             let connection_count = self.devices.iter().filter(|device| device.session.is_established()).count() as u64;
             self.add_record(Record::PhaseStarted { start_us, connection_count });
         }
+        let earlier_send_count = self.unconfirmed_send_count;
         for device in &mut self.devices {
             device.awaited_from_us =
                 self.schedule.find_awaited_from_us(device.number).map(|time_us| start_us + time_us);
@@ -152,9 +159,15 @@ impl Worker<'_> {
                 worker.phase.next_event_index += 1;
                 worker.dispatch_event(event, start_us, Instant::now())?;
             }
-            let is_settled = worker.unconfirmed_send_count == 0
+            // A send that an earlier phase has given up on does not delay this one.
+            let has_only_earlier_sends = || {
+                let mut sends = worker.devices.iter().flat_map(Device::list_pending_sends);
+                worker.peek_event().is_none() && sends.all(|send| send.scheduled_us < start_us)
+            };
+            let is_settled = worker.unconfirmed_send_count <= earlier_send_count
                 && worker.ledger.received_awaited_count >= awaited_count
-                && worker.phase.draining_device_count == 0;
+                && worker.phase.draining_device_count == 0
+                && has_only_earlier_sends();
             Ok(is_settled || deadline.is_some_and(|deadline| Instant::now() >= deadline))
         };
         self.run_until(poll_settlement).await?;
@@ -223,6 +236,7 @@ impl Worker<'_> {
         let (index, scheduled_us) = (self.find_own_index(event.device), phase_start_us + event.time_us);
         let device = &mut self.devices[index];
         match event.action {
+            _ if self.ledger.excluded_devices.contains_key(&event.device) => return Ok(()),
             Action::Send(operation) if Some(operation.id) <= device.restored_operation_id => return Ok(()),
             Action::Send(operation) => self.send_operation(index, operation, scheduled_us)?,
             Action::Connect => {

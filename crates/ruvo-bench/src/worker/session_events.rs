@@ -22,6 +22,7 @@ impl Worker<'_> {
         let device = &mut self.devices[index];
         match event {
             Event::Envelopes { first_sequence, envelopes, cursor } => {
+                device.progressed_at = now;
                 for (envelope, sequence) in envelopes.iter().zip(first_sequence..) {
                     self.handle_envelope(index, sequence, envelope, now_us);
                 }

@@ -1,8 +1,9 @@
 //! The work before and after the schedule, which devices do a limited number at a time: sign-up, login and drain.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use ruvo_checker::DeviceNumber;
 use ruvo_protocol::DeviceIndex;
 use ruvo_protocol::wire::{Cursor, SignUpToken};
 use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
@@ -44,7 +45,7 @@ impl Worker<'_> {
                 );
                 device.restored_operation_id = restored_operation_id;
                 self.devices.push(device);
-                if self.ledger.stage == Stage::LoggedIn && self.population.is_initially_online(number) {
+                if self.ledger.stage == Stage::LoggedIn && self.starts_online(number) {
                     self.devices[index].online_from_us = Some(0);
                     self.drive_session(index, Instant::now())?;
                 }
@@ -56,7 +57,11 @@ impl Worker<'_> {
         Ok(())
     }
 
-    fn build_device(&self, number: u32, credentials: Credentials) -> Device {
+    fn starts_online(&self, device: DeviceNumber) -> bool {
+        self.population.is_initially_online(device) && !self.ledger.excluded_devices.contains_key(&device)
+    }
+
+    fn build_device(&self, number: DeviceNumber, credentials: Credentials) -> Device {
         let hash = credentials.identity.account_id.shard_hash();
         let shard_index = self.setup.shards.partition_point(|shard| shard.first_hash <= hash) - 1;
         let node_indexes = &self.setup.shards[shard_index].node_indexes;
@@ -70,7 +75,13 @@ impl Worker<'_> {
         let token_text = self.client_config.sign_up_token.as_ref();
         let token: SignUpToken = token_text.context("the client configuration has no sign_up_token")?.parse()?;
         let accounts = self.setup.partition.select_numbers(0..self.population.account_count());
-        self.run_tasks("sign up", accounts, |worker, account| worker.start_sign_up(account, &token)).await?;
+        for index in
+            self.run_tasks("sign up", accounts, |worker, account| worker.start_sign_up(account, &token)).await?
+        {
+            for device in self.population.list_devices(self.population.find_account(self.devices[index].number)) {
+                self.add_record(Record::DeviceExcluded { device, stage: Stage::New });
+            }
+        }
         self.add_record(Record::StageReached(Stage::SignedUp));
         Ok(())
     }
@@ -112,13 +123,17 @@ impl Worker<'_> {
 
     /// Logs in the devices that start online.
     pub async fn connect_online_devices(&mut self) -> anyhow::Result<()> {
-        let is_online = |&index: &usize| self.population.is_initially_online(self.devices[index].number);
+        let is_online = |&index: &usize| self.starts_online(self.devices[index].number);
         let online_indexes: Vec<_> = (0..self.devices.len()).filter(is_online).collect();
         let start_login = |worker: &mut Self, index: usize| {
             worker.devices[index].online_from_us = Some(0);
             Ok((index, Task::CatchUp(worker.devices[index].session.check_mailbox())))
         };
-        self.run_tasks("log in", online_indexes.into_iter(), start_login).await?;
+        for index in self.run_tasks("log in", online_indexes.into_iter(), start_login).await? {
+            self.add_record(Record::DeviceExcluded { device: self.devices[index].number, stage: Stage::SignedUp });
+            self.devices[index].online_from_us = None;
+            self.drive_session(index, Instant::now())?;
+        }
         self.start_slow_readers();
         self.add_record(Record::StageReached(Stage::LoggedIn));
         Ok(())
@@ -131,47 +146,71 @@ impl Worker<'_> {
         }
     }
 
-    /// Makes every device receive everything that its mailbox holds.
-    pub async fn drain_mailboxes(&mut self) -> anyhow::Result<()> {
+    /// Makes every device receive everything that its mailbox holds. Returns whether a send completed meanwhile.
+    pub async fn drain_mailboxes(&mut self) -> anyhow::Result<bool> {
         self.skip_past_events()?;
+        let count_pending_sends = |worker: &Self| worker.devices.iter().flat_map(Device::list_pending_sends).count();
+        let pending_send_count = count_pending_sends(self);
         let start_drain =
             |worker: &mut Self, index: usize| Ok((index, Task::CatchUp(worker.devices[index].session.check_mailbox())));
-        self.run_tasks("drain its mailbox", 0..self.devices.len(), start_drain).await
+        let has_signed_up =
+            |&index: &usize| self.ledger.excluded_devices.get(&self.devices[index].number) != Some(&Stage::New);
+        let (indexes, mut undrained_indexes): (Vec<_>, Vec<_>) = (0..self.devices.len()).partition(has_signed_up);
+        undrained_indexes.extend(self.run_tasks("drain its mailbox", indexes.into_iter(), start_drain).await?);
+        self.add_record(Record::MailboxesDrained { undrained_indexes });
+        Ok(count_pending_sends(self) < pending_send_count)
     }
 
     /// Ends the task of the device at `index`.
     pub fn complete_task(&mut self, index: usize) {
         self.devices[index].task = None;
-        self.active_task_count -= 1;
         self.last_progress_at = Instant::now();
     }
 
-    /// Runs the task that `start_task` returns, with the index of its device, for each of `items`.
+    /// Runs the task that `start_task` returns, with the index of its device, for each of `items`. Returns the
+    /// indexes of the devices on which a remote worker has given up.
     async fn run_tasks<T>(
         &mut self,
         purpose: &str,
         mut items: impl Iterator<Item = T>,
         mut start_task: impl FnMut(&mut Self, T) -> anyhow::Result<(usize, Task)>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<usize>> {
         let window = match self.environment.is_remote() {
             true => REMOTE_TASK_WINDOW,
             false => (TOTAL_TASK_WINDOW / self.setup.partition.count).max(MIN_TASK_WINDOW),
         } as usize;
+        let spec = &self.workload.unreachable;
+        let timeout =
+            if self.environment.is_remote() { Duration::from_secs_f64(spec.timeout_s) } else { Duration::MAX };
+        let max_abandoned_count = (spec.max_fraction * self.devices.len() as f64) as usize;
+        let (mut active_indexes, mut abandoned_indexes) = (Vec::new(), Vec::new());
         let poll_tasks = |worker: &mut Self| {
-            while worker.active_task_count < window
+            active_indexes.retain(|&index: &usize| worker.devices[index].task.is_some());
+            let now = Instant::now();
+            while let Some(position) =
+                active_indexes.iter().position(|&index| now - worker.devices[index].progressed_at > timeout)
+            {
+                if abandoned_indexes.len() == max_abandoned_count {
+                    return Ok(true);
+                }
+                let index = *abandoned_indexes.push_mut(active_indexes.swap_remove(position));
+                worker.complete_task(index);
+                worker.drive_session(index, now)?;
+            }
+            while active_indexes.len() < window
                 && let Some(item) = items.next()
             {
                 let (index, task) = start_task(worker, item)?;
-                worker.devices[index].task = Some(task);
-                worker.active_task_count += 1;
+                (worker.devices[index].task, worker.devices[index].progressed_at) = (Some(task), now);
+                active_indexes.push(index);
                 worker.drive_session(index, Instant::now())?;
             }
-            Ok(worker.active_task_count == 0)
+            Ok(active_indexes.is_empty())
         };
-        if self.run_until(poll_tasks).await? {
-            return Ok(());
-        }
-        let device = self.devices.iter().find(|device| device.task.is_some()).expect("a task is active");
+        self.run_until(poll_tasks).await?;
+        let Some(device) = active_indexes.first().map(|&index| &self.devices[index]) else {
+            return Ok(abandoned_indexes);
+        };
         anyhow::bail!(
             "device {} on shard {} timed out at {} trying to {purpose}; the last lost connection: {}",
             device.number,

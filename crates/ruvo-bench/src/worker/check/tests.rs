@@ -59,6 +59,7 @@ fn check_run(alter: impl FnOnce(&mut Vec<Delivery>) -> Option<OperationId>) -> (
                 is_awaited: false,
             });
         }
+        ledger.apply_record(Record::MailboxesDrained { undrained_indexes: Vec::new() });
         ledger
     };
     let ledgers: Vec<_> = partitions.iter().zip(&events).map(build_ledger).collect();
