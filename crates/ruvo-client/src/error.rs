@@ -85,7 +85,19 @@ pub enum Error {
     #[error("the connection was closed during the call")]
     Disconnected,
     #[error("the relay did not complete the call within {timeout:?}")]
-    Timeout { timeout: Duration, source: Option<DisconnectReason> },
+    Timeout { timeout: Duration, source: Option<TimeoutCause> },
+}
+
+/// What delayed a call that timed out.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum TimeoutCause {
+    /// The client was not logged in.
+    #[error(transparent)]
+    Disconnected(DisconnectReason),
+    /// The relay refused a send for now, as for a rate limit. The client repeats it.
+    #[error("the relay deferred a send: {0}")]
+    SendDeferred(wire::Error),
 }
 
 impl Error {

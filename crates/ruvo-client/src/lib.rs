@@ -30,7 +30,7 @@ mod test_sender;
 
 pub use client::{Client, Subscription, SyncReport, fetch_notification};
 pub use device::{Conversation, Delivery, DeviceInfo, Message, MessageState, Receipt, SyncProgress};
-pub use error::{Error, Result};
+pub use error::{Error, Result, TimeoutCause};
 pub use event::Event;
 pub use link::LinkCode;
 pub use notification::{Notification, decrypt_notification};

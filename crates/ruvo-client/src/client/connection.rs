@@ -8,14 +8,14 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ruvo_protocol::wire::{request, response};
+use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::transport::{Connector, Driver};
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::Shared;
 use crate::device::{DecryptedBatch, Device, Receipt, StepInput, THREAD_POOL};
-use crate::{Error, Event, Result};
+use crate::{Error, Event, Result, TimeoutCause};
 
 /// The session events of one step. The rest stay in the socket, so that a fast relay cannot postpone the step.
 const MAX_STEP_EVENT_COUNT: usize = 4_096;
@@ -64,8 +64,19 @@ pub struct ConnectionHandle {
 struct Status {
     /// Why the session is not logged in.
     disconnect_reason: Option<DisconnectReason>,
+    /// The last temporary refusal of a send, and the latest time of its retry.
+    deferral: Option<(wire::Error, Instant)>,
     /// Why the thread has ended.
     failure: Option<Error>,
+}
+
+impl Status {
+    fn find_timeout_cause(&self, deadline: Deadline) -> Option<TimeoutCause> {
+        let is_during_call =
+            |(_, retry_at): &(_, Instant)| deadline.instant.saturating_duration_since(*retry_at) <= deadline.timeout;
+        let deferral = self.deferral.clone().filter(is_during_call).map(|(error, _)| TimeoutCause::SendDeferred(error));
+        self.disconnect_reason.clone().map(TimeoutCause::Disconnected).or(deferral)
+    }
 }
 
 impl Connection {
@@ -144,7 +155,7 @@ impl ConnectionHandle {
             match result.recv_timeout(deadline.compute_remaining_time().min(interval)) {
                 Ok(result) => return result,
                 Err(_) if deadline.compute_remaining_time().is_zero() => {
-                    return Err(deadline.build_error(self.status.lock().disconnect_reason.clone()));
+                    return Err(deadline.build_error(self.status.lock().find_timeout_cause(deadline)));
                 }
                 Err(RecvTimeoutError::Timeout) => report(),
                 Err(RecvTimeoutError::Disconnected) => {
@@ -177,7 +188,7 @@ impl Deadline {
         self.instant.saturating_duration_since(Instant::now())
     }
 
-    pub fn build_error(self, source: Option<DisconnectReason>) -> Error {
+    pub fn build_error(self, source: Option<TimeoutCause>) -> Error {
         Error::Timeout { timeout: self.timeout, source }
     }
 }
@@ -329,6 +340,11 @@ impl Worker {
     fn observe_event(&mut self, event: &SessionEvent) {
         match event {
             SessionEvent::LoggedIn(_) => self.handle.status.lock().disconnect_reason = None,
+            SessionEvent::SendDeferred(error) => {
+                // The session's jitter at most doubles the delay.
+                let retry_at = Instant::now() + Duration::from_millis(error.retry_after_ms.into()) * 2;
+                self.handle.status.lock().deferral = Some((error.clone(), retry_at));
+            }
             SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
             SessionEvent::Disconnected(reason) => self.handle.status.lock().disconnect_reason = Some(reason.clone()),
             SessionEvent::Response { request_id, result } => {

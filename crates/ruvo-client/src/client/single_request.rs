@@ -8,8 +8,8 @@ use ruvo_session::transport::{Connector, Driver};
 use ruvo_session::{Credentials, DisconnectReason, Event as SessionEvent, Session};
 
 use super::connection::{Deadline, spawn_network_thread};
-use crate::Result;
 use crate::device::build_session_config;
+use crate::{Result, TimeoutCause};
 
 /// The relay's answer, and its wall clock in Unix milliseconds.
 pub struct SingleResponse {
@@ -60,7 +60,7 @@ pub fn run_single_request(
                 _ => {}
             }
         }
-        Err(deadline.build_error(disconnect_reason))
+        Err(deadline.build_error(disconnect_reason.map(TimeoutCause::Disconnected)))
     })?;
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

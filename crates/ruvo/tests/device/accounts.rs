@@ -3,7 +3,8 @@
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use ruvo_client::{Client, Error, OperationId};
+use ruvo_client::{Change, Client, Content, Error, OperationId, TimeoutCause};
+use ruvo_protocol::wire::ErrorCode;
 use serde_json::{Value, json};
 
 use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
@@ -97,4 +98,21 @@ fn trace_follows_a_message_until_its_device_acknowledges() {
     let (exit_code, result) =
         run_command(&["admin", "--config", config_path.to_str().unwrap(), "trace-message", &"1".repeat(16)]);
     assert_eq!((exit_code, &result["error"]["code"]), (1, &json!("not_found")));
+}
+
+#[test]
+fn timeout_names_the_rate_limit() {
+    let cluster = TestCluster::start_with(|options| {
+        options.spec.rate_limits.recipients_per_second = NonZeroU32::MIN;
+        options.spec.rate_limits.recipient_burst = 0;
+    });
+    let sender = SdkDevice::create_account(&cluster);
+    let conversation_id = sender.create_group(&[]).unwrap().conversation_id;
+    sender.submit_batch(conversation_id, vec![Change::Send(Content::from_text("Hello")); 200]).unwrap();
+    wait_until("a timeout with the rate limit as its cause", || {
+        matches!(
+            sender.flush(Duration::from_millis(200)),
+            Err(Error::Timeout { source: Some(TimeoutCause::SendDeferred(error)), .. }) if error.code() == ErrorCode::RateLimited
+        )
+    });
 }
