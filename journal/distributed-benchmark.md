@@ -23,7 +23,9 @@ A generator must still know when a phase has settled. Asking every mailbox would
 push. So presence is a function too (churn advances an arc on a ring of the devices), and each sender counts the envelopes
 that each other generator must wait for. The costs: churn returns the device that has been offline longest instead of a
 random one, a mass disconnect has a binomial size, and the schedule depends on the number of generators. The mean fan-out
-of `reference.toml` stayed within the test's 7.6 to 8.3. A generator with 6,000 connections peaked at 237 MiB.
+rose from 7.9 to 8.0 on `reference.toml`, and from 7.82 to 7.99 on `peer.toml`. A generator with 6,000 connections peaked at
+237 MiB. Alternating on a busy machine, local generators took 73, 80 and 66 µs per operation before and 88, 80 and 95 µs
+after. The profile has 53% in the kernel and no function of ours above 2%, so the difference was not isolated.
 
 ## Resuming
 
