@@ -103,3 +103,14 @@ confirming the cause. I put the old loop back and starved it, with 8 or 16 tests
 With 16 on a core, the old loop timed out in 14 of 16 runs with the same message, and the present test passed 16 of 16.
 
 The device tests also passed with 32 threads on one core.
+
+## An open failure: the only copy is on a new device
+
+One of 42 further seeds failed (`RUVO_SEED=7312`, at a load average of 105). It depends on timing, and most repetitions pass.
+An account's only device uploaded three operations to a group and was then restored from an older backup. They expired for
+the second member. After six rounds, both still showed a gap, although the third member's devices had the operations.
+
+The log suggests this cause, which is not confirmed. Only a newly linked device of the third account had received them. When
+it was asked, it had not yet got its account's history, so it lacked the group's membership and could serve nothing. Its
+answer reported that gap, and a requester asks such a device again only after a day. A fix would have a device start an
+exchange with those to which it gave an incomplete answer, once its own gap closes.
