@@ -61,5 +61,5 @@ A creator that left has nobody to confirm it. Its second device may have removed
 removal has the same bytes. Letting the departure void such removals would not help: it could then leave again with an older
 view and undo its real removals, which returns removed members. Removals that stay in force fail toward privacy.
 
-The model in `tests/model` has the new rules too, but this time from the author of the engine's, so it checks the
-implementation and not the reading of the page.
+The model in `tests/model` first got the new rules from the author of the engine's. They were then
+[rewritten from the page](history-model.md#the-membership-rules-rewritten).

@@ -56,3 +56,30 @@ The comparison can fail. Each of these changes to the model, alone, fails at the
 | The higher payload hash wins | 4 |
 | Any account may edit or delete | 4 |
 | A delete or read marker can lose an equivocation | 3 |
+
+## The membership rules, rewritten
+
+With [admin ranks](admin-ranks.md), the engine's author also changed the model, so it no longer checked the page.
+`membership.rs` was written again from `docs/history.md` and `operation.proto`, without reading the engine's rules or the
+old file's function bodies. It agreed with the engine at the first run, and on 6,000 seeds per test. The gap rule in
+`reference.rs` was read against the page, not rewritten. The page lacked a definition of a former member, and the roles
+that the private lane requires.
+
+That agreement proved less than it seemed: five of ten wrong models also agreed at the default of 200 seeds. Devices
+rarely create an operation on which those rules differ, and most random alterations are invalid. `graph_generator.rs`
+therefore builds graphs of 20 membership operations that name real grants. The engine agrees on 10,000 of them.
+
+| Change to the model | Failing tests, of the earlier 10 | The graph test fails |
+|---|---|---|
+| One named admin grant suffices to outrank | 0 | Yes |
+| Removing a member needs no rank | 0 | Yes |
+| It also needs rank over grants that an ancestor removed | 4 | No |
+| A removed admin's operations stay in force | 1 | Yes |
+| Being in force is not transitive | 0 | Yes |
+| An operation in force must be an ancestor of all removals | 2 | No |
+| One own removal suffices to spare a membership operation | 2 | Yes |
+| Own removals still count after others ended the admin grants | 0 | Yes |
+| They stop counting after others ended one of those grants | 0 | Yes |
+| Cutoffs merge by intersection | 4 | Yes |
+
+The design still says that two admins can remove each other. The model follows `docs/history.md`.

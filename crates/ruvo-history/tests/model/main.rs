@@ -3,6 +3,7 @@
 //! `RUVO_MODEL_SEED_COUNT` sets the number of seeds per test.
 
 mod generator;
+mod graph_generator;
 mod membership;
 mod observer;
 mod reference;
@@ -11,12 +12,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rand::RngExt;
+use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use ruvo_history::testing::TestDevice;
 use ruvo_history::{Action, Header, Lane, Operation};
 
 use crate::generator::{Scenario, Shape, list_acceptable};
+use crate::graph_generator::generate_graph;
 use crate::observer::{Observer, describe_minimal_case, read_outcome, read_served};
 use crate::reference::{Model, Outcome};
 
@@ -43,6 +46,26 @@ fn direct_conversations_with_forgeries_match_the_model() {
 #[test]
 fn groups_with_forgeries_match_the_model() {
     list_seeds().for_each(|seed| check_random_orders(seed, FORGED_GROUP));
+}
+
+/// Devices rarely create the operations on which the rules of rank and of leaving differ.
+#[test]
+fn forged_membership_graphs_match_the_model() {
+    for seed in list_seeds() {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut operations = generate_graph(&mut rng, 3 + seed as u32 % 3, 20);
+        let conversation_id = operations[0].header.payload.conversation_id;
+        if seed % 4 == 0 {
+            operations.shuffle(&mut rng);
+        }
+        let mut observer = Observer::new(2);
+        for end in 1..=operations.len() {
+            observer.receive([&operations[end - 1]]);
+            let expected = Model::new(observer.device.account_id(), &operations[..end]).compute_outcome();
+            let actual = observer.read_outcome(conversation_id);
+            assert!(actual == expected, "seed {seed}: {}", describe_minimal_case(2, operations[..end].to_vec()));
+        }
+    }
 }
 
 #[test]
@@ -78,19 +101,10 @@ fn authoring_devices_match_the_model() {
 fn merging_membership_terminates_despite_forgeries() {
     for seed in list_seeds() {
         let shape = Shape { account_count: 4, operation_count: 60, forgery_probability: 0.3 };
-        let Scenario { conversation_id, operations, .. } = Scenario::generate(seed, shape);
-        for account_number in 1..=shape.account_count {
-            let mut device = Observer::new(account_number).device;
-            let account_id = device.account_id();
-            device.receive(&list_acceptable(&operations, account_id));
-            // A confirmation can restore an add of the admin that left, which the next merge reveals.
-            for _ in 0..2 {
-                if device.open_history().must_merge_membership(conversation_id).unwrap() {
-                    device.publish_draft(ruvo_history::Draft::MergeMembership { conversation_id }, 2_000);
-                }
-            }
-            assert!(!device.open_history().must_merge_membership(conversation_id).unwrap(), "seed {seed}");
-        }
+        assert_merging_terminates(seed, &Scenario::generate(seed, shape).operations, 1);
+        // A confirmation can restore an add of the admin that left, which the next merge reveals.
+        let graph = generate_graph(&mut StdRng::seed_from_u64(seed), 3 + seed as u32 % 3, 20);
+        assert_merging_terminates(seed, &graph, 2);
     }
 }
 
@@ -164,6 +178,21 @@ fn the_comparison_detects_each_ignored_action() {
 fn list_seeds() -> Range<u64> {
     0..std::env::var("RUVO_MODEL_SEED_COUNT")
         .map_or(200, |text| text.parse().expect("RUVO_MODEL_SEED_COUNT is an integer"))
+}
+
+fn assert_merging_terminates(seed: u64, operations: &[Operation], max_merge_count: usize) {
+    let conversation_id = operations[0].header.payload.conversation_id;
+    for account_number in 1..=4 {
+        let mut device = Observer::new(account_number).device;
+        let account_id = device.account_id();
+        device.receive(&list_acceptable(operations, account_id));
+        let mut merge_count = 0;
+        while device.open_history().must_merge_membership(conversation_id).expect("the conversation exists") {
+            assert!(merge_count < max_merge_count, "seed {seed}: more than {max_merge_count} merges");
+            device.publish_draft(ruvo_history::Draft::MergeMembership { conversation_id }, 2_000);
+            merge_count += 1;
+        }
+    }
 }
 
 /// Applies one set of operations in several orders, with duplicates, stripped content, batches and restarts, and

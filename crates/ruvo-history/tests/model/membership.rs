@@ -1,216 +1,238 @@
-//! The model's membership rules, computed by plain recursion.
+//! The model's membership rules: one function for each term of the section "Membership" of `docs/history.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{Action, Header, Lane, MembershipId, Removal, Role};
+use ruvo_history::{Action, Header, Lane, MembershipId, Payload, Role};
 use ruvo_protocol::AccountId;
 
-/// A set of membership operations, with all of their copies, that contains its members' parents.
-pub struct Membership<'a>(Vec<(MembershipId, &'a Header)>);
+/// A set of membership operations that contains its members' parents.
+pub struct Membership<'a> {
+    nodes: BTreeMap<MembershipId, Node<'a>>,
+}
+
+/// One membership operation.
+#[derive(Clone)]
+struct Node<'a> {
+    id: MembershipId,
+    payload: &'a Payload,
+    copies: Vec<&'a Header>,
+    proper_ancestors: BTreeSet<MembershipId>,
+    /// Validity depends only on the ancestors, so it is the same in every view.
+    is_valid: bool,
+}
+
+/// A role that the operation `source` gives to an account.
+#[derive(Clone, Copy)]
+struct Grant<'a> {
+    source: &'a Node<'a>,
+    account_id: AccountId,
+    role: Role,
+}
 
 impl<'a> Membership<'a> {
-    /// Selects the membership operations of `headers` that are not buffered.
+    /// Collects the membership operations among `headers` that are not buffered.
     pub fn new(headers: impl Iterator<Item = &'a Header>) -> Self {
-        let mut buffered: Vec<_> = headers.filter(|header| is_membership_operation(header)).collect();
-        let mut membership = Self(Vec::new());
-        while let Some(index) = buffered.iter().position(|header| membership.contains_all(list_parents(header))) {
-            let header = buffered.swap_remove(index);
-            membership.0.push((header.compute_membership_id(), header));
+        let mut buffered = BTreeMap::<_, Vec<_>>::new();
+        for header in headers.filter(|header| is_membership_operation(header)) {
+            buffered.entry(header.compute_membership_id()).or_default().push(header);
+        }
+        let mut membership = Self { nodes: BTreeMap::new() };
+        while let Some((&id, _)) = buffered.iter().find(|(_, copies)| membership.contains_all(list_parents(copies[0])))
+        {
+            let copies = buffered.remove(&id).expect("id is a key of buffered");
+            let proper_ancestors = membership.collect_with_ancestors(list_parents(copies[0]));
+            let node = Node { id, payload: &copies[0].payload, copies, proper_ancestors, is_valid: false };
+            let is_valid = membership.is_valid(&node);
+            membership.nodes.insert(id, Node { is_valid, ..node });
         }
         membership
     }
 
+    /// Whether none of `ids` is missing or buffered.
     pub fn contains_all<'b>(&self, ids: impl IntoIterator<Item = &'b MembershipId>) -> bool {
-        ids.into_iter().all(|id| self.list_copies(*id).next().is_some())
+        ids.into_iter().all(|id| self.nodes.contains_key(id))
+    }
+
+    pub fn contains_valid(&self, id: MembershipId) -> bool {
+        self.nodes.get(&id).is_some_and(|node| node.is_valid)
     }
 
     pub fn has_role(&self, account_id: AccountId, role: Role) -> bool {
-        self.0.iter().any(|(id, header)| {
-            is_granting(header, account_id, role)
-                && self.list_removals(*id, account_id, role).is_empty()
-                && self.is_effective(header)
-        })
+        self.list_grants(self.nodes.keys(), account_id, role)
+            .any(|grant| self.list_ending_removals(grant).is_empty() && self.is_effective(grant.source))
     }
 
+    /// Whether a valid operation added `account_id` as a member.
     pub fn was_added(&self, account_id: AccountId) -> bool {
-        self.list_grants(account_id, Role::Member).iter().any(|(_, header)| self.is_valid(header))
+        self.list_grants(self.nodes.keys(), account_id, Role::Member).next().is_some()
     }
 
-    /// Whether each role that `header` requires comes from an effective grant that is not cut off for it.
     pub fn is_authorized(&self, header: &Header) -> bool {
-        list_required_roles(header).iter().all(|&role| {
-            let mut grants = self.list_named_grants(header, role).into_iter();
-            grants.any(|(id, grant)| self.is_effective(grant) && !self.is_cut_off(id, role, header))
+        list_required_roles(&header.payload).iter().all(|&role| {
+            self.list_named_grants(&header.payload, role)
+                .any(|grant| self.is_effective(grant.source) && !self.is_cut_off(grant, header))
         })
     }
 
-    /// Whether `account_id` is a member in all views of `header`, or `None` if one of them is incomplete.
+    /// Returns `None` if a view of `header` is not complete.
     pub fn is_in_audience(&self, account_id: AccountId, header: &Header) -> Option<bool> {
         let views = &header.payload.audience;
         self.contains_all(views.iter().flatten())
-            .then(|| views.iter().all(|view| self.select_view(view).has_role(account_id, Role::Member)))
+            .then(|| views.iter().all(|view| self.restrict_to_view(view).has_role(account_id, Role::Member)))
     }
 
-    fn list_copies(&self, id: MembershipId) -> impl Iterator<Item = &'a Header> {
-        self.0.iter().filter(move |(other_id, _)| *other_id == id).map(|(_, header)| *header)
+    fn restrict_to_view(&self, view: &[MembershipId]) -> Self {
+        Self { nodes: self.collect_with_ancestors(view).into_iter().map(|id| (id, self.nodes[&id].clone())).collect() }
     }
 
-    fn select_view(&self, heads: &[MembershipId]) -> Self {
-        let mut ids = BTreeSet::new();
-        let mut unvisited = heads.to_vec();
-        while let Some(id) = unvisited.pop() {
-            if ids.insert(id) {
-                unvisited.extend(self.list_copies(id).flat_map(list_parents));
-            }
-        }
-        Self(self.0.iter().copied().filter(|(id, _)| ids.contains(id)).collect())
+    fn collect_with_ancestors<'b>(&self, ids: impl IntoIterator<Item = &'b MembershipId>) -> BTreeSet<MembershipId> {
+        ids.into_iter().flat_map(|id| self.nodes[id].proper_ancestors.iter().copied().chain([*id])).collect()
     }
 
-    fn is_ancestor(&self, id: MembershipId, header: &Header) -> bool {
-        self.select_view(&list_parents(header).copied().collect::<Vec<_>>()).contains_all([&id])
+    /// Returns the grants of `role` to `account_id` by the operations `ids`.
+    fn list_grants<'b>(
+        &'b self,
+        ids: impl IntoIterator<Item = &'b MembershipId>,
+        account_id: AccountId,
+        role: Role,
+    ) -> impl Iterator<Item = Grant<'b>> {
+        (ids.into_iter().filter_map(|id| self.nodes.get(id)))
+            .filter(move |source| source.is_valid && gives_role(source.payload, account_id, role))
+            .map(move |source| Grant { source, account_id, role })
     }
 
-    /// Returns the valid operations that the authorization of `header` names, and that grant `role` to its author.
-    fn list_named_grants(&self, header: &Header, role: Role) -> Vec<(MembershipId, &'a Header)> {
-        let mut grants = self.list_grants(header.payload.identity.author, role);
-        grants.retain(|(id, grant)| header.payload.authorization.contains(id) && self.is_valid(grant));
-        grants
+    /// Returns the grants of `role` to the author that the authorization of `payload` names.
+    fn list_named_grants<'b>(&'b self, payload: &'b Payload, role: Role) -> impl Iterator<Item = Grant<'b>> {
+        self.list_grants(&payload.authorization, payload.identity.author, role)
     }
 
-    fn list_grants(&self, account_id: AccountId, role: Role) -> Vec<(MembershipId, &'a Header)> {
-        self.0.iter().copied().filter(|(_, header)| is_granting(header, account_id, role)).collect()
+    fn outranks_grant(&self, node: &Node, grant: Grant) -> bool {
+        self.list_named_grants(node.payload, Role::Admin)
+            .all(|own_grant| grant.source.proper_ancestors.contains(&own_grant.source.id))
     }
 
-    fn outranks(&self, header: &Header, grant_id: MembershipId) -> bool {
-        let is_senior = |(id, _): &(_, _)| self.list_copies(grant_id).any(|grant| self.is_ancestor(*id, grant));
-        self.list_named_grants(header, Role::Admin).iter().all(is_senior)
+    fn is_valid(&self, node: &Node) -> bool {
+        let has_required_grants = (list_required_roles(node.payload).iter())
+            .all(|&role| self.list_named_grants(node.payload, role).next().is_some());
+        let Action::ChangeMembers { removals, .. } = &node.payload.action else { return has_required_grants };
+        let is_removed_by_ancestor =
+            |grant| node.proper_ancestors.iter().any(|id| self.removes_grant(&self.nodes[id], grant));
+        has_required_grants
+            && (removals.iter())
+                .filter(|removal| removal.role == Role::Member && removal.account_id != node.payload.identity.author)
+                .flat_map(|removal| self.list_grants(&node.proper_ancestors, removal.account_id, Role::Admin))
+                .all(|grant| self.outranks_grant(node, grant) || is_removed_by_ancestor(grant))
     }
 
-    fn is_valid(&self, header: &Header) -> bool {
-        let removes_senior_admin = |removal: &Removal| {
-            let ancestors = self.select_view(&list_parents(header).copied().collect::<Vec<_>>());
-            ancestors.list_grants(removal.account_id, Role::Admin).into_iter().any(|(id, grant)| {
-                !self.outranks(header, id)
-                    && self.is_valid(grant)
-                    && ancestors.list_valid_removals(id, removal.account_id, Role::Admin).is_empty()
-            })
+    fn removes_grant(&self, node: &Node, grant: Grant) -> bool {
+        let Action::ChangeMembers { removals, .. } = &node.payload.action else { return false };
+        let is_listed = removals.iter().any(|removal| {
+            (removal.account_id, removal.role) == (grant.account_id, grant.role)
+                && removal.grants.contains(&grant.source.id)
+        });
+        node.is_valid
+            && is_listed
+            && (grant.role == Role::Member || is_by_grantee(node, grant) || self.outranks_grant(node, grant))
+    }
+
+    fn is_in_force(&self, node: &Node) -> bool {
+        let is_usable = |grant: Grant| {
+            let removals = self.list_ending_removals_by_others(grant);
+            self.is_in_force(grant.source)
+                && (removals.is_empty() || removals.iter().any(|removal| removal.proper_ancestors.contains(&node.id)))
         };
-        let is_expulsion =
-            |removal: &&Removal| removal.role == Role::Member && removal.account_id != header.payload.identity.author;
-        list_required_roles(header).iter().all(|&role| !self.list_named_grants(header, role).is_empty())
-            && !list_removal_entries(header).iter().filter(is_expulsion).any(removes_senior_admin)
+        node.is_valid
+            && (!requires_admin(node.payload) || self.list_named_grants(node.payload, Role::Admin).any(is_usable))
     }
 
-    fn is_effective(&self, header: &Header) -> bool {
-        self.is_valid(header) && self.is_authorized(header)
+    fn list_ending_removals(&self, grant: Grant) -> Vec<&Node<'a>> {
+        self.nodes.values().filter(|node| self.removes_grant(node, grant) && self.is_in_force(node)).collect()
     }
 
-    /// Whether the removals of the valid operation `header` count.
-    fn is_in_force(&self, header: &Header) -> bool {
-        let author = header.payload.identity.author;
-        !list_required_roles(header).contains(&Role::Admin)
-            || self.list_named_grants(header, Role::Admin).into_iter().any(|(id, grant)| {
-                let mut removals = self.list_valid_removals(id, author, Role::Admin);
-                removals.retain(|removal| removal.payload.identity.author != author && self.is_in_force(removal));
-                let is_known = |removal: &&Header| self.is_ancestor(header.compute_membership_id(), removal);
-                self.is_in_force(grant) && (removals.is_empty() || removals.iter().any(is_known))
-            })
+    /// Does not evaluate the grantee's own removals, on which `is_in_force` would recurse without end.
+    fn list_ending_removals_by_others(&self, grant: Grant) -> Vec<&Node<'a>> {
+        (self.nodes.values())
+            .filter(|node| !is_by_grantee(node, grant) && self.removes_grant(node, grant) && self.is_in_force(node))
+            .collect()
     }
 
-    /// Returns the valid operations that list a grant, and that may end it.
-    fn list_valid_removals(&self, grant_id: MembershipId, account_id: AccountId, role: Role) -> Vec<&'a Header> {
-        let is_ending = |header: &&Header| {
-            list_removal_entries(header).iter().any(|removal| {
-                removal.account_id == account_id && removal.role == role && removal.grants.contains(&grant_id)
-            }) && self.is_valid(header)
-                && (role == Role::Member
-                    || header.payload.identity.author == account_id
-                    || self.outranks(header, grant_id))
-        };
-        self.0.iter().map(|(_, header)| *header).filter(is_ending).collect()
+    fn is_effective(&self, node: &Node) -> bool {
+        node.is_valid && self.is_authorized(node.copies[0])
     }
 
-    /// Returns the operations that end a grant.
-    fn list_removals(&self, grant_id: MembershipId, account_id: AccountId, role: Role) -> Vec<&'a Header> {
-        let removals = self.list_valid_removals(grant_id, account_id, role);
-        removals.into_iter().filter(|header| self.is_in_force(header)).collect()
-    }
-
-    fn is_cut_off(&self, grant_id: MembershipId, role: Role, header: &Header) -> bool {
-        let author = header.payload.identity.author;
-        let removals = self.list_removals(grant_id, author, role);
-        let (own, others): (Vec<_>, Vec<_>) =
-            removals.into_iter().partition(|removal| removal.payload.identity.author == author);
-        if others.is_empty() && is_membership_operation(header) {
-            let is_demoted = list_required_roles(header).contains(&Role::Admin)
-                && self.list_named_grants(header, Role::Admin).iter().all(|(id, _)| {
-                    self.list_removals(*id, author, Role::Admin)
-                        .iter()
-                        .any(|removal| removal.payload.identity.author != author)
-                });
-            return !is_demoted && !own.iter().all(|removal| self.is_spared(header, removal));
+    fn is_cut_off(&self, grant: Grant, header: &Header) -> bool {
+        let is_spared_by = |removal: &&Node| self.spares_operation(removal, header);
+        let removals_by_others = self.list_ending_removals_by_others(grant);
+        if !removals_by_others.is_empty() {
+            return !removals_by_others.iter().any(is_spared_by);
         }
-        let deciding = if others.is_empty() { own } else { others };
-        !deciding.is_empty() && !deciding.iter().any(|removal| self.is_spared(header, removal))
+        let own_removals = self.list_ending_removals(grant);
+        if !is_membership_operation(header) {
+            return !own_removals.is_empty() && !own_removals.iter().any(is_spared_by);
+        }
+        let is_exempt = requires_admin(&header.payload)
+            && (self.list_named_grants(&header.payload, Role::Admin))
+                .all(|admin_grant| !self.list_ending_removals_by_others(admin_grant).is_empty());
+        !is_exempt && !own_removals.iter().all(is_spared_by)
     }
 
-    fn is_spared(&self, header: &Header, removal: &Header) -> bool {
+    fn spares_operation(&self, removal: &Node, header: &Header) -> bool {
         if is_membership_operation(header) {
-            return self.is_ancestor(header.compute_membership_id(), removal);
+            return removal.proper_ancestors.contains(&header.compute_membership_id());
         }
         let dot = header.dot();
-        let is_observed =
-            removal.placement.cutoff.iter().any(|last| last.stream == dot.stream && last.counter >= dot.counter);
-        is_observed
-            || header.payload.lane == Lane::Message
-                && header.placement.timestamp < removal.placement.timestamp
-                && self.is_in_audience(removal.payload.identity.author, header) == Some(false)
+        removal.copies.iter().any(|copy| {
+            copy.placement.cutoff.iter().any(|cutoff| cutoff.stream == dot.stream && cutoff.counter >= dot.counter)
+                || header.payload.lane == Lane::Message
+                    && header.placement.timestamp < copy.placement.timestamp
+                    && self.is_in_audience(removal.payload.identity.author, header) == Some(false)
+        })
     }
 }
 
 pub fn is_membership_operation(header: &Header) -> bool {
     match header.payload.action {
         Action::CreateGroup { .. } | Action::ChangeMembers { .. } => true,
-        Action::NoOp => header.payload.lane == Lane::Control && header.payload.conversation_id.is_group(),
+        Action::NoOp => header.payload.lane == Lane::Control && header.payload.direct_peer.is_none(),
         _ => false,
     }
 }
 
-/// Returns the membership operations that `header` names in its views and its authorization.
+/// Returns the operations that the views and the authorization of `header` list.
 pub fn list_parents(header: &Header) -> impl Iterator<Item = &MembershipId> {
     header.payload.audience.iter().flatten().chain(&header.payload.authorization)
 }
 
-fn list_removal_entries(header: &Header) -> &[Removal] {
-    match &header.payload.action {
-        Action::ChangeMembers { removals, .. } => removals,
-        _ => &[],
-    }
-}
-
-fn list_required_roles(header: &Header) -> &'static [Role] {
-    let author = header.payload.identity.author;
-    if !header.payload.conversation_id.is_group() || header.payload.lane == Lane::Private {
-        return &[];
-    }
-    match &header.payload.action {
+fn list_required_roles(payload: &Payload) -> &'static [Role] {
+    match &payload.action {
+        _ if payload.direct_peer.is_some() || payload.lane == Lane::Private => &[],
         Action::CreateGroup { .. } | Action::Delete { .. } => &[],
-        Action::ChangeMembers { add_members, add_admins, removals } => {
-            let is_leaving = add_members.is_empty()
-                && add_admins.is_empty()
-                && removals.iter().all(|removal| removal.account_id == author);
-            if is_leaving { &[Role::Member] } else { &[Role::Member, Role::Admin] }
+        Action::ChangeMembers { add_members, add_admins, removals }
+            if !add_members.is_empty()
+                || !add_admins.is_empty()
+                || removals.iter().any(|removal| removal.account_id != payload.identity.author) =>
+        {
+            &[Role::Member, Role::Admin]
         }
         _ => &[Role::Member],
     }
 }
 
-fn is_granting(header: &Header, account_id: AccountId, role: Role) -> bool {
-    match (&header.payload.action, role) {
-        (Action::CreateGroup { .. }, _) if header.payload.identity.author == account_id => true,
+fn requires_admin(payload: &Payload) -> bool {
+    list_required_roles(payload).contains(&Role::Admin)
+}
+
+/// Whether `payload` lists `account_id` for `role`, regardless of its validity.
+pub fn gives_role(payload: &Payload, account_id: AccountId, role: Role) -> bool {
+    match (&payload.action, role) {
+        (Action::CreateGroup { .. }, _) if payload.identity.author == account_id => true,
         (Action::CreateGroup { members }, Role::Member) => members.contains(&account_id),
         (Action::ChangeMembers { add_members, .. }, Role::Member) => add_members.contains(&account_id),
         (Action::ChangeMembers { add_admins, .. }, Role::Admin) => add_admins.contains(&account_id),
         _ => false,
     }
+}
+
+fn is_by_grantee(node: &Node, grant: Grant) -> bool {
+    node.payload.identity.author == grant.account_id
 }

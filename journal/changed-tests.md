@@ -1,0 +1,64 @@
+# Tests that were changed after they failed
+
+Such a test must stay as strict, and someone other than the change's author checks that. These verdicts come from reading
+the changes. Only the tests of `ruvo-history` were also run.
+
+| Test | Change | As strict |
+|---|---|---|
+| Mutual removal of admins | 055b848 | Yes, for the changed rule |
+| Termination of merges | Before 8715de0 | No. Now restored |
+| Links that a restored relay lost | 594ee41 | **No** |
+| Sync loop of `tests/convergence` | b7ebe0b | Yes, except for one round |
+| Node with a certificate of another authority | 573d16d | Yes |
+| Proxying behind HAProxy | 2b281a4 | Yes |
+| Peer bound at 3,000 nodes | Before 1fce9c4 | **No** |
+
+## Mutual removal
+
+The old result, that both admins are out, is [no longer the rule](admin-ranks.md). The replacement still compares exact
+members and texts in every order, and also checks a voided removal. Two new tests cover the removal of an earlier admin:
+its author's device refuses it, and a forged one has no effect. No test was removed from `crates/ruvo/tests/device`.
+
+## Termination of merges
+
+The committed test allowed two merges. The version that failed is not in git. On the test's own histories one merge is
+enough, in all 32,000 cases of 8,000 seeds, so the second could only hide a merge without effect. The bound there is now 1.
+
+A second merge is real: 18 of 40,000 cases from `graph_generator.rs` need it, and none needs a third. The test now also
+runs those graphs with a bound of 2, and seed 83 reaches it.
+
+## Lost links
+
+The assertions are the same, but the added catch-up removes a case: a relay restore directly after a revocation. The test
+demanded no gap there, which was wrong, since the revoked device's last message may be lost and `docs/device.md` keeps
+such a gap. But the case's other assertions were right, and this test no longer makes them: the link returns, the message
+arrives, and the revocation holds.
+
+To do: run both variants, and expect a gap in the one without the catch-up.
+
+## Sync loop
+
+The old loop ran until 5 consecutive rounds had no recovery, for up to the timeout. The new one stops expiry and runs
+exactly 6. The checks of the result are the same. After a recovery that is no more rounds than before, and a late recovery
+no longer earns more. If the first round has none, it is one round more. Envelopes of the last 4 s of the faults no longer
+expire during these rounds.
+
+## Certificate of another authority
+
+Only the foreign node trusts the second authority, which it needs in order to start. Its file is unlinked first, so the
+others' trust is unchanged. All four assertions remain, including node 0's `invalid peer certificate`.
+
+## Proxying
+
+The assertion, that some connection is proxied, is the same. `balance first` makes its precondition certain: the devices
+of shards with another leader must be proxied. Only one node at a time now accepts connections. The shipped `roundrobin`
+remains in the configuration of the other test, which routes by server name.
+
+## Peer bound
+
+The bound rose from 10 to 14, which is the measured result, so it only detects a regression. The trade-off is sound and
+documented: a strict limit left one node with 7.29 times the mean ([controller](controller.md#placement)). But 14 applies
+to every size, although 300 nodes ended with 10, and this test does not check the documented rule that a node exceeds 10
+peers only for a repair or an imbalance above 30%.
+
+To do: assert that rule for each move, or keep 10 for the sizes that meet it.
