@@ -35,6 +35,7 @@ The first version passed 400 seeds and failed 24 of 4,000. Some of those were fa
 | **Entries lost without a new epoch**, 1 of 20,000 seeds | The next voters left the joint configuration, committed, and lost their majority. The previous voters never heard of it, and the rule asked for a lost majority of both sets | Either set suffices |
 | Replicas with different ranges | After a forced recovery from nothing, each kept the range of its own map | That recovery installs an empty snapshot, which the others fetch |
 | Two groups with one version | Two recoveries in the same second that did not know of each other | A generation's first term has a random part |
+| Two single voters that ignored each other for ever | They recovered from different losses, and led the same term | A leader that hears another in its term starts the next one |
 | A stall of 615 ms when all three voters moved | The second learner's fence interrupted the election that the first had caused | A candidate campaigns again: 35 ms |
 | A survey that never ended, in the node simulator | A new voter was wiped before the map listed it as a member, and no leader could invite it | A peer's later configuration creates the replica |
 
@@ -43,7 +44,7 @@ ancestor's split. Then 5 of 16,000 seeds began an epoch: a node that lagged two 
 learner, so it never created the grandchild in which it was a voter. The exemption is gone, and the controller retires
 orphans.
 
-With these fixes, seeds 0 to 19,999 passed.
+Seeds 0 to 19,999 passed before the shared term and the endless survey were found, and 36,000 to 43,999 pass with every fix.
 
 ## Do the checks catch faults?
 

@@ -30,6 +30,15 @@ started the timeout at the previous flush, up to a tick early, so most timeouts 
 Failover is unchanged, since its timers count from the last message: a partition stalls for at most 1,225 ms instead of
 1,240. The cost is that an idle follower may campaign after a pause of its leader of 0.8 s instead of 1 s.
 
+With these changes and simultaneous ones to trims, progress entries and leader searches, one run each:
+
+| Base load | Packets per operation | Delivery p99 |
+|---|---|---|
+| 10 machines | 118, then 82 | 93 ms, then 69 |
+| 100 machines | 148, then 94 | 2,671 ms, then 506: still a miss |
+
+The share of each change in that was not measured.
+
 ## Not built
 
 | Option | Reason |
