@@ -1,4 +1,4 @@
-# Runs on 10 and 100 machines
+# Runs on 10, 100 and 1,000 machines
 
 `docs/scaling.md` has the method and the last figures. All runs had 3 nodes and a generator per one-core machine, and the
 figures below are at 15 operations/s per machine. Each is one run.
@@ -50,3 +50,25 @@ longest stall, so that run says nothing about the shards that kept a majority.
 
 Before any larger run, 1,000 generator processes with four accounts each ran on 10 machines. The coordinator took 560 MiB
 and a fifth of a core, and the check passed.
+
+## 1,000 machines
+
+All attempts ran eb7a1f3 on 3,000 nodes with grid routing.
+
+| Attempt | Population | Outcome |
+|---|---|---|
+| 1 | 4 M accounts | Sign-up in 289 s. With 6.0 M connections open, one device's login timed out, and the benchmark ended the run. About 22 machines lacked tunnels to some others |
+| 2 | The same, without generators on those 22 | Sign-up in 241 s. Other machines' tunnels filled up during the logins; stopped |
+| 3 | 120,000 accounts, with the planned rates and backlogs | Ran to the end; 5 machines were lost, so the check is incomplete |
+
+The first failure was ours: every rehearsal had a complete network, so nothing had shown that one device in six million could
+end a run. That is fixed (`distributed-benchmark.md`), but tested only on loopback. We had expected the tunnels to be slow at
+this size, and not to fail for some pairs. Every generator connects to every machine, which is a million pairs.
+
+Left open:
+
+- The partition stalled a shard for 7.6 s, against 5.1 s on 100 machines and a target of 3 s. It reached the machines over
+  about 13 s, and for that time the network was only partly divided. The cause of the stall was not established.
+- Stalls of 2.2 s without a fault, and of 3.6 s long after the partition. The latter interval may include the loss of two
+  machines. At 2.5 operations per second and shard, one slow send can also make a stall by itself.
+- After the partition, an operation took 72 packets instead of 55 for the rest of the run.
