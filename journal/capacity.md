@@ -26,3 +26,21 @@ The side-by-side run with Valkey and PostgreSQL did not complete: Ruvo's capacit
 5 s, then failed all four of its 20 s runs (p99 192, 54, 60 and 72 ms at 54,000, 48,600, 40,500 and 29,701), and
 `compare.sh` stops at a failed case. The generators lagged by 3 to 5 ms in those runs. Minutes later the same binary had a
 p99 of 22 ms at 48,000, with a lag of 0.5 ms, so I suspect the host, but did not establish it.
+
+## After the work on the hot path
+
+Commit 8715de0 with fat LTO, alternating with 800a5e8 and `baseline`, each with its own benchmark code. Only the newest pins
+its nodes. The older commit's capacity is confirmed by 20 s runs, the newer one's by 60 s. `hot-path.md` has the changes.
+
+| Commit | Operations/s | Per CPU-second | p99, ms | vCPU-seconds that the host withheld |
+|---|---|---|---|---|
+| `baseline` | 12,000, fixed | 2,609; 2,768; 2,429 | 111; 397; 148 | Included below |
+| 800a5e8 | 7,817; 7,407; 27,092 | 2,281; 2,246; 5,305 | 13; 12; 46 | 1,611; 635; 2 |
+| 8715de0 | 27,018; 31,605; 31,480 | 5,391; 6,247; 6,378 | 39; 46; 35 | 476; 2; 2 |
+
+The newest generator has a mean fan-out of 8.0 instead of 7.9.
+Only the third round is a fair comparison: **16% more capacity, and 20% more per CPU-second**. The first two searches of
+800a5e8 measured the host. They also explain the failed search on `peer.toml` above, plausibly but without proof.
+
+This machine's profile shows the AVX versions of `memmove` and AES-GCM, and not the AVX-512 ones of the machines on which
+the changes were developed, so it is another processor model than those.

@@ -66,3 +66,26 @@ needs more than three quarters. A lower priority had shown nothing while nodes s
 `SCHED_IDLE` was no better than nice +12 in an earlier series, and would starve the store in an overload. The slices gained
 nothing measurable. A real-time priority for the WAL thread lowered the p50 from 16.5 to 14.8 ms in one pair of runs on the
 32-core machine, but needs a privilege.
+
+## What remains
+
+The capacity is 5,250 per core against 6,250. Per CPU-second, 6,250 is reached. On an earlier machine, 32,000 operations/s
+had a p99 of 38 ms with 18% of the CPU idle, and I predicted 36,000 to 38,000 from that. On the final one, 34,928 had a p99 of
+52 ms over 60 s, and this is the profile of 36,000:
+
+| Share of 6 cores | Work |
+|---|---|
+| 41% | `send`, of which 21% is loopback's receive path: the device's TCP stack and the returning acknowledgement |
+| 34% | The event loop's user code: copies 4.3, AES-GCM at least 2.3, apply 2.3, prefetching accounts 2.1, nothing else above 1.3 |
+| 10% | The store |
+| 6% | The rest of the kernel: `recv` 3.0, epoll 1.1 |
+| 3.5% | The WAL |
+| 5% | Idle |
+
+The target needs about 130 µs per operation, so that 37,500 operations/s leave 18% idle, or a shorter pipeline. Not tried:
+
+- Batched writes through io_uring. The prototype showed no gain, and system call entry is about 1% here.
+- Forwarding before the source has committed, which would save three of the eight rounds. A destination could then apply
+  an operation that its source loses.
+- Smaller account slots. Prefetching one is seven cache lines, of which an append needs about half.
+- Profile-guided optimization, which needs a profile in the repository or a build in two steps.

@@ -97,3 +97,6 @@ violation.
 | `overload.toml` | 30,300 to 43,200 operations in each second of the burst, with a peak RSS of 407 MiB |
 | A wiped disk at 12,000 operations/s | Ready 2.6 s after its restart, with a p99 of at most 30 ms meanwhile. It had 25 s of data, against 110 s in `failover.toml` |
 | `storm.toml` | Drained in 15.2 s. The p99 was 153 ms and 3.6 s in the first two seconds of the return, and above 100 ms until 7 s after the crash. The host withheld 300 vCPU-seconds during this run |
+
+With the read threads changed, three full runs of `storm.toml` at 8715de0 drained in 5.9, 6.8 and 5.4 s. The p99 was above 100 ms
+only in the two seconds after the crash.
