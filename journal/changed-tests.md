@@ -62,3 +62,6 @@ to every size, although 300 nodes ended with 10, and this test does not check th
 peers only for a repair or an imbalance above 30%.
 
 To do: assert that rule for each move, or keep 10 for the sizes that meet it.
+
+Both open items were then changed as proposed: the lost-link test runs with and without the catch-up, and the peer bound is
+10 up to 300 nodes.

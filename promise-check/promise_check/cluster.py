@@ -30,12 +30,11 @@ class LocalCluster:
         self._pids: dict[int, int] = {}
 
     async def create(self, retention_s: int, node_settings: str, *, has_proxies: bool) -> None:
-        """Starts the cluster with `node_settings` in each relay.toml, and if `has_proxies`, connected by `network`."""
+        """Starts the cluster with `node_settings` in each [node] table, connected by `network` if `has_proxies`."""
         await self._run_cluster_command("start", "--nodes", len(self.nodes), "--retention", f"{retention_s}s")
         await self._run_cluster_command("stop")
         for node in self.nodes:
-            with (self._get_node_directory(node) / "relay.toml").open("a") as file:
-                file.write(f"\n{node_settings}\n")
+            self._add_settings(node, "node", node_settings)
             if has_proxies:
                 self._insert_proxies(node)
         await self._run_cluster_command("start")
@@ -139,14 +138,16 @@ class LocalCluster:
         return f"{action} {path.relative_to(self._directory)} at offset {offset}"
 
     def _insert_proxies(self, node: int) -> None:
-        """Replaces the other nodes' peer addresses in the cluster map of `node`."""
-        path = self._get_node_directory(node) / "cluster.toml"
-        text = path.read_text()
-        addresses = {peer["node_id"]: peer["peer_address"] for peer in tomllib.loads(text)["nodes"]}
-        del addresses[node]
-        for peer, proxy_address in self.network.start_proxies(node, addresses).items():
-            text = text.replace(f'"{addresses[peer]}"', f'"{proxy_address}"')
-        path.write_text(text)
+        """Makes `node` reach the other nodes through proxies."""
+        cluster_map = tomllib.loads((self._get_node_directory(node) / "cluster.toml").read_text())
+        addresses = {peer["node_id"]: peer["peer_address"] for peer in cluster_map["nodes"] if peer["node_id"] != node}
+        lines = [f'{peer} = "{address}"' for peer, address in self.network.start_proxies(node, addresses).items()]
+        self._add_settings(node, "peer_address_overrides", "\n".join(lines))
+
+    def _add_settings(self, node: int, table: str, settings: str) -> None:
+        path, header = self._get_node_directory(node) / "relay.toml", f"\n[{table}]\n"
+        before, after = path.read_text().split(header)
+        path.write_text(f"{before}{header}{settings}\n{after}")
 
     def _get_node_directory(self, node: int) -> Path:
         return self._directory / f"node-{node}"

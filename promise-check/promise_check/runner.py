@@ -20,7 +20,7 @@ from .workload import Workload, WorkloadOptions
 DEFAULT_RETENTION_S = 30 * 24 * 3600
 SHORT_RETENTION_S = 6
 # Makes checkpoints, reads from the store and snapshots frequent.
-SMALL_MEMORY_SETTINGS = '[node]\ncheckpoint_bytes = 65536\ncheckpoint_delay = "100ms"\naccount_cache_capacity = 8'
+SMALL_MEMORY_SETTINGS = 'checkpoint_bytes = 65536\ncheckpoint_delay = "100ms"\naccount_cache_capacity = 8'
 
 
 @dataclass(frozen=True)

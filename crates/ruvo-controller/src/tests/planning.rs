@@ -84,7 +84,9 @@ fn cluster_grows_from_3_to_3000_nodes_in_balance() {
             "{node_count} nodes: {replica_imbalance:.2} {leader_imbalance:.2} {peer_count} peers, {moved_count} moves"
         );
         assert_eq!(model.map.shards.len(), 2 * node_count as usize);
-        assert!(replica_imbalance < 1.4 && leader_imbalance < 2.1 && peer_count <= 14);
+        assert!(replica_imbalance < 1.4 && leader_imbalance < 2.1);
+        // Only the last, tenfold step has imbalances for which moves may exceed the peer limit.
+        assert!(peer_count <= if node_count < 3000 { 10 } else { 14 });
     }
 }
 

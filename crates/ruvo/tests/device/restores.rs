@@ -152,6 +152,16 @@ fn devices_recover_what_a_restored_relay_lost() {
 
 #[test]
 fn device_restores_the_links_and_revocations_that_a_restored_relay_lost() {
+    check_lost_links(true);
+}
+
+/// Without a catch-up after the revocation, the restore might have lost a last message of the revoked device.
+#[test]
+fn restore_directly_after_a_revocation_keeps_it_and_reports_a_gap() {
+    check_lost_links(false);
+}
+
+fn check_lost_links(is_caught_up: bool) {
     let cluster = TestCluster::start();
     let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
     let conversation_id = friend.open_conversation(&laptop);
@@ -164,13 +174,22 @@ fn device_restores_the_links_and_revocations_that_a_restored_relay_lost() {
     run_sync_rounds(&[&phone, &laptop]);
     phone.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
     phone.disconnect();
-    // Without a catch-up after the revocation, the restore might have lost a last message of the laptop.
-    phone.sync_once();
+    if is_caught_up {
+        phone.sync_once();
+    }
 
     restore_relay(&cluster);
     friend.send(conversation_id, "while the link was lost");
     run_sync_rounds(&[&phone, &friend]);
-    assert_converged(&[&phone, &friend], conversation_id, &["while the link was lost"]);
+    if is_caught_up {
+        assert_converged(&[&phone, &friend], conversation_id, &["while the link was lost"]);
+    } else {
+        assert_eq!(
+            [&phone, &friend].map(|device| device.read_texts(conversation_id)),
+            [["while the link was lost"]; 2]
+        );
+        assert!(phone.has_gap(conversation_id));
+    }
     // The laptop's own list lacks the revocation, and cannot undo it.
     assert!(matches!(laptop.sync(TIMEOUT), Err(Error::DeviceRevoked)));
 }
