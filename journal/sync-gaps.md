@@ -104,13 +104,30 @@ With 16 on a core, the old loop timed out in 14 of 16 runs with the same message
 
 The device tests also passed with 32 threads on one core.
 
-## An open failure: the only copy is on a new device
+## The only copy is on a new device
 
 One of 42 further seeds failed (`RUVO_SEED=7312`, at a load average of 105). It depends on timing, and most repetitions pass.
 An account's only device uploaded three operations to a group and was then restored from an older backup. They expired for
 the second member. After six rounds, both still showed a gap, although the third member's devices had the operations.
 
-The log suggests this cause, which is not confirmed. Only a newly linked device of the third account had received them. When
-it was asked, it had not yet got its account's history, so it lacked the group's membership and could serve nothing. Its
-answer reported that gap, and a requester asks such a device again only after a day. A fix would have a device start an
-exchange with those to which it gave an incomplete answer, once its own gap closes.
+Only a newly linked device of the third account had received them. When it was asked, it had not yet got its account's
+history, so it lacked the group's membership and could serve nothing, and a requester asked again only after a day.
+`linked_device_supplies_the_only_copy_once_it_has_its_history` forces that order, and failed with the same symptom. The
+seed's own failure is too rare for its passing to prove anything.
+
+A device now records the other accounts' devices that it answers while it has a gap. It starts one exchange with each when
+its own account's gap or its last gap closes. An exchange opens no gap, so this ends; the test checks that further rounds
+send no envelope. The answers go through the same filters as any other. The set is a new row of `state`, whose absence means
+an empty set, so the store's version stays.
+
+| Option | Assessment |
+|---|---|
+| Requesters retry sooner | Not built. It polls for as long as a gap is open, which may be forever |
+| An exchange after every gap that closes | Not built. It multiplies the traffic by the number of accounts with a gap |
+| Keep the request, and answer it again | Not built. It saves a round trip, but stores up to 32 MiB per requester, which accepts one answer per request |
+| **An exchange after the own account's gap, and after the last** | Chosen |
+
+I expected five rounds to clear every gap in that test, and an assertion of that failed. The message reaches every device
+within five, but the restored author can close the second member's gap only after its own recovery, which follows the link.
+The test allows five more rounds for that, and `docs/device.md` says so. While a responder's gaps stay open, the daily retry
+is still the only one. The extra traffic was not measured.

@@ -1,6 +1,6 @@
 -- The device's tables, apart from the history's. Times are the relay's, in Unix milliseconds.
 
--- JSON values: the profile, the identity and the progress.
+-- JSON values: the profile, the identity, the progress and the requesters of incomplete sync answers.
 CREATE TABLE state (name TEXT PRIMARY KEY, value BLOB NOT NULL);
 
 -- The files beside the database that hold the operations' headers and contents.

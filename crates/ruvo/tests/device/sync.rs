@@ -217,6 +217,36 @@ fn third_account_supplies_the_signed_messages_of_an_absent_author() {
 }
 
 #[test]
+fn linked_device_supplies_the_only_copy_once_it_has_its_history() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, admin, author] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = admin.upload(admin.create_group(&[laptop.account_id(), author.account_id()])).conversation_id;
+    run_sync_rounds(&[&laptop, &admin, &author]);
+    let restored = author.copy(&cluster);
+    let phone = laptop.link_device(&cluster);
+    author.send(conversation_id, "only copy");
+    assert_eq!(phone.sync_once().buffered_count, 1);
+    wait_for_expiry();
+
+    // The other devices finish their exchanges. The phone then answers their requests without the group's membership.
+    run_sync_rounds(&[&restored, &admin, &laptop]);
+    assert_eq!(phone.sync_once().buffered_count, 1);
+    let devices = [&restored, &admin, &laptop, &phone];
+    run_sync_rounds(&devices);
+    for (index, device) in devices.iter().enumerate() {
+        assert_eq!(device.read_texts(conversation_id), ["only copy"], "device {index}");
+    }
+    // The author's recovery follows the phone's link, and the other gaps close after that.
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &["only copy"]);
+
+    let count_all_envelopes = || devices.map(|device| count_envelopes(&cluster, device));
+    let envelope_counts = count_all_envelopes();
+    run_sync_rounds(&devices);
+    assert_eq!(count_all_envelopes(), envelope_counts, "the exchanges continue without a gap");
+}
+
+#[test]
 fn answer_includes_a_conversation_that_arrives_together_with_the_request() {
     let cluster = TestCluster::start();
     let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));

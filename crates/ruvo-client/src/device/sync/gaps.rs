@@ -251,6 +251,10 @@ impl Device {
         self.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE account_id = ?)", [account_id.0])
     }
 
+    pub(super) fn has_any_gap(&self) -> Result<bool> {
+        self.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps)", ())
+    }
+
     pub(super) fn find_own_gap(&self) -> Result<Option<Gap>> {
         let sql = "SELECT account_id, opened_at, caught_up_version FROM gaps WHERE account_id = ?";
         self.store.query_optional(sql, [self.account_id().0], read_gap)
@@ -275,11 +279,14 @@ impl Device {
     }
 
     pub(super) fn close_gap(&mut self, gap: Gap) -> Result<()> {
-        if gap.account_id == self.account_id() {
+        let is_own = gap.account_id == self.account_id();
+        if is_own {
             self.progress.own_gap = OwnGap::default();
         }
         self.report_gap_change();
-        self.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0]).map(drop)
+        self.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0])?;
+        // An exchange after every gap would multiply the traffic by the number of accounts with a gap.
+        if is_own || !self.has_any_gap()? { self.repeat_incomplete_answers() } else { Ok(()) }
     }
 
     /// Returns the other accounts with a gap, each with its `opened_at`. The senders of undecryptable messages have

@@ -5,10 +5,12 @@
 //! - `requester` sends requests and takes their answers.
 //! - `responder` takes requests and sends the missing operations.
 //! - `delivered` records the operations that an answer may leave out.
+//! - `incomplete_answers` records the requesters to answer again when a gap closes.
 //! - `replaced_copy` decides when a restored device has recovered its own operations.
 
 mod delivered;
 mod gaps;
+mod incomplete_answers;
 mod peers;
 mod replaced_copy;
 mod requester;

@@ -111,6 +111,7 @@ impl Device {
                 self.schedule_transfer(peer, conversation_id, &known)?;
             }
         }
+        self.record_incomplete_answer(peer)?;
         // It reports the current gaps, because the pages may lack the operations that close one during the transfer.
         let complete = SyncComplete { request_id: request.request_id, gaps: Some(self.report_gaps(peer.account_id)?) };
         self.store.execute(
