@@ -33,6 +33,7 @@ async def test_message_is_sent_edited_read_and_deleted(laptop: Client, friend: C
     assert (message.text, message.content, message.author) == (text, None, laptop.account_id())
     assert message.time and abs(datetime.datetime.now(datetime.UTC) - message.time) < datetime.timedelta(hours=1)
     (conversation,) = friend.list_conversations()
+    assert friend.list_recent_conversations(1) == [conversation]
     assert (conversation.direct_peer, conversation.unread_count, message.is_unread) == (laptop.account_id(), 1, True)
     assert conversation.last_message == message
     assert friend.get_sync_progress().downloaded_count == friend.get_sync_progress().backlog_count > 0

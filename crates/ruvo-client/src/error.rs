@@ -98,6 +98,9 @@ pub enum TimeoutCause {
     /// The relay refused a send for now, as for a rate limit. The client repeats it.
     #[error("the relay deferred a send: {0}")]
     SendDeferred(wire::Error),
+    /// The relay refused a request for now, as for a rate limit.
+    #[error("the relay deferred a request: {0}")]
+    RequestDeferred(wire::Error),
 }
 
 impl Error {
@@ -107,6 +110,7 @@ impl Error {
             Self::Io { .. } | Self::Thread(_) | Self::Database(_) => "io_failure",
             Self::CorruptStore { .. } => "corrupt_store",
             Self::UnsupportedStoreVersion { .. } => "unsupported_store_version",
+            Self::Timeout { .. } if self.find_rate_limit_delay().is_some() => "rate_limited",
             Self::StoreLocked { .. } | Self::Timeout { .. } => "timeout",
             Self::MissingStoreKey { .. } | Self::WrongStoreKey { .. } | Self::StoreNotEncrypted { .. } => {
                 "wrong_store_key"
@@ -136,6 +140,18 @@ impl Error {
             Self::IncompatibleRelay(_) | Self::InvalidResponse { .. } => "incompatible_relay",
             Self::Disconnected => "disconnected",
         }
+    }
+
+    /// If the call timed out because the account exceeds a rate limit, returns the delay that the relay last asked for.
+    pub fn find_rate_limit_delay(&self) -> Option<Duration> {
+        let Self::Timeout {
+            source: Some(TimeoutCause::SendDeferred(error) | TimeoutCause::RequestDeferred(error)),
+            ..
+        } = self
+        else {
+            return None;
+        };
+        (error.code() == ErrorCode::RateLimited).then(|| Duration::from_millis(error.retry_after_ms.into()))
     }
 
     pub(crate) fn build_io(path: &std::path::Path) -> impl FnOnce(std::io::Error) -> Self {

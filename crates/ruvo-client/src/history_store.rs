@@ -40,6 +40,14 @@ impl<'a> SqliteHistoryStore<'a> {
         Self { database, keys: Keys::new(database).into(), operations: Operations::new(store).into() }
     }
 
+    /// Returns the `limit` conversations with the latest displayed messages, and those with equal times by ascending ID.
+    /// It reads one index entry per conversation.
+    pub(crate) fn list_recent_conversation_ids(&self, limit: usize) -> Result<Vec<ConversationId>, StoreError> {
+        let sql = "SELECT id FROM history_conversations WHERE state IS NOT NULL ORDER BY
+                   (SELECT max(timestamp) FROM history_operations WHERE conversation_key = key AND resolution >= 80) DESC, id";
+        self.database.query_rows(sql, (), limit, |row| row.get(0).map(ConversationId))
+    }
+
     fn find_conversation_key(&self, conversation_id: ConversationId) -> Result<Option<i64>, StoreError> {
         self.keys.borrow_mut().find_conversation(conversation_id)
     }

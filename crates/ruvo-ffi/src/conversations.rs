@@ -133,6 +133,11 @@ impl Client {
         self.call(sdk::Client::list_conversations).map(convert_items)
     }
 
+    /// Returns the first `limit` entries of `list_conversations`, and loads no others. Use it to fill a screen.
+    pub fn list_recent_conversations(&self, limit: u32) -> Result<Vec<Conversation>> {
+        self.call(|client| client.list_recent_conversations(limit as usize)).map(convert_items)
+    }
+
     /// Returns one conversation.
     pub fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation> {
         self.call(|client| client.get_conversation(conversation_id)).map(Into::into)

@@ -35,6 +35,8 @@ macro_rules! define_errors {
 define_errors! {
     /// The relay did not answer in time, or another client holds the directory. Nothing is lost.
     Timeout = "timeout",
+    /// The call timed out because the account exceeds one of the relay's rate limits. Nothing is lost.
+    RateLimited = "rate_limited",
     /// The client was disconnected or closed during the call.
     Disconnected = "disconnected",
     /// The device's files cannot be read or written.

@@ -6,7 +6,7 @@ use std::time::Instant;
 use prost::Message;
 use ruvo_protocol::limits::{MAX_SEND_BYTES, SEND_WINDOW};
 use ruvo_protocol::wire::client_message::Kind;
-use ruvo_protocol::wire::{Retransmit, Send, SendAck};
+use ruvo_protocol::wire::{Error, Retransmit, Send, SendAck};
 
 use crate::event::{Event, StopReason};
 use crate::frame::FrameBuilder;
@@ -51,6 +51,8 @@ pub(crate) struct Outbox {
     retry_at: Option<Instant>,
     /// The retransmissions since the relay last accepted a send.
     retry_count: u32,
+    /// The last refusal, until every queued send is accepted.
+    refusal: Option<Box<Error>>,
 }
 
 struct Entry {
@@ -73,6 +75,7 @@ impl Outbox {
             congestion_window: SEND_WINDOW,
             retry_at: None,
             retry_count: 0,
+            refusal: None,
         }
     }
 
@@ -94,6 +97,10 @@ impl Outbox {
 
     pub fn retry_at(&self) -> Option<Instant> {
         self.retry_at
+    }
+
+    pub fn refusal(&self) -> Option<&Error> {
+        self.refusal.as_deref()
     }
 
     pub fn has_unaccepted_transmissions(&self) -> bool {
@@ -170,6 +177,9 @@ impl Outbox {
             }
         }
         self.transmitted_sequence = self.transmitted_sequence.max(self.accepted_sequence);
+        if self.accepted_sequence == self.last_sequence() {
+            self.refusal = None;
+        }
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.is_complete) {
             (self.completed_sequence, self.completed_send_id) = (entry.send.send_sequence, entry.send.send_id);
         }
@@ -182,7 +192,8 @@ impl Outbox {
         if !self.has_unaccepted_transmissions() {
             return;
         }
-        if retransmit.refusal.is_some() {
+        if let Some(refusal) = &retransmit.refusal {
+            self.refusal = Some(Box::new(refusal.clone()));
             self.congestion_window =
                 MIN_CONGESTION_WINDOW.max((self.transmitted_sequence - self.accepted_sequence) / 2);
         }

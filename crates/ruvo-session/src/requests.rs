@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::MAX_PENDING_REQUEST_COUNT;
-use ruvo_protocol::wire::{Request, Response, client_message, request, response};
+use ruvo_protocol::wire::{Error, Request, Response, client_message, request, response};
 
 use crate::event::Event;
 use crate::frame::FrameBuilder;
@@ -23,18 +23,23 @@ struct Entry {
     is_transmitted: bool,
     retry_at: Option<Instant>,
     retry_count: u32,
+    refusal: Option<Error>,
 }
 
 impl Requests {
     pub fn push(&mut self, kind: request::Kind) -> u64 {
         self.last_request_id += 1;
         let request = Request { request_id: self.last_request_id, kind: Some(kind) };
-        self.entries.push_back(Entry { request, is_transmitted: false, retry_at: None, retry_count: 0 });
+        self.entries.push_back(Entry { request, is_transmitted: false, retry_at: None, retry_count: 0, refusal: None });
         self.last_request_id
     }
 
     pub fn count(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn find_refusal(&self) -> Option<&Error> {
+        self.entries.iter().take(MAX_PENDING_REQUEST_COUNT).find_map(|entry| entry.refusal.as_ref())
     }
 
     pub fn reset_connection(&mut self) {
@@ -58,6 +63,7 @@ impl Requests {
                 entry.is_transmitted = false;
                 entry.retry_at = Some(now + backoff.draw_delay(entry.retry_count, error.retry_after_ms));
                 entry.retry_count += 1;
+                entry.refusal = Some(error);
                 return None;
             }
             Some(response::Kind::Error(error)) => Err(error),

@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use ruvo_protocol::wire::{Recipient, Send, SignUp, request};
+use ruvo_protocol::wire::{Error, Recipient, Send, SignUp, request};
 
 use crate::addresses::AddressSelector;
 use crate::inbox::Inbox;
@@ -256,6 +256,16 @@ impl Session {
     /// The sequence of the last queued send.
     pub fn last_sequence(&self) -> u64 {
         self.outbox.last_sequence()
+    }
+
+    /// The relay's last temporary refusal of a send, until it has accepted every queued one.
+    pub fn send_refusal(&self) -> Option<&Error> {
+        self.outbox.refusal()
+    }
+
+    /// Returns the last temporary refusal of the oldest refused request that has no final answer.
+    pub fn find_request_refusal(&self) -> Option<&Error> {
+        self.requests.find_refusal()
     }
 
     /// The number of requests without a final answer.

@@ -251,6 +251,9 @@ impl Invocation {
                 None => ("pending", ExitCode::SUCCESS),
                 Some(Ok(())) => ("acknowledged", ExitCode::SUCCESS),
                 Some(Err(error @ Error::Timeout { .. })) => {
+                    if let Some(delay) = error.find_rate_limit_delay() {
+                        result["retry_after_ms"] = json!(delay.as_millis());
+                    }
                     eprintln!("error: {:#}; a later command uploads what is pending", anyhow!(error));
                     ("pending", TIMEOUT_EXIT_CODE.into())
                 }
@@ -287,8 +290,9 @@ impl Invocation {
                     client.get_state(register.conversation_id, select_scope(register.private), &register.key)?;
                 self.print_fields(&json!({"value": value.as_deref().map(String::from_utf8_lossy)}))
             }
-            QueryCommand::ListConversations => {
-                let rows = client.list_conversations()?.into_iter().map(|entry| ConversationRow::load(&client, entry));
+            QueryCommand::ListConversations { limit } => {
+                let conversations = client.list_recent_conversations(limit.unwrap_or(usize::MAX))?;
+                let rows = conversations.into_iter().map(|entry| ConversationRow::load(&client, entry));
                 self.print_rows(rows.collect::<Result<_, _>>()?)
             }
             QueryCommand::ListMembers { conversation_id } => {

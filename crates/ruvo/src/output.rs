@@ -18,7 +18,7 @@ pub struct Output {
 
 /// A failed command. `?` converts any error to one with the code `failure`.
 pub struct Failure {
-    /// A stable identifier in snake case. `usage` and `timeout` select their exit codes.
+    /// A stable identifier in snake case. `usage`, `timeout` and `rate_limited` select their exit codes.
     pub code: String,
     pub error: anyhow::Error,
 }
@@ -47,7 +47,7 @@ impl Output {
         self.print_error_value(&failure.code, &message);
         match failure.code.as_str() {
             "usage" => USAGE_EXIT_CODE.into(),
-            "timeout" => TIMEOUT_EXIT_CODE.into(),
+            "timeout" | "rate_limited" => TIMEOUT_EXIT_CODE.into(),
             _ => ExitCode::FAILURE,
         }
     }

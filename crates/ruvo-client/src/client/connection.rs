@@ -64,18 +64,19 @@ pub struct ConnectionHandle {
 struct Status {
     /// Why the session is not logged in.
     disconnect_reason: Option<DisconnectReason>,
-    /// The last temporary refusal of a send, and the latest time of its retry.
-    deferral: Option<(wire::Error, Instant)>,
+    /// The session's temporary refusals, as of the last step.
+    send_refusal: Option<wire::Error>,
+    request_refusal: Option<wire::Error>,
     /// Why the thread has ended.
     failure: Option<Error>,
 }
 
 impl Status {
-    fn find_timeout_cause(&self, deadline: Deadline) -> Option<TimeoutCause> {
-        let is_during_call =
-            |(_, retry_at): &(_, Instant)| deadline.instant.saturating_duration_since(*retry_at) <= deadline.timeout;
-        let deferral = self.deferral.clone().filter(is_during_call).map(|(error, _)| TimeoutCause::SendDeferred(error));
-        self.disconnect_reason.clone().map(TimeoutCause::Disconnected).or(deferral)
+    /// A request waits for no send, but an upload may wait for a request, such as for prekeys.
+    fn find_timeout_cause(&self, is_request: bool) -> Option<TimeoutCause> {
+        let send_cause = self.send_refusal.clone().filter(|_| !is_request).map(TimeoutCause::SendDeferred);
+        let request_cause = self.request_refusal.clone().map(TimeoutCause::RequestDeferred);
+        self.disconnect_reason.clone().map(TimeoutCause::Disconnected).or(send_cause).or(request_cause)
     }
 }
 
@@ -150,12 +151,13 @@ impl ConnectionHandle {
         report: &mut dyn FnMut(),
     ) -> Result<Option<response::Kind>> {
         let (reply, result) = sync_channel(1);
+        let is_request = matches!(call, Call::Request(_));
         self.send_command(Command::Call { call, deadline: deadline.instant, reply });
         loop {
             match result.recv_timeout(deadline.compute_remaining_time().min(interval)) {
                 Ok(result) => return result,
                 Err(_) if deadline.compute_remaining_time().is_zero() => {
-                    return Err(deadline.build_error(self.status.lock().find_timeout_cause(deadline)));
+                    return Err(deadline.build_error(self.status.lock().find_timeout_cause(is_request)));
                 }
                 Err(RecvTimeoutError::Timeout) => report(),
                 Err(RecvTimeoutError::Disconnected) => {
@@ -294,12 +296,19 @@ impl Worker {
             input.session_events.push(event);
         }
         input.session_events.extend(std::iter::from_fn(|| self.session.poll_event()));
-        if commands.is_empty() && input.session_events.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        // A request's refusal causes no event.
+        let has_new_refusal = self.handle.status.lock().request_refusal.as_ref() != self.session.find_request_refusal();
+        if commands.is_empty() && input.session_events.is_empty() && !has_new_refusal {
+            Poll::Pending
+        } else {
+            Poll::Ready(())
+        }
     }
 
     /// Returns when the next step is due without an input.
     fn step_device(&mut self, input: StepInput) -> Result<Option<Instant>> {
         input.session_events.iter().for_each(|event| self.observe_event(event));
+        self.record_refusals();
         let shared = Arc::clone(&self.shared);
         let mut device = shared.device.lock();
         if device.session_number() != self.session_number {
@@ -337,14 +346,15 @@ impl Worker {
         result
     }
 
+    fn record_refusals(&self) {
+        let mut status = self.handle.status.lock();
+        status.send_refusal = self.session.send_refusal().cloned();
+        status.request_refusal = self.session.find_request_refusal().cloned();
+    }
+
     fn observe_event(&mut self, event: &SessionEvent) {
         match event {
             SessionEvent::LoggedIn(_) => self.handle.status.lock().disconnect_reason = None,
-            SessionEvent::SendDeferred(error) => {
-                // The session's jitter at most doubles the delay.
-                let retry_at = Instant::now() + Duration::from_millis(error.retry_after_ms.into()) * 2;
-                self.handle.status.lock().deferral = Some((error.clone(), retry_at));
-            }
             SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
             SessionEvent::Disconnected(reason) => self.handle.status.lock().disconnect_reason = Some(reason.clone()),
             SessionEvent::Response { request_id, result } => {

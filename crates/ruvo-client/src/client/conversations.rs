@@ -56,7 +56,12 @@ impl Client {
 
     /// Returns all conversations, the one with the latest message first.
     pub fn list_conversations(&self) -> Result<Vec<Conversation>> {
-        self.shared.lock_device().run_query(|device| device.list_conversations())
+        self.list_recent_conversations(usize::MAX)
+    }
+
+    /// Returns the first `limit` entries of [`Self::list_conversations`], and loads no others. Use it to fill a screen.
+    pub fn list_recent_conversations(&self, limit: usize) -> Result<Vec<Conversation>> {
+        self.shared.lock_device().run_query(|device| device.list_conversations(limit))
     }
 
     /// Returns one conversation. An unknown one is an error, unless all of its operations may be in a gap.

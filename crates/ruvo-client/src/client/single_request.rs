@@ -60,7 +60,9 @@ pub fn run_single_request(
                 _ => {}
             }
         }
-        Err(deadline.build_error(disconnect_reason.map(TimeoutCause::Disconnected)))
+        let disconnection = disconnect_reason.filter(|_| !session.is_established()).map(TimeoutCause::Disconnected);
+        let deferral = session.find_request_refusal().cloned().map(TimeoutCause::RequestDeferred);
+        Err(deadline.build_error(disconnection.or(deferral)))
     })?;
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

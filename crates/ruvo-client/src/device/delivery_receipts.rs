@@ -16,6 +16,7 @@ use crate::{Error, Event, HistoryError, Result};
 const MAX_MEMBER_COUNT: usize = 32;
 
 /// The receipts of one conversation, one per device.
+#[derive(Default)]
 pub struct Receipts(Vec<(AccountId, VersionVector)>);
 
 /// Which of the other accounts that an own message was sent to have received it.

@@ -9,6 +9,7 @@ use ruvo_protocol::{AccountId, DeviceId};
 
 use super::Device;
 use super::delivery_receipts::{Delivery, Receipts};
+use crate::history_store::SqliteHistoryStore;
 use crate::{Error, Result};
 
 /// A conversation as this device knows it.
@@ -90,18 +91,16 @@ pub struct DeviceInfo {
 }
 
 impl Device {
-    /// Returns all conversations, the one with the latest message first.
-    pub fn list_conversations(&mut self) -> Result<Vec<Conversation>> {
-        let summaries = self.history.run(&self.store, |history| history.list_conversations())?;
-        let mut conversations = self.describe_conversations(summaries)?;
-        let get_timestamp = |conversation: &Conversation| Some(conversation.last_message.as_ref()?.position.timestamp);
-        conversations.sort_by_cached_key(|conversation| std::cmp::Reverse(get_timestamp(conversation)));
-        Ok(conversations)
+    /// Returns at most `limit` conversations, the one with the latest message first.
+    pub fn list_conversations(&mut self, limit: usize) -> Result<Vec<Conversation>> {
+        let ids =
+            SqliteHistoryStore::new(&self.store).list_recent_conversation_ids(limit).map_err(HistoryError::from)?;
+        self.describe_conversations(ids)
     }
 
     pub fn get_conversation(&mut self, conversation_id: ConversationId) -> Result<Conversation> {
-        if let Some(summary) = self.find_summary(conversation_id)? {
-            return Ok(self.describe_conversations(vec![summary])?.remove(0));
+        if self.find_summary(conversation_id)?.is_some() {
+            return Ok(self.describe_conversations(vec![conversation_id])?.remove(0));
         }
         let digest = self.history.run(&self.store, |history| history.compute_digest(conversation_id))?;
         Ok(Conversation {
@@ -188,21 +187,24 @@ impl Device {
         }
     }
 
-    fn describe_conversations(&mut self, summaries: Vec<ConversationSummary>) -> Result<Vec<Conversation>> {
+    fn describe_conversations(&mut self, ids: Vec<ConversationId>) -> Result<Vec<Conversation>> {
         let gaps = self.load_gap_view()?;
-        let describe_conversation = |ConversationSummary { id, direct_peer, unread_count, has_gap, .. }| {
-            let (has_gap, digest, last_messages) = self.history.run(&self.store, |history| {
+        let describe_conversation = |id| {
+            let (conversation, last_messages) = self.history.run(&self.store, |history| {
+                let ConversationSummary { direct_peer, unread_count, has_gap, .. } = history.get_conversation(id)?;
                 let has_gap = has_gap || gaps.affects_conversation(history, id)?;
-                Ok((has_gap, history.compute_digest(id)?, history.read_messages(id, Direction::Backward, None, 1)?))
+                let digest = history.compute_digest(id)?;
+                let conversation = Conversation { id, direct_peer, unread_count, last_message: None, has_gap, digest };
+                Ok((conversation, history.read_messages(id, Direction::Backward, None, 1)?))
             })?;
-            let last_message = self.describe_messages(id, last_messages)?.pop();
-            Ok(Conversation { id, direct_peer, unread_count, last_message, has_gap, digest })
+            Ok(Conversation { last_message: self.describe_messages(id, last_messages)?.pop(), ..conversation })
         };
-        summaries.into_iter().map(describe_conversation).collect()
+        ids.into_iter().map(describe_conversation).collect()
     }
 
     fn describe_messages(&mut self, id: ConversationId, messages: Vec<ruvo_history::Message>) -> Result<Vec<Message>> {
-        let receipts = self.load_receipts(id)?;
+        let has_own_message = messages.iter().any(|message| message.author == self.account_id());
+        let receipts = if has_own_message { self.load_receipts(id)? } else { Receipts::default() };
         let describe_message = |message: ruvo_history::Message| {
             let state = self.find_message_state(&receipts, &message)?;
             let ruvo_history::Message { id, author, position, content, is_edited, is_unread, .. } = message;

@@ -84,7 +84,8 @@ fn check_fixture(directory: &Path, key: Option<StoreKey>) {
     assert_eq!(read_schema(&store), read_schema(&create_store().0), "migrate the store, or run: {WRITE_COMMAND}");
     let mut device = ScriptedDevice::open(store, copy);
     let own_id = device.conversation_id;
-    let conversation = device.device.list_conversations().unwrap().into_iter().find(|it| it.id != own_id).unwrap();
+    let conversation =
+        device.device.list_conversations(usize::MAX).unwrap().into_iter().find(|it| it.id != own_id).unwrap();
     let id = conversation.id;
     assert_eq!(conversation.digest.to_string(), fs::read_to_string(directory.join(DIGEST_FILE_NAME)).unwrap().trim());
     assert_eq!((conversation.unread_count, conversation.has_gap), (2, true));

@@ -25,6 +25,7 @@ pub fn time_sdk_calls(cluster: &LocalCluster, store: &StoreOptions) -> Result<Me
     let mut times = Measurement::default();
     for round in 0..ROUND_COUNT {
         let client = times.time_call("open", || Client::open(store, TIMEOUT))?;
+        time_method!(times, client.list_recent_conversations(50));
         let conversation = find_largest_conversation(&client, time_method!(times, client.list_conversations()))?;
         let (id, peer) = (conversation.id, conversation.direct_peer.context("the conversation is a group")?);
         time_method!(times, client.get_conversation(id));
@@ -86,7 +87,14 @@ pub fn time_commands(cluster: &LocalCluster, store: &StoreOptions) -> Result<Mea
     };
     let get_field = |result: &Value, name: &str| result[name].as_str().map(str::to_owned).context("a field is missing");
     for round in 0..ROUND_COUNT {
-        for name in ["list-conversations", "list-devices", "sync", "sync --audit", "prune --older-than 1y"] {
+        for name in [
+            "list-conversations",
+            "list-conversations --limit 50",
+            "list-devices",
+            "sync",
+            "sync --audit",
+            "prune --older-than 1y",
+        ] {
             run_command(store, name, &[])?;
         }
         for name in ["history", "history --last 50", "list-members", "mark-read"] {

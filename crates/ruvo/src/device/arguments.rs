@@ -174,7 +174,11 @@ pub enum QueryCommand {
         last: Option<usize>,
     },
     /// Print the conversations, the one with the latest message first.
-    ListConversations,
+    ListConversations {
+        /// Print only the first COUNT conversations.
+        #[arg(long, value_name = "COUNT")]
+        limit: Option<usize>,
+    },
     /// Print a conversation's members.
     ListMembers { conversation_id: ConversationId },
     /// Print the account's devices.

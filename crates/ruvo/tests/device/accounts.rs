@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use ruvo_client::{Change, Client, Content, Error, OperationId, TimeoutCause};
+use ruvo_cluster::LocalNode;
 use ruvo_protocol::wire::ErrorCode;
 use serde_json::{Value, json};
 
@@ -114,5 +115,23 @@ fn timeout_names_the_rate_limit() {
             sender.flush(Duration::from_millis(200)),
             Err(Error::Timeout { source: Some(TimeoutCause::SendDeferred(error)), .. }) if error.code() == ErrorCode::RateLimited
         )
+    });
+    let error = sender.flush(Duration::from_millis(200)).unwrap_err();
+    assert_eq!(error.code(), "rate_limited");
+    assert!(error.find_rate_limit_delay().unwrap() >= Duration::from_secs(1));
+
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    wait_until("the outage as the cause", || sender.flush(Duration::from_millis(200)).unwrap_err().code() == "timeout");
+}
+
+#[test]
+fn request_above_the_rate_limit_fails_with_its_own_code() {
+    let cluster = TestCluster::start_with(|options| {
+        options.spec.rate_limits.requests_per_second = NonZeroU32::MIN;
+        options.spec.rate_limits.request_burst = 20;
+    });
+    let device = SdkDevice::create_account(&cluster);
+    wait_until("the code rate_limited", || {
+        device.list_blocked_accounts(Duration::from_millis(200)).is_err_and(|error| error.code() == "rate_limited")
     });
 }

@@ -156,3 +156,26 @@ fn device_keeps_a_new_relay_configuration_of_the_same_cluster() {
     laptop.update_relay_config(config).unwrap();
     laptop.sync_once();
 }
+
+#[test]
+fn conversations_are_ordered_by_their_last_message_for_every_limit() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let [old, new, pending, empty, other_empty] =
+        [(); 5].map(|()| laptop.upload(laptop.create_group(&[])).conversation_id);
+    for id in [new, pending, old, new] {
+        // Times have a resolution of 1 ms.
+        std::thread::sleep(Duration::from_millis(50));
+        laptop.send(id, "Hello");
+    }
+    laptop.disconnect();
+    laptop.send_text(pending, "Not uploaded").unwrap();
+
+    let mut conversations = laptop.list_conversations().unwrap();
+    for limit in 0..=conversations.len() {
+        assert_eq!(laptop.list_recent_conversations(limit).unwrap(), conversations[..limit]);
+    }
+    conversations.retain(|conversation| conversation.id.is_group());
+    let ids: Vec<_> = conversations.iter().map(|conversation| conversation.id).collect();
+    assert_eq!(ids, [pending, new, old, empty.min(other_empty), empty.max(other_empty)]);
+}
