@@ -2,25 +2,22 @@
 
 use bytes::Bytes;
 use prost::Message;
-use prost::encoding::{WireType, decode_key, decode_varint};
 
+use crate::Schema;
 use crate::limits::MAX_FRAME_MESSAGE_COUNT;
 use crate::wire::{ClientFrame, Error, ErrorCode};
 
-/// The nested messages of a `ClientFrame` that can repeat, by field number.
-struct Schema(&'static [(u32, Schema)]);
-
-const LEAF: Schema = Schema(&[]);
-const SEND: Schema = Schema(&[(4, Schema(&[(3, LEAF)]))]);
-const REQUEST: Schema = Schema(&[(4, Schema(&[(2, LEAF)]))]);
+/// The nested messages of a `ClientFrame` that can repeat.
 const CLIENT_FRAME: Schema = Schema(&[(1, Schema(&[(1, SEND), (6, REQUEST)]))]);
+const SEND: Schema = Schema(&[(4, Schema(&[(3, Schema::LEAF)]))]);
+const REQUEST: Schema = Schema(&[(4, Schema(&[(2, Schema::LEAF)]))]);
 
 /// Decodes `frame`. An empty message takes two bytes on the wire and up to 400 in memory, so they are counted first.
 pub fn decode_client_frame(frame: Bytes) -> Result<ClientFrame, Error> {
     let malformed =
         |reason: String| Error::new(ErrorCode::Malformed, format!("the frame is not a ClientFrame: {reason}"));
     if frame.len() > 2 * MAX_FRAME_MESSAGE_COUNT {
-        let count = count_messages(&frame, &CLIENT_FRAME).ok_or_else(|| malformed("invalid field".to_owned()))?;
+        let count = CLIENT_FRAME.count_messages(&frame).ok_or_else(|| malformed("invalid field".to_owned()))?;
         if count > MAX_FRAME_MESSAGE_COUNT {
             let message =
                 format!("the frame has {count} nested messages, above the limit of {MAX_FRAME_MESSAGE_COUNT}");
@@ -28,25 +25,6 @@ pub fn decode_client_frame(frame: Bytes) -> Result<ClientFrame, Error> {
         }
     }
     ClientFrame::decode(frame).map_err(|error| malformed(error.to_string()))
-}
-
-fn count_messages(mut bytes: &[u8], schema: &Schema) -> Option<usize> {
-    let mut count = 0;
-    while !bytes.is_empty() {
-        let (tag, wire_type) = decode_key(&mut bytes).ok()?;
-        let length = match wire_type {
-            WireType::Varint => decode_varint(&mut bytes).ok().map(|_| 0)?,
-            WireType::SixtyFourBit => 8,
-            WireType::ThirtyTwoBit => 4,
-            WireType::LengthDelimited => usize::try_from(decode_varint(&mut bytes).ok()?).ok()?,
-            WireType::StartGroup | WireType::EndGroup => return None,
-        };
-        let value = bytes.split_off(..length)?;
-        if let Some((_, nested)) = schema.0.iter().find(|(nested_tag, _)| *nested_tag == tag) {
-            count += 1 + count_messages(value, nested)?;
-        }
-    }
-    Some(count)
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ mod error;
 mod frame;
 mod ids;
 pub mod limits;
+mod schema;
 mod signatures;
 mod time;
 
@@ -17,6 +18,7 @@ pub use frame::decode_client_frame;
 pub use ids::{
     AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId, derive_trace_id,
 };
+pub use schema::Schema;
 pub use signatures::{TokenError, build_login_text, verify_signature};
 pub use time::Now;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, Operation, SyncCursor, VersionVector};
-use ruvo_protocol::DeviceAddress;
+use ruvo_protocol::{DeviceAddress, Schema};
 use ruvo_session::Session;
 
 use super::{Reachability, select_filter};
@@ -19,6 +19,9 @@ use crate::{Error, Event, Result};
 
 /// The encoded size of one request.
 const MAX_REQUEST_BYTES: u64 = 32 << 20;
+/// The conversations, version vectors and streams of one request.
+const MAX_REQUEST_MESSAGE_COUNT: usize = 1 << 19;
+const REQUEST_SCHEMA: Schema = Schema(&[(2, Schema(&[(2, Schema(&[(1, Schema::LEAF)]))]))]);
 /// The pages that one step reads, which bounds how long other callers wait for the device.
 const MAX_STEP_PAGE_COUNT: usize = 8;
 
@@ -42,12 +45,9 @@ impl Device {
         fragment: &SyncRequestFragment,
     ) -> Result<()> {
         let Some(request) = self.assemble_request(peer, fragment)? else { return Ok(()) };
-        match SyncRequest::decode(request) {
-            Ok(request) if i64::try_from(request.request_id).is_ok() => self.handle_request(peer, &request)?,
-            Ok(request) => {
-                self.report_invalid_envelope(peer, format!("request_id {} is too large", request.request_id))
-            }
-            Err(error) => self.report_invalid_envelope(peer, error),
+        match decode_request(request) {
+            Ok(request) => self.handle_request(peer, &request)?,
+            Err(reason) => self.report_invalid_envelope(peer, reason),
         }
         Ok(())
     }
@@ -264,5 +264,38 @@ impl Device {
         self.store
             .execute("DELETE FROM sync_transfers WHERE account_id = ? AND device_index = ?", bind_address(peer))
             .map(drop)
+    }
+}
+
+/// Returns the request, or the reason why it is invalid.
+fn decode_request(bytes: Bytes) -> Result<SyncRequest, String> {
+    let count = REQUEST_SCHEMA.count_messages(&bytes).ok_or("the sync request has an invalid field")?;
+    if count > MAX_REQUEST_MESSAGE_COUNT {
+        let limit = MAX_REQUEST_MESSAGE_COUNT;
+        return Err(format!("the sync request has {count} nested messages, above the limit of {limit}"));
+    }
+    let request = SyncRequest::decode(bytes).map_err(|error| error.to_string())?;
+    match i64::try_from(request.request_id) {
+        Ok(_) => Ok(request),
+        Err(_) => Err(format!("request_id {} is too large", request.request_id)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_with_too_many_conversations_or_streams_is_refused() {
+        let encode_request = |conversation_count: usize, stream_count: usize| {
+            let version_vector = [0x0a, 0x00].repeat(stream_count).into();
+            let conversations = vec![ConversationVersion { version_vector, ..Default::default() }; conversation_count];
+            Bytes::from(SyncRequest { conversations, ..SyncRequest::default() }.encode_to_vec())
+        };
+        assert!(decode_request(encode_request(1_000, 500)).is_ok());
+        for request in [encode_request(MAX_REQUEST_MESSAGE_COUNT + 1, 0), encode_request(1, MAX_REQUEST_MESSAGE_COUNT)]
+        {
+            assert!(decode_request(request).unwrap_err().contains("above the limit"));
+        }
     }
 }
