@@ -72,6 +72,21 @@ fn two_restored_accounts_show_a_gap_only_if_an_operation_was_lost() {
 }
 
 #[test]
+fn undecryptable_message_stays_a_gap_if_its_restored_author_lost_it() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    run_sync_rounds(&[&laptop, &friend]);
+    let restored_friend = friend.copy(&cluster);
+    let laptop = laptop.corrupt_store("DELETE FROM inbound_megolm_sessions");
+    friend.send(conversation_id, "in no backup");
+
+    run_sync_rounds(&[&laptop, &restored_friend]);
+    assert!(laptop.read_texts(conversation_id).is_empty());
+    assert!(laptop.has_gap(conversation_id));
+}
+
+#[test]
 fn backup_of_a_device_that_only_received_since_recovers() {
     let cluster = TestCluster::start();
     let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));

@@ -1,4 +1,4 @@
-//! The devices of other accounts that this device answered while it had a gap.
+//! The devices that this device answered while it had a gap.
 //!
 //! Such an answer omits the operations that wait for a missing membership operation, which may have no other copy. The
 //! requester would ask again only after a day, so this device starts an exchange once it can supply them.
@@ -16,8 +16,10 @@ const STATE_NAME: &str = "incomplete_answers";
 impl Device {
     /// Records `peer` if the answer that is being planned for it may be incomplete.
     pub(super) fn record_incomplete_answer(&mut self, peer: DeviceAddress) -> Result<()> {
-        // The account's own devices get buffered operations too, and whatever this device recovers later.
-        if peer.account_id == self.account_id() || !self.has_any_gap()? {
+        // The account's own devices get buffered operations too, and whatever this device recovers later. They only
+        // wait for the end of a restore, which clears the gap of their undecryptable messages from this device.
+        let is_exempt = peer.account_id == self.account_id() && !self.progress.own_gap.is_restored;
+        if is_exempt || !self.has_any_gap()? {
             return Ok(());
         }
         let mut requesters = self.load_requesters()?;

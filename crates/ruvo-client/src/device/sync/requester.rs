@@ -119,9 +119,12 @@ impl Device {
             // This device's own answer may complete the peer's recovery. Asking again now saves a round.
             self.schedule_reply(peer)?;
         }
-        // The answer includes all that the peer sent before it, and all that the peer had received at the request.
-        let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND device_index = ?";
-        self.store.execute(sql, bind_address(peer))?;
+        // Unless the peer was restored, the answer includes all that it sent before.
+        if !gaps.is_restored {
+            let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND device_index = ?";
+            self.store.execute(sql, bind_address(peer))?;
+        }
+        // It also includes all that the peer had received at the request.
         let sql = "SELECT DISTINCT account_id FROM undecryptable_messages";
         for account_id in self.store.query_all::<_, Vec<_>>(sql, (), read_account_id)? {
             if [account_id, self.account_id()].contains(&peer.account_id) && !gaps.includes(account_id) {
