@@ -15,6 +15,7 @@ use ruvo_replication::RecoveryPlan;
 
 use crate::error::{ClusterError, Result};
 use crate::health::ClusterSurvey;
+use crate::polling::list_neighbors;
 use crate::status::query_nodes;
 use crate::tokens::TokenIssuer;
 
@@ -75,9 +76,7 @@ impl Administrator {
 
     /// Asks every node for its state.
     pub fn list_statuses(&self) -> NodeResults<RelayStatus> {
-        query_nodes(&select_nodes(&self.fetch_cluster_map(), |_| true), |node| {
-            (node.node_id, self.client.get_status(node))
-        })
+        self.poll_all_nodes(select_nodes(&self.fetch_cluster_map(), |_| true), AdminClient::get_status)
     }
 
     /// Asks the nodes that share a shard with `node_ids` for their state, or all nodes if that is `None`.
@@ -87,20 +86,19 @@ impl Administrator {
             let (expectation, value) = ("a member of the cluster".to_owned(), node_id.to_string());
             return Err(ClusterError::InvalidSetting { name: "the node", expectation, value });
         }
-        let neighbor_ids: Option<BTreeSet<_>> = node_ids.map(|node_ids| {
-            let groups = cluster_map.list_groups().filter(|group| group.list_nodes().any(|id| node_ids.contains(&id)));
-            groups.flat_map(|group| group.list_nodes()).collect()
-        });
+        let neighbor_ids = node_ids.map(|node_ids| list_neighbors(&cluster_map, node_ids));
         let nodes =
             select_nodes(&cluster_map, |node_id| neighbor_ids.as_ref().is_none_or(|ids| ids.contains(&node_id)));
         // Without the node's address, equal causes can be grouped.
         let describe_cause = |error| match error {
             AdminError::Connection { source, .. } => source.to_string(),
+            AdminError::Silent { .. } => "it answers neither this command nor its peers".to_owned(),
             error => format_error_chain(&error),
         };
-        let statuses = query_nodes(&nodes, |node| (node.node_id, self.client.get_status(node).map_err(describe_cause)));
+        let statuses = self.poll_all_nodes(nodes, AdminClient::get_status).into_iter();
+        let statuses = statuses.map(|(node_id, status)| (node_id, status.map_err(describe_cause))).collect();
         let time_s = Now::read_system_clocks().wall_time_ms / 1_000;
-        Ok(ClusterSurvey { cluster_map, statuses: statuses.into_iter().collect(), time_s })
+        Ok(ClusterSurvey { cluster_map, statuses, time_s })
     }
 
     /// Asks every node to read its certificate files again.
@@ -111,28 +109,24 @@ impl Administrator {
 
     /// Asks each replica of `shard_id` for its state.
     pub fn inspect_shard(&self, shard_id: ShardId) -> Result<NodeResults<ShardStatus>> {
-        Ok(query_nodes(&self.select_replicas(shard_id)?, |node| {
-            (node.node_id, self.client.inspect_shard(node, shard_id))
-        }))
+        Ok(self
+            .poll_all_nodes(self.select_replicas(shard_id)?, move |client, node| client.inspect_shard(node, shard_id)))
     }
 
     /// Returns the mailboxes of `account_id`, as the leader of its home shard has applied them.
     pub fn inspect_account(&self, account_id: AccountId) -> Result<AccountStatus> {
-        let shard_id = self.fetch_cluster_map().find_shard(account_id.shard_hash()).shard_id;
-        let replicas = self.inspect_shard(shard_id)?.into_iter();
-        let leaders = replicas.filter_map(|(node_id, status)| Some((node_id, status.ok()?.replica)));
-        let leader = leaders.filter(|(_, replica)| replica.is_leader).max_by_key(|(_, replica)| replica.term);
-        let (leader_id, _) = leader.ok_or(ClusterError::NoLeader { shard_id })?;
-        let leader = &select_nodes(&self.get_known_map(), |node_id| node_id == leader_id)[0];
+        let cluster_map = self.fetch_cluster_map();
+        let shard_id = cluster_map.find_shard(account_id.shard_hash()).shard_id;
+        let (leader_id, _) = self.find_leaders(&cluster_map, &[shard_id].into())?[&shard_id];
+        let leader = &select_nodes(&cluster_map, |node_id| node_id == leader_id)[0];
         let account = self.client.inspect_account(leader, account_id)?;
         account.ok_or(ClusterError::UnknownAccount { account_id, shard_id })
     }
 
     /// Asks every node what it remembers of the sends with `trace_id`.
     pub fn trace_sends(&self, trace_id: u64) -> NodeResults<Vec<TraceEntry>> {
-        query_nodes(&select_nodes(&self.fetch_cluster_map(), |_| true), |node| {
-            (node.node_id, self.client.trace_sends(node, trace_id))
-        })
+        let nodes = select_nodes(&self.fetch_cluster_map(), |_| true);
+        self.poll_all_nodes(nodes, move |client, node| client.trace_sends(node, trace_id))
     }
 
     /// Makes the waiting replicas of `shard_id` resume without the unreachable ones, and returns their plans.
@@ -206,7 +200,7 @@ impl Administrator {
         last_error.filter(|_| deltas.is_empty()).map_or(Ok(deltas), Err)
     }
 
-    fn get_known_map(&self) -> ClusterMap {
+    pub(crate) fn get_known_map(&self) -> ClusterMap {
         self.cluster_map.lock().expect("no holder of the lock panics").clone()
     }
 

@@ -38,7 +38,7 @@ pub struct BackupManifest {
     pub shards: Vec<ShardBackup>,
 }
 
-/// The commit index of each shard that one node leads.
+/// For each shard that one node leads, an index that covers all committed entries.
 type CommitIndexes = BTreeMap<ShardId, u64>;
 
 impl Administrator {
@@ -49,20 +49,11 @@ impl Administrator {
             return Err(ClusterError::InvalidSetting { name: "the backup's directory", expectation, value });
         }
         let (cluster_map, started_at) = (self.fetch_current_map()?, SystemTime::now());
-        let mut leaders = BTreeMap::new();
-        for (node_id, status) in self.list_statuses() {
-            for shard in status.iter().flat_map(|status| &status.node.shards) {
-                // A deposed leader may not know it yet, but has the lower term.
-                if shard.replica.is_leader && shard.replica.is_current {
-                    let leader = (shard.replica.term, node_id, shard.replica.commit_index);
-                    leaders.entry(shard.shard_id).and_modify(|known| *known = leader.max(*known)).or_insert(leader);
-                }
-            }
-        }
+        let shard_ids = cluster_map.list_groups().map(|group| group.shard_id).collect();
         let mut commit_indexes: BTreeMap<NodeId, CommitIndexes> = BTreeMap::new();
-        for shard_id in cluster_map.list_groups().map(|group| group.shard_id) {
-            let &(_, node_id, commit_index) = leaders.get(&shard_id).ok_or(ClusterError::NoLeader { shard_id })?;
-            commit_indexes.entry(node_id).or_default().insert(shard_id, commit_index);
+        for (shard_id, (node_id, replica)) in self.find_leaders(&cluster_map, &shard_ids)? {
+            // A new leader has every committed entry, but may not know yet that it is committed.
+            commit_indexes.entry(node_id).or_default().insert(shard_id, replica.last_index);
         }
 
         create_directory(directory)?;
@@ -147,6 +138,7 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
         }
         inputs.push(Ok(open_file(&build_shard_path(directory, shard.shard_id))?));
     }
+    config.check_runtime_directory()?;
     let storage = Storage::open(&config.data_directory, &config.runtime_directory, &config.storage)?;
     let result = ruvo_replication::restore_backup(&storage, inputs);
     let shards = result.map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })?;

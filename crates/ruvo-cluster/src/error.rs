@@ -57,7 +57,7 @@ pub enum ClusterError {
     Timeout { expectation: &'static str, timeout: Duration, state: String },
 }
 
-pub(crate) type Result<T> = std::result::Result<T, ClusterError>;
+pub(crate) type Result<T, E = ClusterError> = std::result::Result<T, E>;
 
 /// Adds the operation and the path to an error of the operating system.
 pub(crate) trait IoContext<T> {

@@ -22,6 +22,7 @@ mod local_cluster;
 mod local_node;
 mod membership;
 mod partition;
+mod polling;
 mod ports;
 mod process;
 mod provisioning;

@@ -42,7 +42,11 @@ impl LocalNodeStatus {
 
 /// Calls `query` for each node concurrently, so that the timeouts of unresponsive nodes overlap.
 pub(crate) fn query_nodes<N: Sync, T: Send>(nodes: &[N], query: impl Fn(&N) -> T + Sync) -> Vec<T> {
-    let thread_count = nodes.len().clamp(1, MAX_CONCURRENT_REQUEST_COUNT);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().expect("threads can be created");
-    pool.install(|| nodes.par_iter().with_max_len(1).map(&query).collect())
+    create_request_pool(nodes.len()).install(|| nodes.par_iter().with_max_len(1).map(&query).collect())
+}
+
+/// Dropping the pool neither cancels its requests nor waits for them.
+pub(crate) fn create_request_pool(request_count: usize) -> rayon::ThreadPool {
+    let thread_count = request_count.clamp(1, MAX_CONCURRENT_REQUEST_COUNT);
+    rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().expect("threads can be created")
 }

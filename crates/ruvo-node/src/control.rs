@@ -18,7 +18,7 @@ use crate::peer_wire::{DiskLevel, peer_message};
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that has been silent for this long is reported, and the controller probes it.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// After the controller's group has lost data, its leader waits this long for a newer map from other nodes.
 const MAP_RECOVERY_DELAY: Duration = Duration::from_secs(5);
 /// The key of the map in the state of the controller's group.

@@ -1,10 +1,11 @@
 //! What an operator can inspect.
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId, ShardId};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, NodeId, ShardId};
 use ruvo_replication::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
+use crate::control::SILENCE_TIMEOUT;
 use crate::node::{Node, NodeError};
 use crate::peer_wire::DiskLevel;
 
@@ -23,6 +24,10 @@ pub struct NodeStatus {
     pub connection_count: usize,
     /// Whether the node's shards refuse sends because its disk is almost full.
     pub is_disk_low: bool,
+    /// The followers of its shards that have not answered its heartbeats for a second.
+    pub silent_followers: Vec<NodeId>,
+    /// Its other followers.
+    pub responsive_followers: Vec<NodeId>,
     /// Totals since the process started.
     #[serde(flatten)]
     pub counters: Counters,
@@ -101,6 +106,8 @@ pub struct AccountStatus {
 pub struct MailboxStatus {
     /// The device within its account.
     pub device_index: DeviceIndex,
+    /// The ID by which the account's devices list it.
+    pub device_id: Option<DeviceId>,
     /// The highest sequence that the device acknowledged.
     pub trimmed_sequence: u64,
     /// The sequence of the last envelope.
@@ -150,6 +157,10 @@ impl Node {
             None => shards.iter().any(|shard| shard.shard_id == group.shard_id),
         };
         let is_complete = self.map_store.is_confirmed && self.cluster_map.list_node_groups(self.node_id).all(has_group);
+        let list_followers = |is_silent| {
+            let silences = self.replication.list_follower_silences();
+            silences.filter(|&(_, silence)| (silence >= SILENCE_TIMEOUT) == is_silent).map(|(id, _)| id).collect()
+        };
         NodeStatus {
             node_id: self.node_id,
             ready: is_complete && shards.iter().all(is_ready),
@@ -157,6 +168,8 @@ impl Node {
             leader_count: self.replicas.values().filter(|replica| replica.is_leader).count(),
             connection_count: self.connections.by_id.len(),
             is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,
+            silent_followers: list_followers(true),
+            responsive_followers: list_followers(false),
             counters: self.counters,
             replication: self.replication.counters(),
             shards,
@@ -170,6 +183,7 @@ impl Node {
         let Some(account) = replica.shard.load_account(account_id)? else { return Ok(None) };
         let mailboxes = account.devices().iter().map(|device| MailboxStatus {
             device_index: device.index,
+            device_id: None,
             trimmed_sequence: device.mailbox.trimmed_sequence(),
             last_sequence: device.mailbox.last_sequence(),
             expired_count: 0,
@@ -186,6 +200,7 @@ impl Node {
         };
         for mailbox in &mut status.mailboxes {
             let device = DeviceAddress { account_id, device_index: mailbox.device_index };
+            mailbox.device_id = replica.shard.find_device_id(device)?;
             mailbox.expired_count = replica.shard.count_expired_envelopes(device)?;
             mailbox.waiting_count -= mailbox.expired_count;
         }

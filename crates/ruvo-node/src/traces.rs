@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ruvo_protocol::{AccountId, DeviceAddress, NodeId, ShardId};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, NodeId, ShardId};
 use ruvo_shard::TraceStep;
 use ruvo_storage::StorageError;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ pub struct TraceEntry {
     pub node_id: NodeId,
     /// That node's Unix time.
     pub time_ms: u64,
+    /// The ID of the step's device, if it has one and the node still has its shard.
+    pub device_id: Option<DeviceId>,
     /// The step.
     #[serde(flatten)]
     pub event: TraceEvent,
@@ -92,7 +94,13 @@ impl Node {
                 TraceStep::Blocked { account_id } => TraceEvent::Blocked { account_id },
                 TraceStep::Undeliverable { account_id } => TraceEvent::Undeliverable { account_id },
             };
-            entries.push(TraceEntry { node_id: self.node_id, time_ms: wall_time_ms, event });
+            let device_id = match event {
+                TraceEvent::Accepted { device, .. } | TraceEvent::Appended { device, .. } => {
+                    self.find_device_id(device)?
+                }
+                TraceEvent::Blocked { .. } | TraceEvent::Undeliverable { .. } => None,
+            };
+            entries.push(TraceEntry { node_id: self.node_id, time_ms: wall_time_ms, device_id, event });
         }
         Ok(entries)
     }
@@ -128,6 +136,10 @@ impl Node {
         } else {
             EnvelopeState::Waiting
         }))
+    }
+
+    fn find_device_id(&self, device: DeviceAddress) -> Result<Option<DeviceId>, StorageError> {
+        self.find_home_shard(device).map_or(Ok(None), |shard_id| self.replicas[&shard_id].shard.find_device_id(device))
     }
 
     fn find_home_shard(&self, device: DeviceAddress) -> Option<ShardId> {

@@ -34,7 +34,7 @@ pub enum TokenError {
     #[error("the sign-up token was not issued for this cluster")]
     WrongIssuer,
     /// The token has expired.
-    #[error("the sign-up token expired at Unix time {expires_at_ms} ms")]
+    #[error("the sign-up token expired at {}", format_expiry_time(*expires_at_ms))]
     Expired {
         /// The token's expiry time.
         expires_at_ms: u64,
@@ -84,6 +84,13 @@ impl std::str::FromStr for SignUpToken {
         let bytes = URL_SAFE_NO_PAD.decode(text.trim()).map_err(|_| TokenError::Malformed)?;
         Self::decode(&bytes[..]).map_err(|_| TokenError::Malformed)
     }
+}
+
+/// Formats Unix milliseconds in RFC 3339, whose last year is 9999.
+pub fn format_expiry_time(expires_at_ms: u64) -> String {
+    const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_000;
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(expires_at_ms.min(MAX_TIMESTAMP_MS));
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use ruvo_controller::{ClusterMap, ClusterMapError};
 use ruvo_node::{NodeOptions, RateLimits};
 use ruvo_protocol::NodeId;
 use ruvo_push::PushConfig;
-use ruvo_storage::StorageOptions;
+use ruvo_storage::{StorageOptions, is_on_tmpfs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -194,6 +194,30 @@ impl RelayConfig {
         }
         self.listen.check_distinct_ports()
     }
+
+    /// A sync counter on a disk survives a reboot, and can be restored with the data. The node would then take an old
+    /// disk for a current one, and vote without entries that it had confirmed.
+    pub fn check_runtime_directory(&self) -> Result<(), ConfigError> {
+        if is_on_tmpfs(&self.runtime_directory) {
+            return Ok(());
+        }
+        let expectation =
+            "a directory on tmpfs, such as in /dev/shm: the node could not recognize an old disk otherwise";
+        Err(build_value_error("runtime_directory", &self.runtime_directory, expectation))
+    }
+
+    /// Fails if peers dial an address that `listen.peer` cannot have. With overrides, a local proxy may forward it.
+    pub(crate) fn check_peer_listener(&self, cluster_map: &ClusterMap) -> Result<(), ConfigError> {
+        let is_local_only = self.listen.peer.ip().is_loopback() && self.peer_address_overrides.is_empty();
+        match cluster_map.find_node(self.node_id).map(|node| &node.peer_address) {
+            Some(address) if is_local_only && !has_loopback_host(address) => {
+                let expectation =
+                    format!("an interface that peers reach at {address}, its peer_address in the cluster map");
+                Err(build_value_error("listen.peer", self.listen.peer, &expectation))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl ListenAddresses {
@@ -218,6 +242,11 @@ fn is_host_and_port(address: &str) -> bool {
     address
         .parse::<hyper::http::uri::Authority>()
         .is_ok_and(|authority| !authority.host().is_empty() && authority.port_u16().is_some() && !address.contains('@'))
+}
+
+fn has_loopback_host(address: &str) -> bool {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    host.parse::<IpAddr>().map_or(host == "localhost", |address| address.is_loopback())
 }
 
 fn build_value_error(key: &'static str, value: impl Debug, expectation: &str) -> ConfigError {

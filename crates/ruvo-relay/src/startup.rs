@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ruvo_node::{Node, NodeConfig, NodeError};
 use ruvo_protocol::Now;
-use ruvo_storage::{Storage, StorageError, is_on_tmpfs, read_disk_space, read_store_size};
+use ruvo_storage::{Storage, StorageError, read_disk_space, read_store_size};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -50,15 +50,12 @@ pub enum RelayError {
     Runtime(#[source] io::Error),
 }
 
-/// Checks the cluster map and the certificates as [`run_relay`] would, and that `runtime_directory` is on tmpfs, of
-/// which that only warns. It writes nothing and uses no network.
+/// Checks the cluster map, the certificates and `runtime_directory` as [`run_relay`] would, and that peers can reach
+/// `listen.peer`. It writes nothing and uses no network.
 pub fn check_config(config: &RelayConfig) -> Result<(), RelayError> {
-    config.read_cluster_map()?;
+    config.check_peer_listener(&config.read_cluster_map()?)?;
     NodeTls::read(config)?;
-    if !is_on_tmpfs(&config.runtime_directory) {
-        let (value, expectation) = (format!("{:?}", config.runtime_directory), "a directory on tmpfs".to_owned());
-        return Err(ConfigError::InvalidValue { key: "runtime_directory", value, expectation }.into());
-    }
+    config.check_runtime_directory()?;
     Ok(config.push.iter().try_for_each(ruvo_push::PushConfig::validate)?)
 }
 
@@ -160,13 +157,14 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
 }
 
 /// Opens the disk on a thread with the store's priority, which the store's compaction threads inherit.
-fn open_storage(config: &RelayConfig) -> Result<Storage, StorageError> {
+fn open_storage(config: &RelayConfig) -> Result<Storage, RelayError> {
+    config.check_runtime_directory()?;
     std::thread::scope(|scope| {
         let thread = scope.spawn(|| {
             lower_thread_priority();
             Storage::open(&config.data_directory, &config.runtime_directory, &config.storage)
         });
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        Ok(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     })
 }
 

@@ -181,6 +181,12 @@ impl Shard {
         Ok(None)
     }
 
+    /// Returns the ID of the device at `address`, even if it is revoked.
+    pub fn find_device_id(&self, address: DeviceAddress) -> Result<Option<ruvo_protocol::DeviceId>, StorageError> {
+        let (_, list) = self.read_device_list(address.account_id)?;
+        Ok(list.devices().iter().find(|device| device.index == address.device_index).map(ruvo_protocol::Device::id))
+    }
+
     fn read_device_list(&self, account_id: AccountId) -> Result<(DeviceListRecord, DeviceList), StorageError> {
         let key = Table::DeviceList.build_account_key(account_id);
         let record: DeviceListRecord = self.records.get(&key)?.unwrap_or_default();

@@ -174,20 +174,22 @@ fn print_shard(administrator: &Administrator, shard_id: ShardId, output: Output)
 fn print_mailboxes(administrator: &Administrator, account_id: AccountId, output: Output) -> Result<(), Failure> {
     let account = administrator.inspect_account(account_id)?;
     output.print_result(&account, || {
+        let columns = json!(["trimmed", "last", "expired", "waiting", "accepted_sends", "pending_sends"]);
         let mut lines = vec![
             format!("shard {}, device list version {}", account.shard_id, account.device_list_version),
-            format_row(&json!(["device", "trimmed", "last", "expired", "waiting", "accepted_sends", "pending_sends"])),
+            format!("{:<34}{}", "device", format_row(&columns)),
         ];
         lines.extend(account.mailboxes.iter().map(|mailbox| {
-            format_row(&json!([
-                mailbox.device_index,
+            let device = mailbox.device_id.map_or_else(|| mailbox.device_index.0.to_string(), |id| id.to_string());
+            let cells = format_row(&json!([
                 mailbox.trimmed_sequence,
                 mailbox.last_sequence,
                 mailbox.expired_count,
                 mailbox.waiting_count,
                 mailbox.accepted_send_sequence,
                 mailbox.pending_send_count,
-            ]))
+            ]));
+            format!("{device:<34}{cells}")
         }));
         lines.join("\n")
     })

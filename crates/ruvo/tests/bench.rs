@@ -356,10 +356,11 @@ fn scaling_script_runs_a_workload_on_three_loopback_hosts() {
     let (_guard, run) = (lock_small_machine(), BenchRun::new(SMALL_WORKLOAD));
     let commands = r#"
         set -e
-        trap 'for zone in 1 2 3; do "$0" stop "$PWD/data-$zone"; done' EXIT
+        runtime_directory=$(mktemp -d -p /dev/shm)
+        trap 'for zone in 1 2 3; do "$0" stop "$PWD/data-$zone"; done; rm -r "$runtime_directory"' EXIT
         prefix=127.0.$((100 + $$ % 100))
         for zone in 1 2 3; do echo "$prefix.$zone $zone"; done >machines.txt
-        echo "runtime_directory = '$PWD/runtime'" >spec.toml
+        echo "runtime_directory = '$runtime_directory'" >spec.toml
         "$0" provision machines.txt 2 run spec.toml
         for zone in 1 2 3; do
             "$0" install run "$prefix.$zone" "$PWD/data-$zone"

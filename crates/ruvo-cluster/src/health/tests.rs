@@ -44,6 +44,8 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             leader_count: 0,
             connection_count: 10,
             is_disk_low: false,
+            silent_followers: Vec::new(),
+            responsive_followers: Vec::new(),
             counters: Default::default(),
             replication: Default::default(),
             shards: Vec::new(),
@@ -159,4 +161,18 @@ fn a_restart_needs_a_majority_of_ready_replicas_without_the_nodes() {
     stop_nodes(&mut survey, |id| id == 1);
     assert_eq!(describe_blockers(&survey, &[0]), ["node 1 is unreachable"]);
     assert!(describe_blockers(&survey, &[1]).is_empty());
+}
+
+#[test]
+fn leader_is_selected_only_with_a_majority_in_its_term() {
+    let mut statuses: Vec<_> = build_survey(3).statuses.into_values().flatten().collect();
+    let shard_id = statuses[0].node.shards[0].shard_id;
+    statuses.sort_by_key(|status| !status.node.shards[0].replica.is_leader);
+    let select_leader = |statuses: &[RelayStatus]| {
+        crate::polling::select_leader(shard_id, statuses.iter().map(|status| (status.node_id, status)))
+            .map(|(id, _)| id)
+    };
+    assert_eq!((select_leader(&statuses[..1]), select_leader(&statuses[..2])), (None, Some(statuses[0].node_id)));
+    statuses[1].node.shards[0].replica.term += 1;
+    assert_eq!(select_leader(&statuses[..2]), None);
 }

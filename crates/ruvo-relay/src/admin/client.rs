@@ -86,6 +86,8 @@ pub enum AdminError {
     Tls(#[from] TlsConfigError),
     #[error("the request to node {node_id} at {address} failed")]
     Connection { node_id: NodeId, address: String, source: io::Error },
+    #[error("node {node_id} answers neither this command nor its peers")]
+    Silent { node_id: NodeId },
     #[error("node {node_id} refused the request: {message}")]
     Refused { node_id: NodeId, message: String },
 }

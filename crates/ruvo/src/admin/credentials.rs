@@ -1,7 +1,7 @@
 //! The commands of `ruvo admin` for sign-up tokens and certificates.
 
 use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::anyhow;
 use clap::{Args, Subcommand, value_parser};
@@ -16,8 +16,6 @@ use crate::output::{Failure, Output};
 const MAX_TOKEN_COUNT: i64 = 1_000_000;
 /// The failed reloads that an error message lists.
 const MAX_LISTED_FAILURE_COUNT: usize = 5;
-/// The end of the year 9999, after which RFC 3339 has no timestamps.
-const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_000;
 
 #[derive(Subcommand)]
 pub enum CredentialCommand {
@@ -71,8 +69,7 @@ pub fn run_command(command: CredentialCommand, administrator: &Administrator, ou
         }
         CredentialCommand::InspectToken { token } => {
             let claims = administrator.verify_token(&token)?;
-            let expiry_time = UNIX_EPOCH + Duration::from_millis(claims.expires_at_ms.min(MAX_TIMESTAMP_MS));
-            let expires_at = humantime::format_rfc3339_seconds(expiry_time).to_string();
+            let expires_at = ruvo_protocol::format_expiry_time(claims.expires_at_ms);
             output.print_result(&json!({ "expires_at": expires_at, "reusable": claims.reusable }), || {
                 let usage = if claims.reusable { "any number of accounts" } else { "one account, unless it was used" };
                 format!("Valid until {expires_at} for {usage}")

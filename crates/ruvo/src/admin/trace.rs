@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::anyhow;
 use ruvo_client::OperationId;
 use ruvo_cluster::Administrator;
-use ruvo_protocol::derive_trace_id;
+use ruvo_protocol::{DeviceAddress, derive_trace_id};
 use ruvo_relay::admin::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
 use serde_json::json;
 
@@ -46,6 +46,10 @@ pub fn print_trace(administrator: &Administrator, trace_id: u64, output: Output)
 
 fn format_entry(entry: &TraceEntry) -> String {
     const MOVED: &str = "the node no longer has its shard";
+    let format_device = |address: DeviceAddress| match entry.device_id {
+        Some(device_id) => format!("{} device {device_id}", address.account_id),
+        None => address.to_string(),
+    };
     let description = match entry.event {
         TraceEvent::Accepted { device, send_sequence, stage } => {
             let stage = stage.map_or(MOVED, |stage| match stage {
@@ -53,7 +57,7 @@ fn format_entry(entry: &TraceEntry) -> String {
                 SendStage::Forwarding => "waits for a recipient's shard",
                 SendStage::Complete => "in all of its mailboxes",
             });
-            format!("from {device}, send {send_sequence}: {stage}")
+            format!("from {}, send {send_sequence}: {stage}", format_device(device))
         }
         TraceEvent::Appended { device, sequence, state } => {
             let state = state.map_or(MOVED, |state| match state {
@@ -63,7 +67,7 @@ fn format_entry(entry: &TraceEntry) -> String {
                 EnvelopeState::Expired => "expired",
                 EnvelopeState::Revoked => "the device was revoked or its account deleted",
             });
-            format!("to   {device}, sequence {sequence}: {state}")
+            format!("to   {}, sequence {sequence}: {state}", format_device(device))
         }
         TraceEvent::Blocked { account_id } => format!("to   {account_id}: it has blocked the sender"),
         TraceEvent::Undeliverable { account_id } => format!("to   {account_id}: it does not exist or was deleted"),

@@ -183,8 +183,40 @@ fn inspect_token_names_why_a_token_is_refused() {
     let (exit_code, result) = run(&["inspect-token", &issue("1h")]);
     assert_eq!((exit_code, &result["reusable"]), (0, &json!(false)));
     let foreign_token = other_cluster.client_config().sign_up_token.clone().unwrap();
-    for (token, cause) in [(issue("0s"), "expired"), (foreign_token, "this cluster"), ("?".to_owned(), "malformed")] {
+    for (token, cause) in
+        [(issue("0s"), "expired at 20"), (foreign_token, "this cluster"), ("?".to_owned(), "malformed")]
+    {
         let (exit_code, result) = run(&["inspect-token", &token]);
         assert!(exit_code == 1 && result.to_string().contains(cause), "{result}");
     }
+}
+
+#[test]
+fn status_waits_for_a_distant_node_that_answers_its_peers() {
+    let cluster = TestCluster::start();
+    let node_address = cluster.cluster_map().nodes[2].admin_address.clone();
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let map_path = cluster.admin_config_path().with_file_name("cluster.toml");
+    let mut cluster_map = cluster.administrator().fetch_cluster_map();
+    cluster_map.nodes[2].admin_address = proxy.local_addr().unwrap().to_string();
+    fs::write(map_path, toml::to_string(&cluster_map).unwrap()).unwrap();
+    let connection_count = std::sync::Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let proxy_count = connection_count.clone();
+    std::thread::spawn(move || {
+        for mut client in proxy.incoming().flatten() {
+            proxy_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            let node_address = node_address.clone();
+            std::thread::spawn(move || {
+                std::thread::sleep(std::time::Duration::from_secs(3));
+                let mut node = std::net::TcpStream::connect(node_address)?;
+                let (mut client_reader, mut node_writer) = (client.try_clone()?, node.try_clone()?);
+                std::thread::spawn(move || std::io::copy(&mut client_reader, &mut node_writer));
+                std::io::copy(&mut node, &mut client)
+            });
+        }
+    });
+    let status = cluster.run_admin(&["--timeout", "1m", "status"]);
+    assert_eq!(status["nodes"][2]["node"]["node_id"], 2, "{status}");
+    // One for the map, and one for the status.
+    assert_eq!(connection_count.load(std::sync::atomic::Ordering::Relaxed), 2);
 }

@@ -135,3 +135,32 @@ fn request_above_the_rate_limit_fails_with_its_own_code() {
         device.list_blocked_accounts(Duration::from_millis(200)).is_err_and(|error| error.code() == "rate_limited")
     });
 }
+
+#[test]
+fn admin_commands_name_devices_by_id_and_do_not_wait_for_a_paused_node() {
+    let cluster = TestCluster::start();
+    let (sender, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = sender.open_conversation(&friend);
+    cluster.nodes()[0].pause().unwrap();
+    let message_id = sender.send(conversation_id, "Hello");
+    // A command that waited for this timeout would report another cause, long after the test's own.
+    let run_admin = |arguments: &[&str]| {
+        let started_at = Instant::now();
+        let result = cluster.run_admin(&[&["--timeout", "3m"], arguments].concat());
+        assert!(started_at.elapsed() < TIMEOUT, "{arguments:?} waited for the paused node");
+        result
+    };
+
+    wait_until("new leaders", || run_admin(&["status"])["health"]["state"] == "degraded");
+    let problem = run_admin(&["status"])["health"]["node_problems"][0].take();
+    assert!(problem["ids"] == json!([0]) && problem.to_string().contains("nor its peers"), "{problem}");
+    assert_eq!(run_admin(&["check-restart", "0"])["may_stop"], true);
+    let account = run_admin(&["inspect-mailbox", &friend.account_id().to_string()]);
+    assert_eq!(account["mailboxes"][0]["device_id"], json!(friend.device_id()));
+    let trace = run_admin(&["trace-message", &message_id.to_string()]);
+    assert_eq!(trace["unreachable_nodes"], json!([0]));
+    let device_ids = [0, 1].map(|index| &trace["steps"][index]["device_id"]);
+    assert_eq!(json!(device_ids), json!([sender.device_id(), friend.device_id()]));
+    let backup = run_admin(&["backup", "--output", cluster.directory().join("backup").to_str().unwrap()]);
+    assert_eq!(backup["shards"].as_array().unwrap().len(), cluster.cluster_map().list_groups().count());
+}

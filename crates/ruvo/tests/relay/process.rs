@@ -45,6 +45,22 @@ fn check_config_names_the_cause() {
         let error = run_relay(node, &["--check-config"]).unwrap_err();
         assert!(error.contains(expected_text), "expected {expected_text:?} in {error:?}");
     }
+
+    std::fs::write(node.config_path(), text).unwrap();
+    let RelayConfig { cluster_map, listen, .. } = RelayConfig::read(&node.config_path()).unwrap();
+    let map_text = std::fs::read_to_string(&cluster_map).unwrap();
+    std::fs::write(cluster_map, map_text.replace(&listen.peer.to_string(), "relay-0.invalid:7401")).unwrap();
+    let error = run_relay(node, &["--check-config"]).unwrap_err();
+    assert!(error.contains("listen.peer is 127.0.0.1:") && error.contains("relay-0.invalid:7401"), "{error}");
+}
+
+#[test]
+fn node_does_not_start_with_a_runtime_directory_outside_tmpfs() {
+    let cluster = LocalCluster::create_temporary(build_cluster_options()).unwrap();
+    let node = &cluster.nodes()[0];
+    let text = std::fs::read_to_string(node.config_path()).unwrap();
+    std::fs::write(node.config_path(), text.replace("runtime_directory = \"", "runtime_directory = \"/proc")).unwrap();
+    assert!(run_relay(node, &[]).unwrap_err().contains("expected a directory on tmpfs"));
 }
 
 #[test]
