@@ -18,6 +18,7 @@ use crate::status::{create_request_pool, query_nodes};
 const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 const LATENCY_FACTOR: u32 = 3;
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Answers<T> = BTreeMap<NodeId, Result<T, AdminError>>;
 
@@ -91,11 +92,17 @@ impl Administrator {
             let nodes = select_nodes(cluster_map, |node_id| node_ids.contains(&node_id));
             self.poll_nodes(nodes, AdminClient::get_status, |statuses| select_leaders(statuses).is_ok())
         };
-        let statuses = poll_statuses();
-        // By the time that a leader is known to be silent, its followers have elected another.
-        let has_silent_node = statuses.values().any(|status| matches!(status, Err(AdminError::Silent { .. })));
-        select_leaders(&statuses)
-            .or_else(|error| if has_silent_node { select_leaders(&poll_statuses()) } else { Err(error) })
+        let mut election_deadline = None;
+        loop {
+            let statuses = poll_statuses();
+            // The followers of a silent leader are about to elect another.
+            let has_silent_node = statuses.values().any(|status| matches!(status, Err(AdminError::Silent { .. })));
+            let deadline = *election_deadline.get_or_insert_with(|| Instant::now() + ELECTION_TIMEOUT);
+            match select_leaders(&statuses) {
+                Err(_) if has_silent_node && Instant::now() < deadline => {}
+                result => return result,
+            }
+        }
     }
 
     /// Returns those of `pending_ids` that some leader among `answers` reports as silent, and none as responsive.

@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustls::pki_types::ServerName;
 use ruvo_controller::{ClusterMap, NodeInfo, Policy, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
 use ruvo_relay::admin::AdminConfig;
@@ -167,10 +168,16 @@ impl NodeSpec {
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
-        if self.host.is_empty() || (self.host.contains(':') && self.host.parse::<Ipv6Addr>().is_err()) {
-            let (expectation, value) =
-                ("a name or an IP address without a port".to_owned(), format!("{:?}", self.host));
-            return Err(ClusterError::InvalidSetting { name: "host", expectation, value });
+        let reject = |name, expectation: &str, value| {
+            Err(ClusterError::InvalidSetting { name, expectation: expectation.to_owned(), value: format!("{value:?}") })
+        };
+        let is_unspecified = self.host.parse().is_ok_and(|address: IpAddr| address.is_unspecified());
+        if is_unspecified || ServerName::try_from(self.host.as_str()).is_err() {
+            return reject("host", "a DNS name or the machine's IP address, without a port", &self.host);
+        }
+        // "a " would be another zone than "a", and two replicas could share one.
+        if self.zone.is_empty() || self.zone.trim() != self.zone {
+            return reject("zone", "a name without surrounding whitespace", &self.zone);
         }
         Ok(())
     }
@@ -321,5 +328,24 @@ fn build_tls_files(stem: &str) -> TlsFiles {
         ca_certificate: CA_CERTIFICATE_NAME.into(),
         certificate: format!("{stem}.pem").into(),
         private_key: format!("{stem}.key").into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validate_names_a_mistyped_host_or_zone() {
+        let validate_node = |host: &str, zone: &str| NodeSpec::new(host.to_owned(), zone.to_owned()).validate();
+        for host in ["10.0.0.1", "fd00::1", "relay-0", "Relay_0.example.com."] {
+            validate_node(host, "eu west").unwrap();
+        }
+        for host in ["", "10.0.0.1 ", "10.0.0.1/24", "10.0.0.256", "0.0.0.0", "relay:7400", "root@relay"] {
+            assert!(validate_node(host, "a").unwrap_err().to_string().starts_with("host must be"), "{host}");
+        }
+        for zone in ["", "a ", "\u{a0}a"] {
+            assert!(validate_node("relay", zone).unwrap_err().to_string().starts_with("zone must be"), "{zone}");
+        }
     }
 }
