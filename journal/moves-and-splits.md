@@ -79,8 +79,18 @@ Each fault was injected by itself, and run on 1,000 seeds with moves and splits,
 
 The last four need several particular delays at once, and their guards rest on reasoning alone.
 
-## Left as it is
+## A backup from before a split
 
-A backup from before a split restores the whole range, and the children are retired even if they lost nothing. Keeping
-them would need the parent to drop their range, and would lose that range whenever the backup is its only copy. Only the
-controller can tell the two cases apart.
+At first such a backup restored the whole range, and the children were retired even if they had lost nothing. `restore`
+refused it only if the node's `cluster.toml` knew of the split, and that file is usually the one from bootstrap. So the
+documented procedure could destroy a healthy shard.
+
+| Option | Verdict |
+|---|---|
+| Restore each half by filtering keys | A split also divides the outbox and the watermarks, and the leader's log could replay the split onto the narrow state |
+| `restore` fetches the current map | It runs on a node, which has no operator's certificate, and the surviving nodes may be stopped |
+| The parent drops the range of a surviving child | Both would serve it until the controller decides, and only the controller can tell whether the child survived |
+| **The recovery waits** (chosen) | A new epoch needs a map that the controller has confirmed, and a log that ends before a known split needs an operator |
+
+The cost is that a shard which has lost a majority of its disks also waits for the controller. The random test's operator
+now forces such recoveries, and asserts that they occur only in the seeds that may lose data.

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use ruvo_controller::{ClusterMap, NodeInfo, ShardInfo};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::RelayStatus;
-use ruvo_replication::{ReplicaCondition, ReplicaStatus};
+use ruvo_replication::{RecoveryObstacle, ReplicaCondition, ReplicaStatus};
 use serde::Serialize;
 
 /// A replica that is further behind its leader would delay commits if they needed it. The statuses are not
@@ -187,6 +187,18 @@ impl ClusterSurvey {
             let description = "every replica is empty. Mount the disks or restore a backup; if the cluster is new, \
                                its nodes were started before `ruvo relay --bootstrap`";
             return Some(description.to_owned());
+        }
+        if let Some(obstacle) = replicas.iter().find_map(|&(_, replica)| replica?.recovery_obstacle) {
+            return Some(match obstacle {
+                RecoveryObstacle::UnconfirmedMap => {
+                    "it may have lost data, and waits for the controller to confirm its range".to_owned()
+                }
+                RecoveryObstacle::LostSplit { child } => format!(
+                    "every copy is from before shard {child} split off. Restore a later backup, or run `ruvo admin \
+                     recover-shard {}`, which returns the whole former range to that copy",
+                    shard.shard_id
+                ),
+            });
         }
         let waits = replicas.iter().filter_map(|&(node_id, replica)| Some((node_id, replica?.waiting_for?)));
         Some(match waits.min() {

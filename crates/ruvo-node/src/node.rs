@@ -137,7 +137,8 @@ impl Node {
         }
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (cluster_id, replication_options) = (cluster_map.cluster_id, options.replication.clone());
-        let replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
+        let mut replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
+        replication.set_map_confirmed(false);
         let map_store = MapStore::open(store, &mut cluster_map, now.instant)?;
         check_cluster_map(&cluster_map, node_id)?;
         let mut node = Self {

@@ -47,6 +47,7 @@ impl Node {
                 self.replication.set_target_members(group.shard_id, group.target_version, voters);
             }
         }
+        self.replication.set_map_confirmed(is_map_confirmed);
     }
 }
 

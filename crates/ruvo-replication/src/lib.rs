@@ -33,4 +33,4 @@ pub use position::LogPosition;
 pub use record::CheckpointPosition;
 pub use replication::Replication;
 pub use state::{CheckpointBuilder, StateReader, StateWriter};
-pub use status::{Counters, RecoveryPlan, ReplicaCondition, ReplicaStatus};
+pub use status::{Counters, RecoveryObstacle, RecoveryPlan, ReplicaCondition, ReplicaStatus};

@@ -43,6 +43,21 @@ pub struct ReplicaStatus {
     pub checkpoint_index: u64,
     /// A node without whose answer its recovery cannot proceed.
     pub waiting_for: Option<NodeId>,
+    /// Why its recovery does not proceed although every voter has answered.
+    pub recovery_obstacle: Option<RecoveryObstacle>,
+}
+
+/// Why a recovery that may lose data waits. A forced recovery overrides it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryObstacle {
+    /// The controller may know of a split that no replica remembers.
+    UnconfirmedMap,
+    /// Every log ends before a split, so the recovery would discard the child and its descendants.
+    LostSplit {
+        /// The child of the first such split.
+        child: ShardId,
+    },
 }
 
 /// What a forced recovery does. It always starts a new epoch.

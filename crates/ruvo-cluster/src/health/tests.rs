@@ -71,6 +71,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
             applied_index: index,
             checkpoint_index: 0,
             waiting_for: None,
+            recovery_obstacle: None,
         },
         voters: shard.replicas.clone(),
         is_splitting: false,

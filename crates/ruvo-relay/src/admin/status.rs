@@ -54,7 +54,9 @@ impl RelayStatus {
         }
         let unavailable_shards: Vec<_> = self.node.shards.iter().filter(|shard| !shard.is_available()).collect();
         let Some(&shard) = unavailable_shards.first() else {
-            return (!self.node.ready).then(|| "its replicas are being added or removed".to_owned());
+            return (!self.node.ready).then(|| {
+                "its replicas are being added or removed, or the controller has yet to confirm its map".to_owned()
+            });
         };
         let (unavailable_count, count) = (unavailable_shards.len(), self.node.shards.len());
         let state = describe_unavailable_replica(shard);
@@ -65,6 +67,7 @@ impl RelayStatus {
 fn describe_unavailable_replica(ShardStatus { replica, .. }: &ShardStatus) -> String {
     match (replica.waiting_for, replica.condition) {
         (Some(node_id), _) => format!("waits for node {node_id}"),
+        _ if replica.recovery_obstacle.is_some() => "waits to recover lost data; see `ruvo admin status`".to_owned(),
         _ if replica.is_receiving_snapshot => "is being copied from its leader".to_owned(),
         _ if replica.leader.is_none() => "has no leader".to_owned(),
         (_, ReplicaCondition::Recovering) => "is catching up after a reboot".to_owned(),

@@ -131,8 +131,8 @@ fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus]) {
     };
     register("shard_leader", "1 if this replica leads the shard", |shard| shard.replica.is_leader.into());
     register("shard_available", "1 if this replica is current and has a leader", |shard| shard.is_available().into());
-    register("shard_waiting", "1 if its recovery waits for another node", |shard| {
-        shard.replica.waiting_for.is_some().into()
+    register("shard_waiting", "1 if its recovery waits for another node or an operator", |shard| {
+        (shard.replica.waiting_for.is_some() || shard.replica.recovery_obstacle.is_some()).into()
     });
     register("shard_unapplied_entries", "Committed log entries that it has not applied", |shard| {
         shard.replica.commit_index.saturating_sub(shard.replica.applied_index) as i64

@@ -184,6 +184,7 @@ impl Replica {
             applied_index: self.applied.position.index,
             checkpoint_index: self.checkpoint.position.index,
             waiting_for: self.find_awaited_node(),
+            recovery_obstacle: self.get_recovery_obstacle(),
         }
     }
 

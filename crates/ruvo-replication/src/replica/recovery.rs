@@ -12,14 +12,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 
 use super::Replica;
 use crate::context::Context;
 use crate::message::{Body, RecoveryResponse};
 use crate::position::start_generation;
 use crate::wal_record::Fences;
-use crate::{Configuration, ForceRecoveryError, LogPosition, RecoveryPlan, ReplicaCondition};
+use crate::{Configuration, ForceRecoveryError, LogPosition, RecoveryObstacle, RecoveryPlan, ReplicaCondition};
 
 /// After this long without a leader, the replica asks again: the disk that held its target may be gone.
 const SURVEY_INTERVAL_TICKS: u32 = 20;
@@ -40,6 +40,7 @@ struct Survey {
     /// answered before they had the log.
     configuration: Configuration,
     reports: BTreeMap<NodeId, Report>,
+    obstacle: Option<RecoveryObstacle>,
 }
 
 /// The state of one replica, at some time after the survey started.
@@ -146,8 +147,12 @@ impl Replica {
         if !self.recovery.is_intact() {
             let configuration = Configuration::clone(self.newest_committed_configuration());
             self.recovery.leaderless_ticks = 0;
-            self.recovery.survey =
-                Some(Survey { nonce: context.random.random(), configuration, reports: BTreeMap::new() });
+            self.recovery.survey = Some(Survey {
+                nonce: context.random.random(),
+                configuration,
+                reports: BTreeMap::new(),
+                obstacle: None,
+            });
             self.send_recovery_requests(context);
             self.evaluate_survey(context);
         }
@@ -243,6 +248,10 @@ impl Replica {
         self.collect_reports()?.list_missing_nodes().next()
     }
 
+    pub(super) fn get_recovery_obstacle(&self) -> Option<RecoveryObstacle> {
+        self.recovery.survey.as_ref()?.obstacle
+    }
+
     fn evaluate_survey(&mut self, context: &mut Context) {
         let Some(result) = self.collect_reports().filter(|_| self.find_removal().is_none()) else { return };
         let Some((_, best_position)) = result.find_best_log() else { return };
@@ -271,7 +280,18 @@ impl Replica {
         let may_have_lost_entries = is_voter
             && result.could_commit_alone(|report| !is_covered(report))
             && result.reports.values().any(|report| !is_covered(report) && report.condition == ReplicaCondition::Lost);
-        self.adopt_fence(&result, best_position, may_have_lost_entries, context);
+        // A state from before a split has the child's range too, and would replace a child that may have lost nothing.
+        let configuration = &result.configurations[0];
+        let obstacle = match configuration.splits().iter().find(|split| is_voter && best_position < split.position) {
+            Some(split) => RecoveryObstacle::LostSplit { child: ShardId(split.child) },
+            None if may_have_lost_entries && configuration.range().is_some() && !context.is_map_confirmed => {
+                RecoveryObstacle::UnconfirmedMap
+            }
+            None => return self.adopt_fence(&result, best_position, may_have_lost_entries, context),
+        };
+        if self.recovery.survey.as_mut().is_some_and(|survey| survey.obstacle.replace(obstacle) != Some(obstacle)) {
+            tracing::warn!(shard = %self.shard, ?obstacle, "the recovery waits");
+        }
     }
 
     fn adopt_fence(

@@ -48,6 +48,12 @@ impl Replication {
         self.update_replica(shard, |replica, context| replica.observe_configuration(configuration, context));
     }
 
+    /// Sets whether the replicas have observed the configurations of a recent map; initially true. While it is false, a
+    /// shard with a range starts no new epoch, since its surviving state may precede a split.
+    pub fn set_map_confirmed(&mut self, is_map_confirmed: bool) {
+        self.context.is_map_confirmed = is_map_confirmed;
+    }
+
     /// Like [`Self::observe_configuration`], but creates an empty, lost replica if this node is a member without one.
     /// A leader does that for its members, so it is only needed for a shard that cannot elect one. If this node
     /// is not a member, it may have joined since, and creates the replica once a peer names it in a later configuration.

@@ -74,6 +74,7 @@ impl Replication {
             instant: now.instant,
             quorum_deadlines: BTreeMap::new(),
             is_shutting_down: false,
+            is_map_confirmed: true,
             peers: Peers::default(),
             wal_writer: WalWriter::new(storage.wal.clone()),
             storage,

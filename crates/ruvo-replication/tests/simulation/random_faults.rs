@@ -331,7 +331,7 @@ impl Run {
             if cluster.checker.permits_epoch_change && cluster.time_ms > FAULT_PHASE_MS + 25_000 {
                 retire_orphans(cluster);
             }
-            cluster.list_shards().for_each(|shard| restart_if_empty(cluster, shard));
+            cluster.list_shards().for_each(|shard| force_recovery_if_needed(cluster, shard));
             let has_preferred_leader = |shard| cluster.list_leaders(shard) == cluster.list_members(shard)[..1];
             cluster.is_converged()
                 && cluster.map.shards.values().all(|info| info.pending_split.is_none())
@@ -387,12 +387,15 @@ fn retire_orphans(cluster: &mut Cluster) {
     cluster.map = map;
 }
 
-/// Acts as the operator of a shard whose voters are all empty.
-fn restart_if_empty(cluster: &mut Cluster, shard: ShardId) {
+/// Acts as the operator of a shard whose voters are all empty, or have all lost a split.
+fn force_recovery_if_needed(cluster: &mut Cluster, shard: ShardId) {
     let voters = cluster.map.shards[&shard].configuration.list_voters();
     let members = Vec::from_iter(voters.map(|node| node.0 as usize));
-    if members.iter().all(|&node| cluster.get_status(node, shard).is_some_and(|status| status.last_index == 0)) {
-        assert!(cluster.checker.permits_epoch_change, "shard {shard} lost every entry");
+    let statuses = Vec::from_iter(members.iter().map(|&node| cluster.get_status(node, shard)));
+    if statuses.iter().all(|status| status.is_some_and(|status| status.last_index == 0))
+        || statuses.iter().flatten().any(|status| status.recovery_obstacle.is_some())
+    {
+        assert!(cluster.checker.permits_epoch_change, "shard {shard} lost every entry or a split");
         for node in members {
             cluster.update_node(node, |process, now| process.replication.force_recovery(shard, false, now));
         }

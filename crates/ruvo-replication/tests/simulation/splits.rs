@@ -1,7 +1,7 @@
 //! Splits, with default timeouts, in virtual time.
 
 use ruvo_protocol::ShardId;
-use ruvo_replication::{Options, ReplicaCondition, SplitError, restore_backup, write_backup};
+use ruvo_replication::{Options, RecoveryObstacle, ReplicaCondition, SplitError, restore_backup, write_backup};
 
 use crate::checker::BUCKET_SHIFT;
 use crate::cluster::Cluster;
@@ -186,18 +186,25 @@ fn a_backup_separates_the_shards_that_share_a_state() {
 }
 
 #[test]
-fn a_backup_from_before_the_split_restores_the_whole_range() {
+fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     cluster.run_for(200);
     write_checkpoints(&mut cluster);
     let mut backup = Vec::new();
     write_backup(&*cluster.get_process(0).storage.store.snapshot(), [SHARD], &mut backup).unwrap();
-    split_shard(&mut cluster);
+    let child = split_shard(&mut cluster);
 
     (0..3).for_each(|node| wipe_node(&mut cluster, node));
     restore_backup(&cluster.machines[1].disk.open().unwrap(), [Ok(&backup[..])]).unwrap();
     (0..3).for_each(|node| cluster.start_node(node));
+    synchronize_maps(&mut cluster);
+    cluster.run_for(5000);
+    for node in 0..3 {
+        let status = cluster.get_status(node, SHARD).unwrap();
+        assert_eq!((status.leader, status.recovery_obstacle), (None, Some(RecoveryObstacle::LostSplit { child })));
+        cluster.update_node(node, |process, now| process.replication.force_recovery(SHARD, false, now)).unwrap();
+    }
     cluster.run_until(5000, |cluster| {
         synchronize_maps(cluster);
         cluster.is_converged()

@@ -154,6 +154,40 @@ async fn backup_restores_a_cluster_that_has_moved_and_split() {
     wait_until("node 0 to get replicas", || count_replicas(&cluster.administrator().fetch_cluster_map(), 0) > 0);
 }
 
+#[tokio::test]
+async fn backup_from_before_a_split_replaces_the_child_only_if_forced() {
+    let cluster = start_cluster(6);
+    cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
+    let ClusterMap { controller, shards, .. } = cluster.cluster_map();
+    let shard = shards.iter().find(|shard| shard.replicas.iter().all(|&id| !controller.has_node(id))).unwrap();
+    let (mut device, shard_text) = (cluster.create_device(shard.shard_id).await, shard.shard_id.to_string());
+    device.disconnect().await;
+    let backup = cluster.directory().join("backup");
+    let backup = backup.to_str().unwrap();
+    cluster.run_admin(&["backup", "--output", backup]);
+    cluster.run_admin(&["split-shard", &shard_text]);
+
+    let nodes = shard.replicas.iter().map(|node_id| &cluster.nodes()[node_id.0 as usize]);
+    for node in nodes.clone() {
+        node.wipe_disk().unwrap();
+        cluster.run_admin(&["restore", "--backup", backup, "--relay-config", node.config_path().to_str().unwrap()]);
+    }
+    nodes.for_each(|node| node.start().unwrap());
+    let config_path = cluster.admin_config_path();
+    wait_until("status to name the lost split", || {
+        let (_, status) = run_command(&["admin", "--config", config_path.to_str().unwrap(), "status"]);
+        status.to_string().contains(&format!("`ruvo admin recover-shard {shard_text}`"))
+    });
+    let replicas = cluster.run_admin(&["inspect-shard", &shard_text])["replicas"].take();
+    assert!(replicas.as_array().unwrap().iter().all(|status| status["replica"]["condition"] == "lost"));
+
+    cluster.run_admin(&["recover-shard", &shard_text]);
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+    device.allows_epoch_change = true;
+    device.catch_up().await;
+    assert_eq!(device.resyncs.len(), 1);
+}
+
 #[test]
 fn invalid_changes_name_their_cause() {
     let cluster = start_cluster(3);
