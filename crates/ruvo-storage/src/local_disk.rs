@@ -41,8 +41,9 @@ struct LocalDisk<'a> {
 impl Storage {
     /// Opens and locks `data_directory`, creating both directories if necessary.
     ///
-    /// `runtime_directory` holds the sync counter. It must belong to this node alone, be on tmpfs, and survive a
-    /// restart of the process. A disk that is behind or corrupt is not an error: see [`Storage::condition`].
+    /// `runtime_directory` holds the sync counter. It must belong to this node alone. Unless it is on tmpfs and
+    /// survives a restart of the process, each start counts as a reboot. A disk that is behind or corrupt is not an
+    /// error: see [`Storage::condition`].
     pub fn open(data_directory: &Path, runtime_directory: &Path, options: &StorageOptions) -> Result<Self> {
         let lock = lock_directory(data_directory)?;
         let disk = LocalDisk {
@@ -55,7 +56,7 @@ impl Storage {
             options,
         };
         if !is_on_tmpfs(runtime_directory) {
-            tracing::warn!(?runtime_directory, "runtime_directory is not on tmpfs, so an old disk may go undetected");
+            tracing::warn!(?runtime_directory, "runtime_directory is not on tmpfs, so each start counts as a reboot");
         }
         Self::open_disk(&disk, options)
     }
@@ -68,6 +69,10 @@ impl Disk for LocalDisk<'_> {
 
     fn runtime_directory(&self) -> Arc<dyn Directory> {
         self.runtime_directory.clone()
+    }
+
+    fn is_runtime_directory_volatile(&self) -> bool {
+        is_on_tmpfs(&self.runtime_directory.path)
     }
 
     fn open_store(&self) -> Result<Arc<dyn Store>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::disk_state::{CORRUPTION_MARKER_NAME, DiskState};
 use crate::error::{Result, StorageError};
 use crate::file_system::Directory;
-use crate::metadata::{self, MANIFEST_NAME, Manifest, SyncCounter, WriteCounts};
+use crate::metadata::{self, MANIFEST_NAME, Manifest, SYNC_COUNTER_NAME, SyncCounter, WriteCounts};
 use crate::options::StorageOptions;
 use crate::store::{CountedStore, Store, ValueLogStore, parse_value_file_name};
 use crate::wal::{self, RecoveredLog, Wal};
@@ -18,7 +18,7 @@ pub(crate) const STORE_NAME: &str = "store";
 pub enum DiskCondition {
     /// The sync counter proves that the disk has every write that it confirmed.
     Current,
-    /// The disk is consistent but may be old: there is no sync counter, as after a reboot.
+    /// The disk is consistent but may be old: there is no sync counter on tmpfs, as after a reboot.
     Rebooted,
     /// The disk has no data, or was never activated.
     Empty,
@@ -55,6 +55,8 @@ pub(crate) trait Disk {
     fn data_directory(&self) -> Arc<dyn Directory>;
     /// The directory of the sync counter, which a reboot empties.
     fn runtime_directory(&self) -> Arc<dyn Directory>;
+    /// Whether a reboot is certain to empty that directory, so that it cannot have been restored along with the data.
+    fn is_runtime_directory_volatile(&self) -> bool;
     /// Opens the store engine, or creates an empty one.
     fn open_store(&self) -> Result<Arc<dyn Store>>;
     /// Moves the entries `names` out of the data directory, durably and in order.
@@ -103,7 +105,15 @@ impl Storage {
         let (condition, contents) = match verify_contents(disk) {
             Ok(Some(contents)) => match counter {
                 None => (DiskCondition::Rebooted, Some(contents)),
-                Some(counter) if contents.satisfies(counter) => (DiskCondition::Current, Some(contents)),
+                Some(counter) if contents.satisfies(counter) && disk.is_runtime_directory_volatile() => {
+                    (DiskCondition::Current, Some(contents))
+                }
+                Some(counter) if contents.satisfies(counter) => {
+                    // An interrupted activation must not leave it with the previous disk ID.
+                    disk.runtime_directory().remove_file(SYNC_COUNTER_NAME)?;
+                    disk.runtime_directory().sync()?;
+                    (DiskCondition::Rebooted, Some(contents))
+                }
                 Some(counter) => {
                     let (disk_id, counts) = (contents.manifest.disk_id, contents.counts);
                     tracing::error!(?counter, disk_id, ?counts, "the disk is behind its sync counter");

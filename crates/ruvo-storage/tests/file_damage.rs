@@ -12,12 +12,13 @@ use std::path::{Path, PathBuf};
 
 use common::{verify_records, write_record};
 use rayon::prelude::*;
-use ruvo_storage::{DiskCondition, Storage, StorageError, StorageOptions};
+use ruvo_storage::{DiskCondition, Storage, StorageError, StorageOptions, WriteBatch, is_on_tmpfs};
 use tempfile::TempDir;
 
 const RECORD_COUNT: u64 = 58;
 /// fjall extends a journal to 64 MiB without writing it.
 const MAX_FILE_BYTES: usize = 1 << 20;
+const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug)]
 enum Damage {
@@ -163,6 +164,61 @@ fn damage_at_sampled_offsets_is_harmless_or_detected() {
 #[ignore = "opens about 200,000 damaged disks"]
 fn damage_at_every_offset_is_harmless_or_detected() {
     check_each_file(usize::MAX);
+}
+
+/// Commits three values of 6,000 bytes, which stay in fjall's journal, and erases one sector of the journal as a power
+/// loss before the sync would. Returns the condition and the remaining values after the reboot.
+fn erase_journal_sector(select_sector: impl FnOnce(usize) -> usize) -> (DiskCondition, usize) {
+    let directory = create_temporary_directory();
+    let (data_directory, runtime_directory) = (directory.path().join("data"), directory.path().join("run"));
+    let open = || Storage::open(&data_directory, &runtime_directory, &StorageOptions::default()).unwrap();
+    let storage = open();
+    storage.activate().unwrap();
+    for key in 1..=3 {
+        let mut batch = WriteBatch::new();
+        batch.put([key], vec![key; 6000]);
+        storage.store.commit(batch).unwrap();
+    }
+    drop(storage);
+
+    let journal_path = data_directory.join("store/0.jnl");
+    let journal = fs::File::options().read(true).write(true).open(journal_path).unwrap();
+    let mut contents = vec![0; 1 << 16];
+    journal.read_exact_at(&mut contents, 0).unwrap();
+    let sector_index = select_sector(contents.iter().rposition(|&byte| byte != 0).unwrap() / SECTOR_BYTES);
+    journal.write_all_at(&[0; SECTOR_BYTES], (sector_index * SECTOR_BYTES) as u64).unwrap();
+    fs::remove_dir_all(&runtime_directory).unwrap();
+
+    let storage = open();
+    let is_present = |&key: &u8| storage.store.get(&[key]).unwrap().is_some_and(|value| value == vec![key; 6000]);
+    (storage.condition(), (1..=3).filter(is_present).count())
+}
+
+#[test]
+fn commit_that_a_power_loss_tore_is_discarded() {
+    for distance in 0..11 {
+        let result = erase_journal_sector(|last_sector_index| last_sector_index - distance);
+        assert_eq!(result, (DiskCondition::Rebooted, 2), "{distance} sectors before the journal's end");
+    }
+}
+
+#[test]
+fn damaged_value_before_the_last_commit_is_corruption() {
+    assert_eq!(erase_journal_sector(|_| 3), (DiskCondition::Corrupt, 0));
+}
+
+#[test]
+fn sync_counter_outside_tmpfs_does_not_prove_that_the_disk_is_current() {
+    for directory in [create_temporary_directory(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()] {
+        let expected_condition =
+            if is_on_tmpfs(directory.path()) { DiskCondition::Current } else { DiskCondition::Rebooted };
+        open_storage(directory.path()).unwrap().activate().unwrap();
+        for _ in 0..2 {
+            let storage = open_storage(directory.path()).unwrap();
+            assert_eq!(storage.condition(), expected_condition);
+            storage.activate().unwrap();
+        }
+    }
 }
 
 #[test]

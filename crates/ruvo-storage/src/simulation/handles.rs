@@ -73,6 +73,10 @@ impl Disk for Process {
         Arc::new(SimulatedDirectory { process: self.clone(), is_runtime_directory: true })
     }
 
+    fn is_runtime_directory_volatile(&self) -> bool {
+        true
+    }
+
     fn open_store(&self) -> Result<Arc<dyn Store>> {
         // An empty file stands for the store's directory.
         let directory = self.data_directory();

@@ -14,6 +14,7 @@ use fjall::compaction::Leveled;
 use fjall::{AbstractTree, Database, Keyspace};
 
 use super::fjall::convert_error;
+use super::fjall_files::CurrentVersion;
 use crate::background::BackgroundThread;
 use crate::error::{Result, StorageError};
 use crate::file_system::{DiskSpace, read_disk_space};
@@ -21,6 +22,8 @@ use crate::file_system::{DiskSpace, read_disk_space};
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Commits wait at this number of level 0 runs, since each run costs every read a block.
 const MAX_LEVEL_0_RUN_COUNT: usize = 24;
+/// The same while compactions lack space. lsm-tree stores the number in one byte, and cannot reopen after an overflow.
+const MAX_STORABLE_RUN_COUNT: usize = 200;
 /// An estimate of the most that one compaction reads beyond level 0.
 const MAX_STEP_BYTES: u64 = 1 << 30;
 /// A reclamation reads the whole store, so it waits until this share of the entries was deleted since the last one.
@@ -74,10 +77,9 @@ impl CompactionThread {
         self.thread.take_failure()
     }
 
-    /// Whether commits should wait. They never wait for a compaction that lacks space: their deletions may provide it.
+    /// Whether commits should wait.
     pub fn is_lagging(&self) -> bool {
-        self.compactor.keyspace.tree.l0_run_count() >= MAX_LEVEL_0_RUN_COUNT
-            && !self.compactor.lacks_space.load(Ordering::Relaxed)
+        self.compactor.is_lagging()
     }
 }
 
@@ -94,23 +96,22 @@ impl Compactor {
         }
     }
 
-    /// Runs at most one compaction, and returns whether it did.
-    fn run_step(&self, space: DiskSpace) -> Result<bool> {
-        let first_table_id = self.keyspace.tree.next_table_id();
-        let result = self.compact(space);
-        if result.is_err() {
-            self.remove_partial_tables(first_table_id)?;
-        }
-        result.map_err(|error| convert_error("compact", &self.path, error))
+    /// Commits wait as late as possible for a compaction that lacks space: their deletions may provide it.
+    fn is_lagging(&self) -> bool {
+        let lacks_space = self.lacks_space.load(Ordering::Relaxed);
+        self.keyspace.tree.l0_run_count() >= if lacks_space { MAX_STORABLE_RUN_COUNT } else { MAX_LEVEL_0_RUN_COUNT }
     }
 
-    fn compact(&self, space: DiskSpace) -> fjall::Result<bool> {
+    /// Runs at most one compaction, and returns whether it did.
+    fn run_step(&self, space: DiskSpace) -> Result<bool> {
         // Half of the space is left to the other writers, and a flush that does not fit poisons the database.
         let max_output_bytes = (space.available_bytes / 2).saturating_sub(self.database.write_buffer_size());
         let level_0_bytes = self.keyspace.tree.current_version().l0().size();
         let stored_bytes = self.keyspace.disk_space();
         let lacks_space = stored_bytes.min(level_0_bytes + MAX_STEP_BYTES) > max_output_bytes;
-        self.lacks_space.store(lacks_space, Ordering::Relaxed);
+        if !self.lacks_space.swap(lacks_space, Ordering::Relaxed) && lacks_space {
+            tracing::warn!(space.available_bytes, stored_bytes, "the store's compactions wait for disk space");
+        }
 
         if (space.is_nearly_filled_by(stored_bytes) || lacks_space) && max_output_bytes > 0 {
             self.remove_replaced_files()?;
@@ -123,9 +124,22 @@ impl Compactor {
         }
         let watermark = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
         let (old_version_id, old_table_ids) = (self.keyspace.tree.current_version().id(), self.list_table_ids());
-        self.keyspace.tree.compact(Arc::new(Leveled::default()), watermark)?;
+        self.run_compaction(|| Ok(self.keyspace.tree.compact(Arc::new(Leveled::default()), watermark)?))?;
         self.has_replaced_files.fetch_or(!old_table_ids.is_subset(&self.list_table_ids()), Ordering::Relaxed);
         Ok(self.keyspace.tree.current_version().id() != old_version_id)
+    }
+
+    /// Calls `compact`, and removes its output if it fails.
+    fn run_compaction(&self, compact: impl FnOnce() -> fjall::Result<()>) -> Result<()> {
+        let first_table_id = self.keyspace.tree.next_table_id();
+        compact().or_else(|error| {
+            tracing::warn!(%error, "a compaction failed");
+            self.remove_partial_tables(first_table_id).and(Err(self.convert_error(error)))
+        })
+    }
+
+    fn convert_error(&self, error: fjall::Error) -> StorageError {
+        convert_error("compact", &self.path, error)
     }
 
     fn list_table_ids(&self) -> BTreeSet<u64> {
@@ -133,14 +147,14 @@ impl Compactor {
     }
 
     /// Rewrites the whole store if enough was deleted, and at most `max_live_bytes` remain. Returns whether it did.
-    fn reclaim_space(&self, max_live_bytes: u64) -> fjall::Result<bool> {
+    fn reclaim_space(&self, max_live_bytes: u64) -> Result<bool> {
         if self.deleted_count.load(Ordering::Relaxed) * 100 <= self.keyspace.approximate_len() * MIN_DELETED_PERCENT {
             return Ok(false);
         }
         let deleted_count = self.deleted_count.load(Ordering::Relaxed);
         let mut live_bytes = 0;
         for entry in self.keyspace.iter() {
-            let (key, value) = entry.into_inner()?;
+            let (key, value) = entry.into_inner().map_err(|error| self.convert_error(error))?;
             live_bytes += (key.len() + value.len()) as u64;
             if live_bytes > max_live_bytes {
                 break;
@@ -150,7 +164,7 @@ impl Compactor {
         if does_fit {
             tracing::info!(live_bytes, "the disk is nearly full; compacting the whole store");
             self.flush_memtable()?;
-            self.keyspace.major_compact()?;
+            self.run_compaction(|| self.keyspace.major_compact())?;
             self.has_replaced_files.store(true, Ordering::Relaxed);
             self.remove_replaced_files()?;
         }
@@ -159,16 +173,16 @@ impl Compactor {
     }
 
     /// fjall removes the inputs of a compaction only when the memtable rotates, which may never happen without sends.
-    fn remove_replaced_files(&self) -> fjall::Result<()> {
+    fn remove_replaced_files(&self) -> Result<()> {
         if self.has_replaced_files.swap(false, Ordering::Relaxed) {
             self.flush_memtable()?;
         }
         Ok(())
     }
 
-    fn flush_memtable(&self) -> fjall::Result<()> {
-        self.keyspace.remove(UNUSED_KEY)?;
-        self.keyspace.rotate_memtable_and_wait()
+    fn flush_memtable(&self) -> Result<()> {
+        let result = self.keyspace.remove(UNUSED_KEY).and_then(|()| self.keyspace.rotate_memtable_and_wait());
+        result.map_err(|error| self.convert_error(error))
     }
 
     /// Removes the output of a failed compaction, which began when the next table ID was `first_table_id`.
@@ -176,6 +190,11 @@ impl Compactor {
         let tree = &self.keyspace.tree;
         // A running flush also has a table that is not yet in the version.
         let _flush_guard = tree.get_flush_lock();
+        let current = CurrentVersion::read(self.keyspace.path()).map_err(|error| self.convert_error(error.into()))?;
+        if current.version_id != tree.current_version().id() {
+            // The failure followed the switch to a version with the output, which the next start needs.
+            return Err(StorageError::Poisoned { component: "store" });
+        }
         let table_ids = self.list_table_ids();
         for table_id in (first_table_id..tree.next_table_id()).filter(|id| !table_ids.contains(id)) {
             let path = self.keyspace.path().join(format!("tables/{table_id}"));
@@ -202,7 +221,7 @@ mod tests {
 
     /// Returns a store with 10 MB in 5 overlapping tables.
     fn create_compactor(path: &Path) -> Compactor {
-        let database = Database::builder(path).open().unwrap();
+        let database = Database::builder(path).disable_write_stalls(true).open().unwrap();
         let options = || KeyspaceCreateOptions::default().compaction_strategy(Arc::new(build_inactive_strategy()));
         let compactor = Compactor::new(database.clone(), database.keyspace("data", options).unwrap(), path.into());
         for first_key in 0..5 {
@@ -259,5 +278,34 @@ mod tests {
         let table_bytes = sum_table_bytes(&compactor);
         assert!(matches!(run_steps(&compactor, TOTAL_BYTES), Err(StorageError::Corrupt { .. })));
         assert_eq!(sum_table_bytes(&compactor), table_bytes);
+    }
+
+    #[test]
+    fn failed_compaction_keeps_its_output_if_the_new_version_reached_the_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let compactor = create_compactor(directory.path());
+        let (tree, path) = (&compactor.keyspace.tree, compactor.keyspace.path());
+        // lsm-tree can fail after it has replaced `current`, and before it adopts that version in memory.
+        let result = compactor.run_compaction(|| {
+            std::fs::write(path.join(format!("tables/{}", tree.get_next_table_id())), vec![0; 5_000_000])?;
+            let next_version_id = tree.current_version().id() + 1;
+            std::fs::write(path.join("current"), [&next_version_id.to_le_bytes()[..], &[0; 17]].concat())?;
+            Err(std::io::Error::from(rustix::io::Errno::NOSPC).into())
+        });
+        assert!(matches!(result, Err(StorageError::Poisoned { .. })), "{result:?}");
+        assert!(sum_table_bytes(&compactor) > 15_000_000);
+    }
+
+    #[test]
+    fn commits_wait_before_level_0_outgrows_the_file_format_even_without_space() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let compactor = create_compactor(directory.path());
+        run_steps(&compactor, 0).unwrap();
+        while !compactor.is_lagging() {
+            compactor.keyspace.insert([0], [0]).unwrap();
+            compactor.keyspace.flush(true).unwrap();
+            assert!(compactor.keyspace.tree.l0_run_count() < usize::from(u8::MAX));
+        }
+        assert!(compactor.keyspace.tree.l0_run_count() > MAX_LEVEL_0_RUN_COUNT);
     }
 }

@@ -1,11 +1,11 @@
 //! The store engine of a real disk: one keyspace of the LSM tree `fjall`.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy};
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError, PersistMode, Readable, Snapshot,
@@ -13,6 +13,7 @@ use fjall::{
 use parking_lot::Mutex;
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
+use super::fjall_files::{discard_last_batch, verify_version_files};
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
 use crate::file_system::{DISK_SPACE_POLL_INTERVAL, read_disk_space};
@@ -52,15 +53,7 @@ struct FjallSnapshot {
 impl FjallStore {
     /// Opens the store in the directory `path`, or creates it.
     pub fn open(path: PathBuf, options: &StorageOptions) -> Result<Self> {
-        verify_version_files(&path).map_err(|error| convert_error("verify", &path, error.into()))?;
-        let database = Database::builder(&path)
-            .worker_threads(WORKER_THREAD_COUNT)
-            .disable_write_stalls(true)
-            .cache_size(options.block_cache_bytes)
-            .max_journaling_size(MAX_JOURNAL_BYTES)
-            .max_cached_files(Some(MAX_OPEN_TABLE_COUNT))
-            .open()
-            .map_err(|error| convert_error("open", &path, error))?;
+        let database = open_database(&path, options).map_err(|error| convert_error("open", &path, error))?;
         if database.seqno() > MAX_SEQUENCE_NUMBER {
             return Err(StorageError::corrupt(format!("the store's sequence number is {}", database.seqno())));
         }
@@ -169,25 +162,26 @@ impl StoreView for FjallSnapshot {
     }
 }
 
-/// Verifies each keyspace's list of tables against the checksum in its `current` file.
-///
-/// fjall writes this checksum but does not check it. A flipped bit in the list silently drops a table or panics.
-fn verify_version_files(store_path: &Path) -> io::Result<()> {
-    if !store_path.try_exists()? {
-        return Ok(());
-    }
-    for entry in fs::read_dir(store_path.join("keyspaces"))? {
-        let keyspace_path = entry?.path();
-        if !keyspace_path.is_dir() {
-            continue;
+fn open_database(path: &Path, options: &StorageOptions) -> fjall::Result<Database> {
+    verify_version_files(path)?;
+    let open = || {
+        Database::builder(path)
+            .worker_threads(WORKER_THREAD_COUNT)
+            .disable_write_stalls(true)
+            .cache_size(options.block_cache_bytes)
+            .max_journaling_size(MAX_JOURNAL_BYTES)
+            .max_cached_files(Some(MAX_OPEN_TABLE_COUNT))
+            .open()
+    };
+    match open() {
+        // Only the last batch can be torn. If it was confirmed and then damaged, the commit count reveals the loss.
+        Err(fjall::Error::JournalRecovery(error)) => {
+            tracing::warn!(?error, "the store's journal has an invalid batch; retrying without its last batch");
+            discard_last_batch(path)?;
+            open()
         }
-        let mut current = Bytes::from(fs::read(keyspace_path.join("current"))?);
-        let version_path = keyspace_path.join(format!("v{}", current.try_get_u64_le()?));
-        if xxhash_rust::xxh3::xxh3_128(&fs::read(&version_path)?) != current.try_get_u128_le()? {
-            return Err(io::Error::other(format!("{} fails its checksum", version_path.display())));
-        }
+        result => result,
     }
-    Ok(())
 }
 
 /// Separates failures of the environment, which a restart may cure, from damaged contents.

@@ -7,6 +7,7 @@ mod batch;
 mod compaction;
 mod counted;
 mod fjall;
+mod fjall_files;
 mod memory;
 mod value_log;
 
