@@ -7,5 +7,5 @@ source environment.sh requirements-lint.txt
 shellcheck run ./*.sh
 ruff format --no-cache --check .
 ruff check --no-cache .
-MYPYPATH=$generated_directory mypy --follow-imports silent --cache-dir "$target_directory/promise-check/mypy" .
+MYPYPATH=$generated_directory${MYPYPATH:+:$MYPYPATH} mypy --follow-imports silent --cache-dir "$target_directory/promise-check/mypy" .
 pytest --quiet -p no:cacheprovider

@@ -1,6 +1,7 @@
-"""Records clients of a Ruvo cluster while its nodes fail, and checks the record against the relay's promises."""
+"""Records clients of a Ruvo cluster while its nodes fail, and checks the record against Ruvo's promises."""
 
 import argparse
+import shutil
 import sys
 import tempfile
 from collections import Counter
@@ -12,9 +13,11 @@ from google.protobuf.message import Message
 
 from .checks import Expectations
 from .record import read_events
-from .runner import DEFAULT_RETENTION_S, SCENARIOS, RunOptions, RunResult, Scenario, execute_run
+from .runner import DEFAULT_RETENTION_S, SCENARIOS, SDK_RECORD_NAME, RunOptions, RunResult, Scenario, execute_run
+from .sdk import record as sdk_record
 
 EXAMPLES_PER_KIND = 3
+MIN_SDK_ACCOUNT_COUNT = 5
 MAX_PRINTED_EVENT_LENGTH = 1000
 
 
@@ -31,6 +34,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--accounts", type=int, default=40, help="accounts per run")
     parser.add_argument("--rate", type=float, default=200, help="sends per second per run")
+    parser.add_argument("--wheel", type=Path, help="the Python binding's wheel, which adds SDK devices to each run")
+    parser.add_argument("--sdk-accounts", type=int, default=7, help="accounts of SDK devices per run")
     parser.add_argument("--print-record", type=Path, help="print the record of a failed run, and exit")
     local = parser.add_argument_group("local cluster")
     local.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="the scenarios to run")
@@ -44,12 +49,15 @@ def parse_arguments() -> argparse.Namespace:
     for name in ("seed_count", "jobs", "duration", "timeout", "accounts", "rate", "retention"):
         if getattr(arguments, name) <= 0:
             parser.error(f"--{name.replace('_', '-')} is {getattr(arguments, name)}, expected a positive number")
-    if not (path := arguments.print_record or arguments.relay or arguments.ruvo).is_file():
-        parser.error(f"{path} is not a file")
+    if arguments.sdk_accounts < MIN_SDK_ACCOUNT_COUNT:
+        parser.error(f"--sdk-accounts is {arguments.sdk_accounts}, expected at least {MIN_SDK_ACCOUNT_COUNT}")
+    for path in (arguments.print_record or arguments.relay or arguments.ruvo, arguments.wheel):
+        if path and not path.is_file():
+            parser.error(f"{path} is not a file")
     return arguments
 
 
-def plan_runs(arguments: argparse.Namespace, output_directory: Path) -> list[RunOptions]:
+def plan_runs(arguments: argparse.Namespace, output_directory: Path, package_directory: Path) -> list[RunOptions]:
     scenarios = {name: SCENARIOS[name] for name in arguments.scenario}
     if arguments.relay:
         scenarios = {"existing": Scenario((), Expectations(arguments.retention, arguments.allow_data_loss))}
@@ -61,7 +69,9 @@ def plan_runs(arguments: argparse.Namespace, output_directory: Path) -> list[Run
             directory=output_directory / f"{name}-{seed}",
             ruvo_path=arguments.ruvo.resolve(),
             client_config_path=arguments.relay,
+            package_directory=package_directory if arguments.wheel else None,
             node_count=arguments.nodes,
+            sdk_account_count=arguments.sdk_accounts,
             account_count=arguments.accounts,
             sends_per_s=arguments.rate,
             duration_s=arguments.duration,
@@ -88,6 +98,10 @@ def print_result(result: RunResult) -> None:
 
 
 def print_record(path: Path) -> None:
+    if path.name == SDK_RECORD_NAME:
+        for index, (time_s, observation) in enumerate(sdk_record.read_events(path)):
+            print(f"{index} {time_s:.3f} {observation}")
+        return
     for event in read_events(path):
         message = event.message
         text = text_format.MessageToString(message, as_one_line=True) if isinstance(message, Message) else repr(message)
@@ -101,10 +115,14 @@ def main() -> int:
         return 0
     output_directory = Path(tempfile.mkdtemp(prefix="ruvo-promise-check-"))
     totals: Counter[str] = Counter()
-    with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as executor:
-        for future in as_completed(
-            executor.submit(execute_run, options) for options in plan_runs(arguments, output_directory)
-        ):
+    with (
+        tempfile.TemporaryDirectory() as package_directory,
+        ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as executor,
+    ):
+        if arguments.wheel:
+            shutil.unpack_archive(arguments.wheel, package_directory, "zip")
+        runs = plan_runs(arguments, output_directory, Path(package_directory))
+        for future in as_completed(executor.submit(execute_run, options) for options in runs):
             result = future.result()
             print_result(result)
             totals.update(runs=1, failed_runs=int(bool(result.violations)), **result.counts)

@@ -21,7 +21,7 @@ class ClusterError(Exception):
 class LocalCluster:
     def __init__(self, ruvo_path: Path, directory: Path, node_count: int) -> None:
         self._ruvo_path = ruvo_path
-        self._directory = directory
+        self.directory = directory
         self._admin_arguments = ("admin", "--config", directory / "admin.toml")
         self.nodes = list(range(node_count))
         self.client_config_path = directory / "client.toml"
@@ -44,19 +44,14 @@ class LocalCluster:
         """Ends the processes and deletes the data, but keeps the logs."""
         await self._run_cluster_command("stop", "--simulate-reboot")
         self.network.close()
-        shutil.rmtree(self._directory / "backup", ignore_errors=True)
+        shutil.rmtree(self.directory / "backup", ignore_errors=True)
         for node in self.nodes:
             self.wipe_disk(node)
             shutil.rmtree(self._get_saved_disk_directory(node), ignore_errors=True)
 
     async def wait_until_ready(self, corrupt_node: int | None = None) -> None:
         """Restarts `corrupt_node` whenever it exits, as docs/operations.md says. Any other exit is an error."""
-        while True:
-            statuses = (await self._run_cluster_command("status"))["nodes"]
-            self._pids = {status["index"]: status["pid"] for status in statuses if status["running"]}
-            self.leader_counts = {status["index"]: status["leader_count"] for status in statuses}
-            if all(status["ready"] for status in statuses):
-                return
+        while not await self.update_status():
             for node in set(self.nodes) - set(self._pids):
                 if node != corrupt_node:
                     raise ClusterError(f"node {node} exited by itself")
@@ -64,8 +59,16 @@ class LocalCluster:
                     await self.start_node(node)
             await asyncio.sleep(0.2)
 
+    async def update_status(self) -> bool:
+        """Reads the nodes' process IDs and leader counts, and returns whether all are ready."""
+        statuses = (await self._run_cluster_command("status"))["nodes"]
+        statuses = [status for status in statuses if status["index"] in self.nodes]
+        self._pids = {status["index"]: status["pid"] for status in statuses if status["running"]}
+        self.leader_counts = {status["index"]: status["leader_count"] for status in statuses}
+        return all(status["ready"] for status in statuses)
+
     def send_signal(self, node: int, signal_number: signal.Signals) -> None:
-        """Signals the process that the last `wait_until_ready` found."""
+        """Signals the process that the last `update_status` found."""
         try:
             os.kill(self._pids[node], signal_number)
         except ProcessLookupError as error:
@@ -78,19 +81,19 @@ class LocalCluster:
 
     async def save_admin_status(self) -> Path:
         """Writes what each replica waits for to a file, and returns its path."""
-        path = self._directory / "status.json"
+        path = self.directory / "status.json"
         path.write_bytes((await self._run_ruvo(*self._admin_arguments, "status"))[1])
         return path
 
     async def create_backup(self) -> None:
-        shutil.rmtree(self._directory / "backup", ignore_errors=True)
-        await self._run_json_command(*self._admin_arguments, "backup", "--output", self._directory / "backup")
+        shutil.rmtree(self.directory / "backup", ignore_errors=True)
+        await self._run_json_command(*self._admin_arguments, "backup", "--output", self.directory / "backup")
 
     async def restore_backup(self, node: int) -> None:
         self.wipe_disk(node)
         config_path = self._get_node_directory(node) / "relay.toml"
         await self._run_json_command(
-            *self._admin_arguments, "restore", "--backup", self._directory / "backup", "--relay-config", config_path
+            *self._admin_arguments, "restore", "--backup", self.directory / "backup", "--relay-config", config_path
         )
 
     async def recover_shards(self) -> int:
@@ -98,6 +101,30 @@ class LocalCluster:
         shards = tomllib.loads((self._get_node_directory(0) / "cluster.toml").read_text())["shards"]
         results = [await self._run_ruvo(*self._admin_arguments, "recover-shard", shard["shard_id"]) for shard in shards]
         return sum(exit_code == 0 for exit_code, _ in results)
+
+    async def add_node(self) -> None:
+        self.nodes.append((await self._run_cluster_command("add-node"))["nodes"][-1]["index"])
+
+    async def drain_node(self, node: int) -> None:
+        """Returns when the moves are planned."""
+        await self._run_json_command(*self._admin_arguments, "drain-node", node)
+
+    async def remove_node(self, node: int, timeout_s: float) -> None:
+        await self._run_json_command(*self._admin_arguments, "remove-node", node, "--wait", f"{timeout_s:.0f}s")
+        self.nodes.remove(node)
+        await self.stop_node(node, is_reboot=True)
+        self.wipe_disk(node)
+
+    async def list_shard_ids(self) -> list[int]:
+        nodes = (await self._run_json_command(*self._admin_arguments, "status"))["nodes"]
+        return sorted({shard["shard_id"] for node in nodes for shard in node.get("node", {}).get("shards", [])})
+
+    async def split_shard(self, shard_id: int) -> str:
+        """Returns the command's output. It is refused during a move, and may fail when a node does."""
+        return (await self._run_ruvo(*self._admin_arguments, "split-shard", shard_id))[1].decode().strip()
+
+    async def wait_until_restartable(self, node: int, timeout_s: float) -> None:
+        await self._run_json_command(*self._admin_arguments, "check-restart", node, "--wait", f"{timeout_s:.0f}s")
 
     async def start_node(self, node: int) -> None:
         await self._run_cluster_command("start", "--node", node)
@@ -135,7 +162,7 @@ class LocalCluster:
         else:
             content[offset] ^= 1 << rng.randrange(8)
             path.write_bytes(content)
-        return f"{action} {path.relative_to(self._directory)} at offset {offset}"
+        return f"{action} {path.relative_to(self.directory)} at offset {offset}"
 
     def _insert_proxies(self, node: int) -> None:
         """Makes `node` reach the other nodes through proxies."""
@@ -150,16 +177,16 @@ class LocalCluster:
         path.write_text(f"{before}{header}{settings}\n{after}")
 
     def _get_node_directory(self, node: int) -> Path:
-        return self._directory / f"node-{node}"
+        return self.directory / f"node-{node}"
 
     def _get_data_directory(self, node: int) -> Path:
         return self._get_node_directory(node) / "data"
 
     def _get_saved_disk_directory(self, node: int) -> Path:
-        return self._directory / f"old-disk-{node}"
+        return self.directory / f"old-disk-{node}"
 
     async def _run_cluster_command(self, *arguments: object) -> dict[str, Any]:
-        return await self._run_json_command("cluster", *arguments, "--dir", self._directory)
+        return await self._run_json_command("cluster", *arguments, "--dir", self.directory)
 
     async def _run_json_command(self, *arguments: object) -> dict[str, Any]:
         exit_code, output = await self._run_ruvo(*arguments)

@@ -10,6 +10,10 @@ from collections.abc import Awaitable, Callable, Sequence
 from .cluster import ClusterError, LocalCluster
 from .record import Recorder
 
+MAX_NODE_COUNT = 7
+# These are never removed, so that the devices keep addresses that work.
+PERMANENT_NODE_COUNT = 2
+
 
 class FaultInjector:
     def __init__(
@@ -180,6 +184,44 @@ class FaultInjector:
         await self._restart([leader])
         await self.block_random_links()
 
+    async def crash_during_split(self) -> None:
+        shard_id = self._rng.choice(await self._cluster.list_shard_ids())
+        async with asyncio.TaskGroup() as tasks:
+            split = tasks.create_task(self._cluster.split_shard(shard_id))
+            await asyncio.sleep(self._rng.uniform(0, 0.4))
+            await self._rng.choice([self.kill_leader, self.kill_several, self.reboot_all, self.wipe_disk])()
+        self._recorder.record_note(f"split of shard {shard_id}: {split.result()}")
+
+    async def crash_during_growth(self) -> None:
+        if len(self._cluster.nodes) < MAX_NODE_COUNT:
+            await self._add_node()
+        await asyncio.sleep(self._rng.uniform(0, 1.5))
+        await self._rng.choice([self.kill_leader, self.reboot_several, self.wipe_disk])()
+
+    async def crash_during_replacement(self) -> None:
+        node = self._rng.choice(self._cluster.nodes[PERMANENT_NODE_COUNT:])
+        await self._add_node()
+        self._recorder.record_note(f"draining node {node}")
+        await self._cluster.drain_node(node)
+        await asyncio.sleep(self._rng.uniform(0, 1.5))
+        await self._rng.choice([self.kill_leader, self.reboot_several, self.wipe_disk])()
+        await self._wait_until_ready()
+        await self._cluster.remove_node(node, self._recovery_timeout_s)
+
+    async def restart_in_turn(self) -> None:
+        """A rolling restart, as docs/operations.md describes it."""
+        for node in self._cluster.nodes:
+            await self._cluster.wait_until_restartable(node, self._recovery_timeout_s)
+            await self._prepare_crash()
+            self._recorder.record_note(f"restarting node {node}")
+            await self._cluster.stop_node(node)
+            await self._cluster.start_node(node)
+
+    async def _add_node(self) -> None:
+        self._recorder.record_note("adding a node")
+        await self._cluster.add_node()
+        await self._cluster.update_status()
+
     async def _partition(self, links: list[tuple[int, int]]) -> None:
         await self._prepare_crash()
         self._recorder.record_note(f"blocking links {links}")
@@ -282,6 +324,12 @@ MAJORITY_DISK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.lose_the_only_current_disks,
     FaultInjector.restore_backup,
     FaultInjector.force_recovery,
+)
+RESHAPE_FAULTS: tuple[Fault, ...] = (
+    FaultInjector.crash_during_split,
+    FaultInjector.crash_during_growth,
+    FaultInjector.crash_during_replacement,
+    FaultInjector.restart_in_turn,
 )
 NETWORK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.isolate_leader,

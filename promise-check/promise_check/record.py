@@ -47,7 +47,7 @@ class Recorder:
 
     def __init__(self, file: BinaryIO) -> None:
         self._file = file
-        self._start_s = time.monotonic()
+        self.start_s = time.monotonic()
 
     def record_sent(self, connection_id: int, frame: bytes) -> None:
         self._append(_Kind.SENT, connection_id, frame)
@@ -62,7 +62,7 @@ class Recorder:
         self._append(_Kind.SETTLED, 0, b"")
 
     def _append(self, kind: _Kind, connection_id: int, payload: bytes) -> None:
-        self._file.write(_HEADER.pack(kind, time.monotonic() - self._start_s, connection_id, len(payload)) + payload)
+        self._file.write(_HEADER.pack(kind, time.monotonic() - self.start_s, connection_id, len(payload)) + payload)
 
 
 def read_events(path: Path) -> Iterator[Event]:

@@ -3,22 +3,39 @@
 import asyncio
 import logging
 import shutil
+import sys
 from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import relay_pb2 as relay
 
 from .checks import Expectations, Violation, find_violations
 from .cluster import ClusterError, LocalCluster
 from .connection import Connector
-from .faults import DISK_FAULTS, MAJORITY_DISK_FAULTS, NETWORK_FAULTS, PROCESS_FAULTS, Fault, FaultInjector
+from .faults import (
+    DISK_FAULTS,
+    MAJORITY_DISK_FAULTS,
+    NETWORK_FAULTS,
+    PROCESS_FAULTS,
+    RESHAPE_FAULTS,
+    Fault,
+    FaultInjector,
+)
 from .history import NEVER, History
 from .record import Recorder, read_events
+from .sdk import checks as sdk_checks
+from .sdk import record as sdk_record
+from .sdk.model import Model
 from .workload import Workload, WorkloadOptions
+
+if TYPE_CHECKING:
+    from .sdk.workload import SdkWorkload
 
 DEFAULT_RETENTION_S = 30 * 24 * 3600
 SHORT_RETENTION_S = 6
+SDK_RECORD_NAME = "sdk-record.gz"
 # Makes checkpoints, reads from the store and snapshots frequent.
 SMALL_MEMORY_SETTINGS = 'checkpoint_bytes = 65536\ncheckpoint_delay = "100ms"\naccount_cache_capacity = 8'
 
@@ -35,6 +52,7 @@ SCENARIOS = {
     "partitions": Scenario(NETWORK_FAULTS, Expectations(DEFAULT_RETENTION_S)),
     "retention": Scenario(PROCESS_FAULTS + DISK_FAULTS, Expectations(SHORT_RETENTION_S)),
     "expiry": Scenario((), Expectations(SHORT_RETENTION_S, is_fault_free=True)),
+    "reshape": Scenario(RESHAPE_FAULTS * 2 + DISK_FAULTS[:2], Expectations(DEFAULT_RETENTION_S)),
     "data-loss": Scenario(
         PROCESS_FAULTS[::3] + MAJORITY_DISK_FAULTS, Expectations(DEFAULT_RETENTION_S, allows_data_loss=True)
     ),
@@ -43,7 +61,10 @@ SCENARIOS = {
 
 @dataclass(frozen=True)
 class RunOptions:
-    """The run starts its own cluster unless it has a `client_config_path`."""
+    """The run starts its own cluster unless it has a `client_config_path`.
+
+    It has SDK devices if `package_directory` contains the unpacked Python wheel.
+    """
 
     name: str
     scenario: Scenario
@@ -51,8 +72,10 @@ class RunOptions:
     directory: Path
     ruvo_path: Path
     client_config_path: Path | None
+    package_directory: Path | None
     node_count: int
     account_count: int
+    sdk_account_count: int
     sends_per_s: float
     duration_s: float
     timeout_s: float
@@ -73,10 +96,17 @@ def execute_run(options: RunOptions) -> RunResult:
     record_path = options.directory / "record"
     result = RunResult(options)
     with record_path.open("wb") as file:
-        asyncio.run(_record_run(Recorder(file), result))
+        recorder = Recorder(file)
+        sdk_recorder = sdk_record.SdkRecorder(recorder.start_s)
+        asyncio.run(_record_run(recorder, sdk_recorder, result))
     history = History(read_events(record_path))
     result.violations += find_violations(history, options.scenario.expectations)
     result.counts.update(count_events(history))
+    if sdk_events := sdk_recorder.list_events():
+        sdk_record.write_events(options.directory / SDK_RECORD_NAME, sdk_events)
+        model = Model(sdk_events)
+        result.violations += sdk_checks.find_violations(model, options.scenario.expectations)
+        result.counts.update(sdk_checks.count_events(model))
     if not result.violations:
         shutil.rmtree(options.directory)
     return result
@@ -102,10 +132,10 @@ def count_events(history: History) -> Counter[str]:
     return counts
 
 
-async def _record_run(recorder: Recorder, result: RunResult) -> None:
+async def _record_run(recorder: Recorder, sdk_recorder: sdk_record.SdkRecorder, result: RunResult) -> None:
     options = result.options
     if options.client_config_path:
-        await _run_workload(Connector(options.client_config_path, recorder), None, recorder, result)
+        await _run_workloads(options.client_config_path, None, recorder, sdk_recorder, result)
         return
     cluster = LocalCluster(options.ruvo_path, options.directory / "cluster", options.node_count)
     try:
@@ -114,40 +144,86 @@ async def _record_run(recorder: Recorder, result: RunResult) -> None:
             SMALL_MEMORY_SETTINGS if options.seed % 2 else "",
             has_proxies=any(fault in NETWORK_FAULTS for fault in options.scenario.faults),
         )
-        await _run_workload(Connector(cluster.client_config_path, recorder), cluster, recorder, result)
+        await _run_workloads(cluster.client_config_path, cluster, recorder, sdk_recorder, result)
     finally:
         await cluster.destroy()
 
 
-async def _run_workload(
-    connector: Connector, cluster: LocalCluster | None, recorder: Recorder, result: RunResult
+def _create_sdk_workload(
+    options: RunOptions, client_config_path: Path, recorder: sdk_record.SdkRecorder
+) -> "SdkWorkload | None":
+    if not options.package_directory:
+        return None
+    sys.path.insert(0, str(options.package_directory))
+    # This imports the binding, which only a run with a wheel has.
+    from .sdk.workload import SdkWorkload
+
+    client_config = client_config_path.read_text(encoding="utf-8-sig")
+    expectations = options.scenario.expectations
+    return SdkWorkload(
+        options.directory / "devices", client_config, expectations, recorder, options.timeout_s, options.seed
+    )
+
+
+async def _run_workloads(
+    client_config_path: Path,
+    cluster: LocalCluster | None,
+    recorder: Recorder,
+    sdk_recorder: sdk_record.SdkRecorder,
+    result: RunResult,
 ) -> None:
     options = result.options
     expectations = options.scenario.expectations
     workload_options = WorkloadOptions(
         options.account_count, options.sends_per_s, expectations.retention_s, expectations.allows_data_loss
     )
+    sdk_workload = _create_sdk_workload(options, client_config_path, sdk_recorder)
+
+    async def prepare_crash() -> None:
+        if sdk_workload:
+            sdk_workload.prepare_crash()
+        await workload.prepare_crash()
+
+    async def scan_relay() -> None:
+        if sdk_workload and cluster:
+            await sdk_workload.scan_relay(cluster.directory)
+
     async with asyncio.TaskGroup() as tasks:
-        workload = Workload(workload_options, connector, recorder, tasks, options.seed)
+        workload = Workload(workload_options, Connector(client_config_path, recorder), recorder, tasks, options.seed)
         try:
             async with asyncio.timeout(options.timeout_s):
                 await workload.create_accounts()
+            if sdk_workload:
+                await sdk_workload.create_accounts(options.sdk_account_count)
+                await scan_relay()
+                sdk_workload.start_load()
             load = tasks.create_task(workload.generate_load())
             try:
                 if cluster:
-                    injector = FaultInjector(cluster, recorder, workload.prepare_crash, options.timeout_s, options.seed)
+                    injector = FaultInjector(cluster, recorder, prepare_crash, options.timeout_s, options.seed)
                     result.counts["faults"] = await injector.inject_faults(options.scenario.faults, options.duration_s)
                 else:
+                    print(f"{options.name}: the load has started", flush=True)
                     await asyncio.sleep(options.duration_s)
             finally:
                 load.cancel()
+            if sdk_workload:
+                sdk_workload.stop_load()
             async with asyncio.timeout(options.timeout_s):
                 await workload.drain_mailboxes()
+            workload.stop_devices()
+            if sdk_workload:
+                await sdk_workload.take_final_views()
+                await scan_relay()
         except TimeoutError:
             result.violations.append(
                 Violation("no_progress", f"after {options.timeout_s} s: {workload.describe_unfinished_work()}")
             )
         except ClusterError as error:
             result.violations.append(Violation("node_failed", str(error)))
+        except sdk_record.CallError as error:
+            result.violations.append(Violation("sdk_error", f"outside the load: {': '.join(error.args)}"))
         finally:
             workload.stop_devices()
+            if sdk_workload:
+                await sdk_workload.stop_devices()

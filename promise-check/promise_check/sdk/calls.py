@@ -1,0 +1,162 @@
+"""The calls of the Python binding. They run in a device's own process, which has one open client."""
+
+import asyncio
+import multiprocessing
+import os
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import ruvo
+
+from .record import CallError, Message, Snapshot
+
+MAX_MESSAGE_COUNT = 1_000_000
+RECENT_MESSAGE_COUNT = 12
+NOTABLE_EVENT_KINDS = (
+    "ResyncRequired",
+    "RestoreDetected",
+    "InvalidEnvelope",
+    "Conflict",
+    "DigestMismatch",
+    "OperationRefused",
+)
+
+_Result = TypeVar("_Result")
+_client: ruvo.Client
+_subscription: ruvo.Subscription
+
+
+def exit_with_parent() -> None:
+    def wait_for_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=wait_for_parent, daemon=True).start()
+
+
+def run_call(call: Callable[[], _Result]) -> _Result:
+    """Converts the binding's errors, which cannot be pickled."""
+    try:
+        return call()
+    except ruvo.RuvoError as error:
+        raise CallError(type(error).__qualname__.rpartition(".")[2], str(error)) from None
+
+
+def create_account(directory: Path, config: str, timeout_s: float) -> tuple[str, str]:
+    """Returns the account ID and the recovery key."""
+    account = asyncio.run(ruvo.create_account(directory, config, timeout=timeout_s))
+    _set_client(account.client)
+    return _client.account_id(), account.recovery_key
+
+
+def request_link(directory: Path, config: str, timeout_s: float) -> str:
+    return str(asyncio.run(ruvo.request_link(directory, config, timeout=timeout_s)))
+
+
+def approve_link(link_code: str, timeout_s: float) -> None:
+    asyncio.run(_client.approve_link(link_code, timeout=timeout_s))
+
+
+def complete_link(directory: Path, timeout_s: float) -> None:
+    _set_client(asyncio.run(ruvo.complete_link(directory, timeout=timeout_s)))
+
+
+def open_device(directory: Path) -> None:
+    _set_client(asyncio.run(ruvo.open_device(directory)))
+
+
+def close_device() -> None:
+    _client.close()
+
+
+def get_device_id() -> str:
+    return str(_client.device_id())
+
+
+def revoke_device(device_id: str, timeout_s: float) -> None:
+    asyncio.run(_client.revoke_device(device_id, timeout=timeout_s))
+
+
+def resume_device() -> None:
+    _client.resume()
+
+
+def block_account(account_id: str, timeout_s: float) -> None:
+    asyncio.run(_client.set_blocked(account_id, True, timeout=timeout_s))
+
+
+def set_connected(is_connected: bool) -> None:
+    if is_connected:
+        _client.connect()
+    else:
+        _client.disconnect()
+
+
+def sync_device(timeout_s: float) -> int:
+    """Returns the number of own operations that are not acknowledged."""
+    return int(asyncio.run(_client.sync(timeout_s)).pending_count)
+
+
+def flush_outbox(timeout_s: float) -> None:
+    asyncio.run(_client.flush(timeout_s))
+
+
+def create_conversation(account_ids: list[str], title: str, is_group: bool) -> str:
+    receipt = _client.create_group(account_ids) if is_group else _client.open_direct_conversation(account_ids[0])
+    _client.set_state(receipt.conversation_id, ruvo.StateScope.CONVERSATION, "title", title.encode())
+    return str(receipt.conversation_id)
+
+
+def set_member(conversation_id: str, account_id: str, is_member: bool) -> None:
+    (_client.add_members if is_member else _client.remove_members)(conversation_id, [account_id])
+
+
+def send_text(conversation_id: str, text: str) -> str:
+    return str(_client.send_text(conversation_id, text).message_id)
+
+
+def change_recent_message(conversation_id: str, rank: int, text: str | None) -> Message | None:
+    """Edits, or without `text` deletes, the account's `rank`-th newest message, and returns what it showed before."""
+    recent = _client.read_messages(conversation_id, ruvo.Direction.BACKWARD, None, RECENT_MESSAGE_COUNT)
+    own = [message for message in recent if message.author == _client.account_id() and not message.is_deleted]
+    if rank >= len(own):
+        return None
+    if text is None:
+        _client.delete_message(conversation_id, own[rank].id)
+    else:
+        _client.edit_text(conversation_id, own[rank].id, text)
+    return _convert_message(own[rank])
+
+
+def mark_read(conversation_id: str) -> None:
+    _client.mark_read(conversation_id)
+
+
+def read_snapshot(conversation_id: str) -> Snapshot:
+    """Reads again while the conversation changes between the calls."""
+    while True:
+        conversation = _client.get_conversation(conversation_id)
+        messages = _client.read_messages(conversation_id, ruvo.Direction.FORWARD, None, MAX_MESSAGE_COUNT)
+        if conversation == _client.get_conversation(conversation_id):
+            shown = tuple(map(_convert_message, messages))
+            return Snapshot(shown, conversation.unread_count, conversation.has_gap, conversation.digest)
+
+
+def take_notable_events() -> list[tuple[str, str]]:
+    """Returns the class name and the description of each event that is more than a routine change."""
+    events = iter(_subscription.take_event, None)
+    kinds = {getattr(ruvo.Event, kind): kind for kind in NOTABLE_EVENT_KINDS}
+    return [(kinds[type(event)], repr(event)) for event in events if type(event) in kinds]
+
+
+def _set_client(client: ruvo.Client) -> None:
+    global _client, _subscription
+    _client, _subscription = client, client.subscribe()
+
+
+def _convert_message(message: ruvo.Message) -> Message:
+    flags = (message.is_edited, message.is_deleted, message.is_unread, message.state == ruvo.MessageState.PENDING)
+    return Message(message.id, message.author, message.text, *flags)
