@@ -70,14 +70,14 @@ impl StateRegion {
     /// Reads about `max_bytes` from `start_key` on, and at least one key if there is one.
     pub fn read_page(self, view: &dyn StoreView, start_key: &[u8], max_bytes: u64) -> Result<StatePage, StorageError> {
         let mut builder = PageBuilder { page: StatePage::default(), remaining_bytes: max_bytes };
-        self.scan(view, start_key, None, true, &mut |key, value| builder.add_pair(key, value))?;
+        self.scan(view, start_key, None, ValuePart::Whole, &mut |key, value| builder.add_pair(key, value))?;
         Ok(builder.page)
     }
 
     /// Like [`Self::read_page`], with empty values.
     pub fn read_keys(self, view: &dyn StoreView, start_key: &[u8], max_bytes: u64) -> Result<StatePage, StorageError> {
         let mut builder = PageBuilder { page: StatePage::default(), remaining_bytes: max_bytes };
-        self.scan(view, start_key, None, false, &mut |key, value| builder.add_pair(key, value))?;
+        self.scan(view, start_key, None, ValuePart::Empty, &mut |key, value| builder.add_pair(key, value))?;
         Ok(builder.page)
     }
 
@@ -94,7 +94,7 @@ impl StateRegion {
         view: &dyn StoreView,
         start: &[u8],
         end: Option<&[u8]>,
-        reads_values: bool,
+        part: ValuePart,
         visit: &mut ScanVisitor<'_>,
     ) -> Result<(), StorageError> {
         let end = end.map_or_else(|| Self::new_full(self.state_id + 1).build_key(&[]), |end| self.build_key(end));
@@ -108,10 +108,10 @@ impl StateRegion {
                 next_start = self.find_next_start(key);
                 ControlFlow::Break(())
             };
-            if reads_values {
-                view.scan(&start, &end, &mut visit_or_seek)?;
-            } else {
-                view.scan_keys(&start, &end, &mut |key| visit_or_seek(key, Bytes::new()))?;
+            match part {
+                ValuePart::Whole => view.scan(&start, &end, &mut visit_or_seek)?,
+                ValuePart::Header => view.scan_headers(&start, &end, &mut visit_or_seek)?,
+                ValuePart::Empty => view.scan_keys(&start, &end, &mut |key| visit_or_seek(key, Bytes::new()))?,
             }
         }
         Ok(())
@@ -141,6 +141,14 @@ impl StateRegion {
         bytes[1..].copy_from_slice(&self.state_id.to_be_bytes());
         bytes
     }
+}
+
+/// What a scan reads of each value.
+#[derive(Clone, Copy)]
+enum ValuePart {
+    Whole,
+    Header,
+    Empty,
 }
 
 struct PageBuilder {
@@ -184,12 +192,17 @@ impl StateReader {
 
     /// Visits the keys in `start..end` in ascending order.
     pub fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<(), StorageError> {
-        self.region.scan(&*self.view, start, Some(end), true, visit)
+        self.region.scan(&*self.view, start, Some(end), ValuePart::Whole, visit)
     }
 
     /// Like [`Self::scan`], without reading the values.
     pub fn scan_keys(&self, start: &[u8], end: &[u8], visit: &mut KeyVisitor<'_>) -> Result<(), StorageError> {
-        self.region.scan(&*self.view, start, Some(end), false, &mut |key, _| visit(key))
+        self.region.scan(&*self.view, start, Some(end), ValuePart::Empty, &mut |key, _| visit(key))
+    }
+
+    /// Like [`Self::scan`], with only the header of each value.
+    pub fn scan_headers(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<(), StorageError> {
+        self.region.scan(&*self.view, start, Some(end), ValuePart::Header, visit)
     }
 
     /// Returns a reader that later checkpoints do not change.

@@ -14,10 +14,11 @@ use ruvo_storage::StorageError;
 use crate::FORMAT_VERSION;
 use crate::account::AccountCapture;
 use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
+use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
 use crate::envelope_log::EnvelopeLog;
 use crate::format::{AccountRecord, ShardRecord};
 use crate::keys::Table;
-use crate::reclamation::reclaim_expired;
+use crate::record_expiry::reclaim_records;
 use crate::record_overlay::RecordChanges;
 use crate::shard::Shard;
 
@@ -101,7 +102,6 @@ impl Shard {
     /// Returns the write once it has them all.
     pub fn prepare_checkpoint_write(&mut self, max_account_count: usize) -> Option<CheckpointWrite> {
         let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes prepare_checkpoint_write");
-        let expired_period = write.shard.retention.as_ref().map_or(0, |retention| retention.expired_period);
         let remaining_count = self.checkpoint.account_ids.len().saturating_sub(max_account_count);
         for account_id in self.checkpoint.account_ids.drain(remaining_count..) {
             let (AccountCapture { mut record, tails }, account) = self.accounts.take_capture(account_id);
@@ -114,7 +114,7 @@ impl Shard {
                         &mut revoked.expect("a captured device is active or was revoked since").1
                     }
                 };
-                let (mailbox_record, changes) = mailbox.plan_checkpoint(tail, expired_period);
+                let (mailbox_record, changes) = mailbox.plan_checkpoint(tail);
                 device_record.mailbox = Some(mailbox_record);
                 if changes.trimmed_ends.is_some() || changes.envelope_count > 0 {
                     write.chunks.push((address, changes));
@@ -139,14 +139,15 @@ impl CheckpointWrite {
     pub fn write(self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
         // Reclamation sees only the previous checkpoint, so it comes first and the changes below override it.
         if let Some(retention) = &self.shard.retention {
-            self.has_reclamation_backlog
-                .store(reclaim_expired(state, writer, self.range, retention)?, Ordering::Relaxed);
+            let has_record_backlog = reclaim_records(state, writer, self.range, retention.time_ms)?;
+            let has_chunk_backlog = sweep_chunks(state, writer, self.range, retention, MAX_STEP_COST)?;
+            self.has_reclamation_backlog.store(has_record_backlog || has_chunk_backlog, Ordering::Relaxed);
         }
         writer.put(&Table::Shard.build_shard_key(self.range, &[]), self.shard.encode_to_vec());
         for (account_id, record) in self.accounts {
             writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
         }
-        write_chunk_changes(state, writer, self.range, &Arc::new(self.envelope_log), self.chunks)?;
+        write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks)?;
         for device in self.revoked_devices {
             delete_chunks(state, writer, device, 0..=u64::MAX)?;
         }

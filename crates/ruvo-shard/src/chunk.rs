@@ -1,28 +1,24 @@
 //! Chunks: runs of one mailbox's envelopes in the store.
 
-use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use ruvo_protocol::{DeviceAddress, HashRange};
+use prost::Message;
+use ruvo_protocol::DeviceAddress;
 use ruvo_replication::{StateReader, StateWriter};
-use ruvo_storage::StorageError;
+use ruvo_storage::{StorageError, write_value_header};
 
 use crate::chunk_view::ChunkView;
 use crate::envelope_log::{EnvelopeLog, LogAddress};
-use crate::format::{Chunk, ChunkSummary};
-use crate::keys::{build_chunk_key, build_mailbox_expiry_key, parse_chunk_sequence};
+use crate::keys::{build_chunk_key, parse_chunk_sequence};
+use crate::sender_set::SenderSet;
 
 /// A chunk ends with the envelope that reaches this size.
 pub const CHUNK_BYTES: u64 = 64 << 10;
-/// The senders that `ResyncRequired` lists.
-const MAX_EXPIRED_SENDER_COUNT: usize = 10_000;
 /// The mailboxes whose envelopes a checkpoint looks up together.
 const CONCURRENT_WALK_COUNT: usize = 32;
 
 const CHUNK_ENVELOPES_TAG: u32 = 1;
-const CHUNK_PERIODS_TAG: u32 = 2;
 
 /// What a checkpoint changes in the chunks of one mailbox.
 pub struct ChunkChanges {
@@ -32,38 +28,6 @@ pub struct ChunkChanges {
     pub envelope_count: u64,
     pub last_address: LogAddress,
     pub last_sequence: u64,
-    /// Whether the mailbox needs an entry in the expiry index, as no remaining chunk is sure to have one.
-    pub needs_expiry_entry: bool,
-}
-
-/// The accounts that sent a run of expired envelopes.
-#[derive(Default)]
-pub struct ExpiredSenders {
-    pub account_ids: BTreeSet<Bytes>,
-    pub is_incomplete: bool,
-}
-
-impl ExpiredSenders {
-    pub fn add_sender(&mut self, account_id: &[u8]) {
-        if self.account_ids.contains(account_id) {
-        } else if self.account_ids.len() < MAX_EXPIRED_SENDER_COUNT {
-            // A copy, since a slice would keep the whole chunk in memory.
-            self.account_ids.insert(Bytes::copy_from_slice(account_id));
-        } else {
-            self.is_incomplete = true;
-        }
-    }
-
-    /// Adds the senders of a chunk that stands for expired envelopes.
-    pub fn add_expired_chunk(&mut self, chunk: &ChunkSummary) {
-        chunk.expired_sender_ids.iter().for_each(|account_id| self.add_sender(account_id));
-        self.is_incomplete |= chunk.expired_senders_incomplete;
-    }
-
-    pub fn into_chunk(self) -> Chunk {
-        let expired_sender_ids = self.account_ids.into_iter().collect();
-        Chunk { expired_sender_ids, expired_senders_incomplete: self.is_incomplete, ..Chunk::default() }
-    }
 }
 
 /// Visits each chunk of `device` that ends at or after `first_end`, with its last sequence.
@@ -108,7 +72,6 @@ pub fn delete_chunks(
 pub fn write_chunk_changes(
     state: &StateReader,
     writer: &mut StateWriter,
-    range: HashRange,
     log: &Arc<EnvelopeLog>,
     changes: Vec<(DeviceAddress, ChunkChanges)>,
 ) -> Result<(), StorageError> {
@@ -121,10 +84,9 @@ pub fn write_chunk_changes(
         if let Some(ends) = changes.trimmed_ends.clone() {
             delete_chunks(state, writer, device, ends)?;
         }
-        let mut needs_expiry_entry = changes.needs_expiry_entry;
         let (mut chunk_addresses, mut chunk_credit_bytes) = (Vec::with_capacity(addresses.len()), 0);
         while let Some(address) = addresses.pop() {
-            let (envelope, period) = log.read_envelope(address);
+            let (envelope, _) = log.read_envelope(address);
             chunk_addresses.push(address);
             chunk_credit_bytes += envelope.credit_bytes();
             if chunk_credit_bytes < CHUNK_BYTES && !addresses.is_empty() {
@@ -136,9 +98,6 @@ pub fn write_chunk_changes(
             writer.put_deferred(&key, chunk_credit_bytes as usize, move |chunk| {
                 encode_chunk(&log, &chunk_addresses, chunk)
             });
-            if std::mem::take(&mut needs_expiry_entry) {
-                writer.put(&build_mailbox_expiry_key(range, period, device), Bytes::new());
-            }
             chunk_credit_bytes = 0;
         }
     }
@@ -147,11 +106,12 @@ pub fn write_chunk_changes(
 
 fn encode_chunk(log: &EnvelopeLog, addresses: &[LogAddress], chunk: &mut Vec<u8>) {
     log.prefetch_envelopes(addresses);
-    let mut periods = Vec::with_capacity(addresses.len());
+    let (mut periods, mut senders) = (Vec::with_capacity(addresses.len()), SenderSet::default());
     for &address in addresses {
         let (envelope, period) = log.read_envelope(address);
-        envelope.encode_field(CHUNK_ENVELOPES_TAG, chunk);
+        senders.add_sender(envelope.sender_account_id);
         periods.push(period);
     }
-    prost::encoding::uint64::encode_packed(CHUNK_PERIODS_TAG, &periods, chunk);
+    write_value_header(chunk, |output| senders.into_header(periods).encode_raw(output));
+    addresses.iter().for_each(|&address| log.read_envelope(address).0.encode_field(CHUNK_ENVELOPES_TAG, chunk));
 }

@@ -2,15 +2,15 @@
 
 use bytes::Bytes;
 use prost::encoding::{WireType, decode_key, decode_varint};
-use ruvo_storage::StorageError;
+use ruvo_storage::{StorageError, split_value_header};
 
 use crate::envelope_log::EnvelopeView;
-use crate::format::ChunkSummary;
+use crate::format::ChunkHeader;
 use crate::keys::decode_value;
 
-/// An encoded chunk, and its fields other than the envelopes.
+/// An encoded chunk, and its header.
 pub struct ChunkView {
-    pub summary: ChunkSummary,
+    pub header: ChunkHeader,
     bytes: Bytes,
 }
 
@@ -21,9 +21,10 @@ enum FieldValue<'a> {
 }
 
 impl ChunkView {
-    pub fn decode(bytes: Bytes) -> Result<Self, StorageError> {
-        let view = Self { summary: decode_value(bytes.clone())?, bytes };
-        let (envelope_count, period_count) = (view.iterate_envelopes().count(), view.summary.periods.len());
+    pub fn decode(value: Bytes) -> Result<Self, StorageError> {
+        let (header, bytes) = split_value_header(value);
+        let view = Self { header: decode_value(header)?, bytes };
+        let (envelope_count, period_count) = (view.iterate_envelopes().count(), view.header.periods.len());
         if envelope_count != period_count {
             let message = format!("a chunk has {envelope_count} valid envelopes and {period_count} periods");
             return Err(StorageError::corrupt(message));
@@ -32,7 +33,7 @@ impl ChunkView {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.bytes.len()
+        self.header.sender_ids.len() + self.bytes.len()
     }
 
     /// Returns the envelopes in order, one per period.
@@ -90,14 +91,18 @@ mod tests {
             body: vec![7; 1_000].into(),
             header: "header".into(),
         };
-        let chunk = Chunk { envelopes: vec![envelope, Envelope::default()], periods: vec![5, 6], ..Chunk::default() };
-        let view = ChunkView::decode(chunk.encode_to_vec().into()).unwrap();
+        let chunk = Chunk { envelopes: vec![envelope, Envelope::default()] };
+        let header = ChunkHeader { periods: vec![5, 6], ..ChunkHeader::default() };
+        let mut value = Vec::new();
+        ruvo_storage::write_value_header(&mut value, |output| header.encode_raw(output));
+        chunk.encode_raw(&mut value);
+        let view = ChunkView::decode(value.into()).unwrap();
         let envelopes = view.iterate_envelopes().map(|view| Envelope {
             sender_account_id: Bytes::copy_from_slice(view.sender_account_id),
             sender_device_index: view.sender_device_index,
             body: Bytes::copy_from_slice(view.body),
             header: Bytes::copy_from_slice(view.header),
         });
-        assert_eq!((envelopes.collect(), &view.summary.periods), (chunk.envelopes, &chunk.periods));
+        assert_eq!((envelopes.collect(), &view.header), (chunk.envelopes, &header));
     }
 }

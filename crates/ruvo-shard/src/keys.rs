@@ -14,7 +14,7 @@ pub enum Table {
     Shard = 1,
     /// Account: `AccountRecord`.
     Account = 2,
-    /// Account, device index, last sequence: `Chunk`.
+    /// Account, device index, last sequence: `ChunkHeader` and `Chunk`.
     Chunk = 3,
     /// Shard, position: `OutboxRecord`.
     Outbox = 4,
@@ -28,13 +28,13 @@ pub enum Table {
     Link = 8,
     /// Token ID: `ExpiringRecord`.
     Token = 9,
-    /// Shard, period, account, device index: empty. The mailbox may have a chunk that expires with the period.
-    MailboxExpiry = 10,
+    /// Shard: `SweepRecord`.
+    Sweep = 10,
     /// Shard, Unix milliseconds, the key of an `ExpiringRecord`: empty.
     RecordExpiry = 11,
     /// Account, device index: `OneTimeKeyRecord`.
     OneTimeKeys = 12,
-    /// Shard: the next key that a split's child has to add to its expiry indexes.
+    /// Shard: the next key that a split's child has to add to its expiry index.
     Reindex = 13,
 }
 
@@ -75,19 +75,9 @@ pub fn parse_chunk_sequence(key: &[u8]) -> u64 {
 
 /// Returns the mailbox of a chunk key.
 pub fn parse_chunk_device(key: &[u8]) -> DeviceAddress {
-    parse_trailing_device(&key[..key.len() - size_of::<u64>()])
-}
-
-pub fn build_mailbox_expiry_key(shard: HashRange, period: u64, device: DeviceAddress) -> Vec<u8> {
-    let fields: [&[u8]; 3] = [&period.to_be_bytes(), &device.account_id.0, &device.device_index.0.to_be_bytes()];
-    Table::MailboxExpiry.build_shard_key(shard, &fields)
-}
-
-/// Returns the mailbox of an expiry key.
-pub fn parse_trailing_device(key: &[u8]) -> DeviceAddress {
-    let (rest, device_index) = key.split_last_chunk().expect("the key ends with a device index");
-    let account_id = AccountId(*rest.last_chunk().expect("the key has an account ID"));
-    DeviceAddress { account_id, device_index: DeviceIndex(u32::from_be_bytes(*device_index)) }
+    let (account_id, rest) = key[1..].split_first_chunk().expect("a chunk key has an account ID");
+    let device_index = u32::from_be_bytes(*rest.first_chunk().expect("a chunk key has a device index"));
+    DeviceAddress { account_id: AccountId(*account_id), device_index: DeviceIndex(device_index) }
 }
 
 pub fn build_record_expiry_key(shard: HashRange, expires_at_ms: u64, record_key: &[u8]) -> Vec<u8> {

@@ -9,6 +9,7 @@ mod account_cache;
 mod account_settings;
 mod checkpoint;
 mod chunk;
+mod chunk_sweep;
 mod chunk_view;
 mod destination_parts;
 mod envelope_log;
@@ -21,9 +22,10 @@ mod outbox;
 mod partition;
 mod peek;
 mod recipients;
-mod reclamation;
+mod record_expiry;
 mod record_overlay;
 mod retention;
+mod sender_set;
 mod sends;
 mod shard;
 mod split;
@@ -49,7 +51,7 @@ pub mod format {
 }
 
 /// The version of the keys and values in the store.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 #[cfg(test)]
 mod tests;

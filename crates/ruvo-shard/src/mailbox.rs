@@ -22,7 +22,6 @@ pub struct Mailbox {
 pub struct Tail {
     sequence: u64,
     address: LogAddress,
-    period: u64,
     /// The size of the envelopes since the last checkpoint began.
     recent_bytes: u64,
 }
@@ -31,7 +30,6 @@ pub struct Tail {
 #[derive(Clone, Copy)]
 pub struct LoggedOperation {
     pub address: LogAddress,
-    pub period: u64,
     /// The credit of an envelope without a header.
     pub credit_bytes: u64,
 }
@@ -66,7 +64,6 @@ impl Mailbox {
         self.tail = Tail {
             sequence: self.tail.sequence + 1,
             address: log.append_envelope(self.tail.address, operation.address, header),
-            period: operation.period,
             recent_bytes: self.tail.recent_bytes + operation.credit_bytes + header.len() as u64,
         };
     }
@@ -94,7 +91,7 @@ impl Mailbox {
 
     /// Plans a checkpoint of the mailbox as it was at `tail`, but with all trims up to now, and returns its record.
     /// Replaying those trims later has no effect, so the store may have them early.
-    pub(crate) fn plan_checkpoint(&mut self, tail: Tail, expired_period: u64) -> (MailboxRecord, ChunkChanges) {
+    pub(crate) fn plan_checkpoint(&mut self, tail: Tail) -> (MailboxRecord, ChunkChanges) {
         let previous = self.stored;
         let trimmed_sequence = self.trimmed_sequence.min(tail.sequence);
         let had_chunks = previous.trimmed_sequence < previous.last_sequence;
@@ -111,16 +108,10 @@ impl Mailbox {
         self.stored = MailboxRecord { trimmed_sequence, last_sequence: tail.sequence, ..previous };
         (self.stored_address, self.previous_stored_sequence) = (tail.address, previous.last_sequence);
         if envelope_count > 0 {
-            self.stored.last_period = tail.period;
             self.stored.has_single_chunk = !keeps_chunks && tail.recent_bytes < CHUNK_BYTES;
         }
-        let changes = ChunkChanges {
-            trimmed_ends,
-            envelope_count,
-            last_address: tail.address,
-            last_sequence: tail.sequence,
-            needs_expiry_entry: !keeps_chunks || previous.last_period <= expired_period,
-        };
+        let changes =
+            ChunkChanges { trimmed_ends, envelope_count, last_address: tail.address, last_sequence: tail.sequence };
         (self.stored, changes)
     }
 }

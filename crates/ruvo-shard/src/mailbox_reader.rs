@@ -9,10 +9,11 @@ use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::account_cache::AccountCache;
-use crate::chunk::{ExpiredSenders, scan_chunks};
+use crate::chunk::scan_chunks;
 use crate::chunk_view::ChunkView;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
 use crate::mailbox::Mailbox;
+use crate::sender_set::SenderSet;
 use crate::shard::Shard;
 
 /// A position in a mailbox. It holds no envelopes, so a slow device costs no memory.
@@ -32,7 +33,7 @@ pub struct MailboxReader {
 #[derive(Default)]
 struct Gap {
     last_sequence: u64,
-    senders: ExpiredSenders,
+    senders: SenderSet,
 }
 
 /// Why a read stopped.
@@ -123,11 +124,14 @@ impl Shard {
             flow = reader.visit_log(mailbox, &self.envelope_log, expired_period, &mut deliver);
         }
         Ok(match reader.gap.take() {
-            Some(gap) => ReadStatus::Resync(ResyncRequired {
-                sender_account_ids: gap.senders.account_ids.into_iter().collect(),
-                senders_incomplete: gap.senders.is_incomplete,
-                ..reader.build_resync(ResyncReason::Expired, epoch, gap.last_sequence)
-            }),
+            Some(gap) => {
+                let header = gap.senders.into_header(Vec::new());
+                ReadStatus::Resync(ResyncRequired {
+                    sender_account_ids: header.list_senders(),
+                    senders_incomplete: header.senders_incomplete,
+                    ..reader.build_resync(ResyncReason::Expired, epoch, gap.last_sequence)
+                })
+            }
             None if flow.is_break() => ReadStatus::Declined,
             None => ReadStatus::Drained,
         })
@@ -193,11 +197,11 @@ impl MailboxReader {
             return Err(build_error(page.first_sequence));
         }
         for &(last_sequence, ref chunk) in &page.chunks {
-            let periods = &chunk.summary.periods;
+            let periods = &chunk.header.periods;
             if periods.is_empty() {
                 let gap = self.gap.get_or_insert_default();
                 gap.last_sequence = last_sequence;
-                gap.senders.add_expired_chunk(&chunk.summary);
+                gap.senders.add_header(&chunk.header);
                 continue;
             }
             let unread_count = (last_sequence + 1 - self.next_sequence()) as usize;

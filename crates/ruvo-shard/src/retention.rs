@@ -29,7 +29,7 @@ impl RetentionRecord {
             self.expired_period = end.period;
         }
         self.time_ms = self.time_ms.max(time.earliest_ms);
-        self.latest_time_ms = time.latest_ms;
+        (self.latest_time_ms, self.retention_ms) = (time.latest_ms, time.retention_ms);
     }
 }
 

@@ -175,7 +175,7 @@ impl Shard {
         let is_bulk = recipient_count >= MIN_BULK_RECIPIENT_COUNT;
         let period = self.retention.assign_period();
         let address = self.envelope_log.append_operation(operation, period);
-        let logged = LoggedOperation { address, period, credit_bytes: operation.credit_bytes() };
+        let logged = LoggedOperation { address, credit_bytes: operation.credit_bytes() };
         for recipient in recipients {
             let account_id = recipient.account_id;
             let account = self.accounts.modify(account_id)?;

@@ -7,7 +7,7 @@ use prost::Message;
 use ruvo_protocol::HashRange;
 
 use crate::keys::Table;
-use crate::reclamation::build_reindex_record;
+use crate::record_expiry::build_reindex_record;
 use crate::shard::Shard;
 
 impl Shard {

@@ -8,7 +8,7 @@ use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, File};
 
 /// The version of every format in this crate.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 pub(crate) const SYNC_COUNTER_NAME: &str = "sync-counter";
 

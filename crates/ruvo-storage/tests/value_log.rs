@@ -9,7 +9,9 @@ use bytes::Bytes;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use ruvo_storage::{SimulatedDisk, Storage, StorageError, StorageOptions, StoreView, WriteBatch};
+use ruvo_storage::{
+    SimulatedDisk, Storage, StorageError, StorageOptions, StoreView, WriteBatch, split_value_header, write_value_header,
+};
 
 type Model = BTreeMap<Vec<u8>, Bytes>;
 
@@ -22,6 +24,12 @@ fn generate_batch(random: &mut ChaCha8Rng, model: &mut Model) -> WriteBatch {
         let key = vec![(random.random::<f64>().powi(4) * 100.0) as u8];
         let mut value = vec![0; random.random_range(0..MAX_VALUE_BYTES)];
         random.fill_bytes(&mut value);
+        if value.len() % 2 == 1 {
+            let (header, rest) = value.split_at(value.len() / usize::from(value[0] % 8 + 1));
+            let mut output = Vec::new();
+            write_value_header(&mut output, |output| output.extend_from_slice(header));
+            value = [&output, rest].concat();
+        }
         if random.random_bool(0.2) {
             batch.delete(&key);
             model.remove(&key);
@@ -114,4 +122,26 @@ fn background_collection_runs_beside_commits_and_reads() {
         assert!(Instant::now() < deadline, "the first file was not collected");
     }
     assert!(read_model(&*store) == model);
+}
+
+#[test]
+fn headers_are_read_without_the_value_files() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let directory = tempfile::tempdir().unwrap();
+    let data_directory = directory.path().join("data");
+    let options = StorageOptions { large_value_bytes: 100, ..StorageOptions::default() };
+    let store = Storage::open(&data_directory, &directory.path().join("run"), &options).unwrap().store;
+    let mut model = Model::new();
+    (0..20).for_each(|_| store.commit(generate_batch(&mut random, &mut model)).unwrap());
+    std::fs::write(data_directory.join("values-0000000000000000"), []).unwrap();
+
+    let mut headers = Vec::new();
+    let mut visit = |_: &[u8], header| {
+        headers.push(header);
+        ControlFlow::Continue(())
+    };
+    store.scan_headers(&[], &[0xff], &mut visit).unwrap();
+    assert!(headers.iter().any(|header| !header.is_empty()));
+    assert!(headers.into_iter().eq(model.into_values().map(|value| split_value_header(value).0)));
+    assert!(store.scan(&[], &[0xff], &mut |_, _| ControlFlow::Continue(())).is_err());
 }

@@ -1,6 +1,8 @@
 //! Sends within a shard, trimming, retention and checkpoints.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -8,6 +10,8 @@ use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{ErrorCode, ResyncReason};
 
 use super::*;
+use crate::chunk::scan_chunks;
+use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
 use crate::keys::Table;
 
 fn count_stored_bytes(shard: &TestShard, table: Table) -> usize {
@@ -69,6 +73,52 @@ fn one_wrong_clock_neither_expires_nor_keeps_envelopes() {
     assert_eq!(shard.read_bodies(&recipient, 0).unwrap(), ["message"]);
     shard.apply(build_time(1_200));
     assert_eq!(shard.read_bodies(&recipient, 0).unwrap_err().reason(), ResyncReason::Expired);
+}
+
+#[test]
+fn sweep_frees_each_mailbox_within_a_pass_and_keeps_few_markers() {
+    [1, 20, MAX_STEP_COST].into_iter().for_each(check_sweep);
+}
+
+/// Expires envelopes steadily, and sweeps in steps of `max_cost`.
+fn check_sweep(max_cost: usize) {
+    let accounts: Vec<_> = (0..40).map(TestAccount::new).collect();
+    let accounts: Vec<_> = accounts.iter().collect();
+    let (recipients, senders) = accounts.split_at(10);
+    let mut shard = TestShard::new(HashRange::FULL, &accounts);
+    let (step_ms, step_count) = (RETENTION_MS / 20, 200);
+    for step in 0..step_count {
+        let (send_count, sender_index) = (step / senders.len(), step % senders.len());
+        shard.apply(senders[sender_index].build_send(send_count as u64 + 1, recipients, vec![0; 1_000]));
+        shard.apply(build_time(step as u64 * step_ms));
+        let is_behind = Arc::new(AtomicBool::new(true));
+        while is_behind.load(Ordering::Relaxed) {
+            let (is_behind, retention) = (Arc::clone(&is_behind), shard.shard.retention.clone());
+            let batch = shard.shard.state.build_batch(Box::new(move |state, writer| {
+                is_behind.store(sweep_chunks(state, writer, HashRange::FULL, &retention, max_cost)?, Ordering::Relaxed);
+                Ok(())
+            }));
+            shard.store.commit(batch.unwrap()).unwrap();
+        }
+        shard.write_checkpoint();
+        for recipient in recipients {
+            let (mut chunk_count, mut marker_count) = (0, 0);
+            let result = scan_chunks(&shard.shard.state, recipient.device, 0, |_, chunk| {
+                *if chunk.header.periods.is_empty() { &mut marker_count } else { &mut chunk_count } += 1;
+                ControlFlow::Continue(())
+            });
+            result.unwrap();
+            // A retention period has 20 steps, and a pass 4. Five markers would need 31 senders.
+            assert!(
+                chunk_count <= 24 && marker_count <= 4,
+                "step {step}: {chunk_count} chunks, {marker_count} markers"
+            );
+            let expected_ids = senders.iter().take((step + 1).saturating_sub(20)).map(|sender| sender.id().to_bytes());
+            let resync = shard.read_bodies(recipient, 0).err().unwrap_or_default();
+            assert_eq!(resync.sender_account_ids, Vec::from_iter(BTreeSet::from_iter(expected_ids)), "step {step}");
+            assert!(!resync.senders_incomplete);
+        }
+    }
 }
 
 /// One envelope of the model: its sender, its body, and the first time entry after it.

@@ -1,24 +1,31 @@
 //! Stored values that decode, but that no checkpoint writes.
 
-use ruvo_storage::StorageError;
+use ruvo_storage::{StorageError, split_value_header, write_value_header};
 
 use super::*;
-use crate::format::{AccountRecord, Chunk, ForwardItem, OutboxRecord, ProgressRecord, ShardRecord};
+use crate::format::{AccountRecord, ChunkHeader, ForwardItem, OutboxRecord, ProgressRecord, ShardRecord};
 use crate::keys::{Table, build_chunk_key};
 use crate::recipients::encode_recipients;
 
 const RANGE: HashRange = HashRange { first: 0, last: u64::MAX };
 
-/// Stores one envelope for `TestAccount::new(1)`, edits the value at `key`, and reads the mailbox after a restart.
+/// Stores one envelope for `TestAccount::new(1)`, edits the value at `key` or its header, and reads the mailbox after a restart.
 fn read_with_edited_value<M: Message + Default>(key: Vec<u8>, edit: impl FnOnce(&mut M)) -> Result<(), StorageError> {
     let (recipient, sender) = (TestAccount::new(1), TestAccount::new(2));
     let mut fixture = TestShard::new(RANGE, &[&recipient, &sender]);
     fixture.apply(sender.build_send(1, &[&recipient], "body"));
     fixture.write_checkpoint();
     let state = fixture.shard.state.clone();
-    let mut value = M::decode(state.get(&key)?.unwrap_or_default()).unwrap();
-    edit(&mut value);
-    let value = value.encode_to_vec();
+    let (header, rest) = split_value_header(state.get(&key)?.unwrap_or_default());
+    let mut message = M::decode(if header.is_empty() { &rest[..] } else { &header[..] }).unwrap();
+    edit(&mut message);
+    let mut value = Vec::new();
+    if header.is_empty() {
+        message.encode_raw(&mut value);
+    } else {
+        write_value_header(&mut value, |output| message.encode_raw(output));
+        value.extend_from_slice(&rest);
+    }
     fixture.store.commit(state.build_batch(Box::new(move |_, writer| {
         writer.put(&key, value);
         Ok(())
@@ -43,7 +50,7 @@ fn inconsistent_values_are_errors() {
         read_with_edited_value(account_key, |record: &mut AccountRecord| {
             record.devices[0].mailbox.as_mut().unwrap().trimmed_sequence = 2;
         }),
-        read_with_edited_value(build_chunk_key(device, 1), |chunk: &mut Chunk| chunk.periods.clear()),
+        read_with_edited_value(build_chunk_key(device, 1), |header: &mut ChunkHeader| header.periods.clear()),
     ];
     assert!(results.iter().all(Result::is_err), "{results:?}");
 }

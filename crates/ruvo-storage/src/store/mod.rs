@@ -9,6 +9,7 @@ mod counted;
 mod fjall;
 mod fjall_files;
 mod memory;
+mod value_header;
 mod value_log;
 
 use std::ops::ControlFlow;
@@ -20,6 +21,7 @@ pub use self::batch::{MAX_KEY_BYTES, RESERVED_KEY_PREFIX, Value, WriteBatch};
 pub(crate) use self::counted::CountedStore;
 pub(crate) use self::fjall::FjallStore;
 pub use self::memory::MemoryStore;
+pub use self::value_header::{split_value_header, write_value_header};
 pub(crate) use self::value_log::{ValueLogStore, parse_value_file_name};
 use crate::error::Result;
 
@@ -39,6 +41,11 @@ pub trait StoreView: Send + Sync {
     /// Like [`StoreView::scan`], without reading large values.
     fn scan_keys(&self, start: &[u8], end: &[u8], visit: &mut KeyVisitor<'_>) -> Result<()> {
         self.scan(start, end, &mut |key, _| visit(key))
+    }
+
+    /// Like [`StoreView::scan`], with only the [header](write_value_header) of each value, so without reading large values.
+    fn scan_headers(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        self.scan(start, end, &mut |key, value| visit(key, split_value_header(value).0))
     }
 }
 

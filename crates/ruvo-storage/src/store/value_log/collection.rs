@@ -161,7 +161,7 @@ impl Collector {
                 return Ok(ControlFlow::Break(()));
             }
             key_count += 1;
-            if let StoredValue::Referenced(reference) = StoredValue::decode(stored_bytes)? {
+            if let StoredValue::Referenced(reference, _) = StoredValue::decode(stored_bytes)? {
                 read_bytes += visit(key, reference)?;
             }
             Ok(ControlFlow::Continue(()))

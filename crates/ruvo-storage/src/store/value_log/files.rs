@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, File};
+use crate::store::split_value_header;
 
 const FILE_PREFIX: &str = "values-";
 const INLINE_TAG: u8 = 0;
 const REFERENCE_TAG: u8 = 1;
-/// The length of a tagged [`Reference`].
+/// The length of a tagged [`Reference`], without the header.
 pub(super) const REFERENCE_BYTES: usize = 21;
 /// Values are written in pieces of about this size.
 const WRITE_BYTES: usize = 1 << 20;
@@ -33,7 +34,8 @@ pub(super) struct Reference {
 /// A value as the engine holds it.
 pub(super) enum StoredValue {
     Inline(Bytes),
-    Referenced(Reference),
+    /// With a copy of the value's header.
+    Referenced(Reference, Bytes),
 }
 
 /// Appends values to the active file. Each start of the process begins a new one.
@@ -73,13 +75,23 @@ impl StoredValue {
     pub fn decode(mut bytes: Bytes) -> Result<Self> {
         match (bytes.len(), bytes.try_get_u8()) {
             (_, Ok(INLINE_TAG)) => Ok(Self::Inline(bytes)),
-            (REFERENCE_BYTES, Ok(REFERENCE_TAG)) => Ok(Self::Referenced(Reference {
-                file_id: bytes.get_u64_le(),
-                offset: bytes.get_u32_le(),
-                length: bytes.get_u32_le(),
-                checksum: bytes.get_u32_le(),
-            })),
+            (REFERENCE_BYTES.., Ok(REFERENCE_TAG)) => {
+                let reference = Reference {
+                    file_id: bytes.get_u64_le(),
+                    offset: bytes.get_u32_le(),
+                    length: bytes.get_u32_le(),
+                    checksum: bytes.get_u32_le(),
+                };
+                Ok(Self::Referenced(reference, bytes))
+            }
             (length, tag) => Err(StorageError::corrupt(format!("a stored value has tag {tag:?} and length {length}"))),
+        }
+    }
+
+    pub fn into_header(self) -> Bytes {
+        match self {
+            Self::Inline(value) => split_value_header(value).0,
+            Self::Referenced(_, header) => header,
         }
     }
 }
@@ -90,10 +102,11 @@ pub(super) fn encode_inline_value(value: &[u8], output: &mut BytesMut) {
 }
 
 impl Reference {
-    pub fn encode(self, output: &mut BytesMut) {
+    pub fn encode(self, header: &[u8], output: &mut BytesMut) {
         output.put_u8(REFERENCE_TAG);
         output.put_u64_le(self.file_id);
         [self.offset, self.length, self.checksum].into_iter().for_each(|field| output.put_u32_le(field));
+        output.put_slice(header);
     }
 }
 
@@ -175,7 +188,7 @@ impl ValueReader {
     pub fn resolve_value(&self, stored_bytes: Bytes) -> Result<Bytes> {
         match StoredValue::decode(stored_bytes)? {
             StoredValue::Inline(value) => Ok(value),
-            StoredValue::Referenced(reference) => self.read_value(reference),
+            StoredValue::Referenced(reference, _) => self.read_value(reference),
         }
     }
 

@@ -15,7 +15,8 @@ use parking_lot::{FairMutex, Mutex};
 
 use self::collection::Collector;
 pub(crate) use self::files::parse_value_file_name;
-use self::files::{REFERENCE_BYTES, ValueReader, ValueWriter, encode_inline_value};
+use self::files::{REFERENCE_BYTES, StoredValue, ValueReader, ValueWriter, encode_inline_value};
+use super::value_header::locate_header;
 use super::{KeyVisitor, ScanVisitor, Store, StoreView, WriteBatch};
 use crate::background::BackgroundThread;
 use crate::disk_state::DiskState;
@@ -100,6 +101,10 @@ impl StoreView for ValueLogStore {
     fn scan_keys(&self, start: &[u8], end: &[u8], visit: &mut KeyVisitor<'_>) -> Result<()> {
         self.log.engine.scan_keys(start, end, visit)
     }
+
+    fn scan_headers(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        self.log.create_view().scan_headers(start, end, visit)
+    }
 }
 
 impl Store for ValueLogStore {
@@ -143,17 +148,18 @@ impl ValueLog {
         Ok(result)
     }
 
-    /// Commits `batch`, with its values of at least `min_value_bytes` in the active file.
+    /// Commits `batch`, with the values that have at least `min_value_bytes` after their header in the active file.
     fn write_batch(&self, writer: &mut ValueWriter, mut batch: WriteBatch, min_value_bytes: usize) -> Result<()> {
         let measure = |length| if length < min_value_bytes { 1 + length } else { REFERENCE_BYTES };
         let mut arena = BytesMut::with_capacity(batch.list_value_lengths().map(measure).sum());
         let mut has_references = false;
         batch.convert_values(|value| {
-            if value.len() < min_value_bytes {
+            let (header, rest) = locate_header(value);
+            if rest.len() < min_value_bytes {
                 encode_inline_value(value, &mut arena);
             } else {
                 has_references = true;
-                writer.append(value)?.encode(&mut arena);
+                writer.append(value)?.encode(header, &mut arena);
             }
             Ok(arena.split().freeze())
         })?;
@@ -180,6 +186,13 @@ impl StoreView for ValueLogView {
 
     fn scan_keys(&self, start: &[u8], end: &[u8], visit: &mut KeyVisitor<'_>) -> Result<()> {
         self.engine.scan_keys(start, end, visit)
+    }
+
+    fn scan_headers(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        try_scan(&*self.engine, start, end, |key, stored_bytes| {
+            let value = StoredValue::decode(stored_bytes).inspect_err(|error| self.state.record_failure(error))?;
+            Ok(visit(key, value.into_header()))
+        })
     }
 }
 
