@@ -10,13 +10,16 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
+
 use super::files::{FileId, Reference, StoredValue, format_file_name, list_file_ids};
 use super::{ValueLog, try_scan};
 use crate::error::{Result, StorageError};
 use crate::store::{RESERVED_KEY_PREFIX, WriteBatch};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The pause after a collection is this multiple of the duration of its marking, which bounds its share of a core.
+/// The pause after a collection is this multiple of the CPU time of its marking, which bounds its share of a core. On a
+/// busy core the elapsed time is many times longer, and would delay collections most when files fill fastest.
 const PAUSE_FACTOR: u32 = 200;
 const NEARLY_FULL_PAUSE_FACTOR: u32 = 20;
 /// While the files together are less live than this, those that are less live than this are rewritten.
@@ -33,7 +36,7 @@ pub(super) struct Collector {
     /// The commit count and the fullness of the disk at the last collection.
     collected_state: Option<(u64, bool)>,
     collected_at: Option<Instant>,
-    marking_duration: Duration,
+    marking_cpu_time: Duration,
     /// The length of all files at the last collection.
     stored_bytes: u64,
 }
@@ -51,7 +54,7 @@ impl Collector {
             retired_files: VecDeque::new(),
             collected_state: None,
             collected_at: None,
-            marking_duration: Duration::ZERO,
+            marking_cpu_time: Duration::ZERO,
             stored_bytes: 0,
         }
     }
@@ -60,7 +63,7 @@ impl Collector {
     pub fn collect_if_due(&mut self) -> Result<Duration> {
         let is_nearly_full = self.log.state.data_directory.read_space()?.is_nearly_filled_by(self.stored_bytes);
         let state = Some((self.log.commit_count.load(Ordering::Relaxed), is_nearly_full));
-        let pause = self.marking_duration * if is_nearly_full { NEARLY_FULL_PAUSE_FACTOR } else { PAUSE_FACTOR };
+        let pause = self.marking_cpu_time * if is_nearly_full { NEARLY_FULL_PAUSE_FACTOR } else { PAUSE_FACTOR };
         if state != self.collected_state && self.collected_at.is_none_or(|instant| instant.elapsed() >= pause) {
             self.collected_state = state;
             self.collect()?;
@@ -73,9 +76,9 @@ impl Collector {
     pub fn collect(&mut self) -> Result<()> {
         let space = self.log.state.data_directory.read_space()?;
         let is_nearly_full = space.is_nearly_filled_by(self.stored_bytes);
-        let started_at = Instant::now();
+        let start_cpu_time = read_thread_cpu_time();
         let files = self.mark_files(is_nearly_full).inspect_err(|error| self.log.state.record_failure(error))?;
-        self.marking_duration = started_at.elapsed();
+        self.marking_cpu_time = read_thread_cpu_time() - start_cpu_time;
         self.retire_files(files.iter().filter(|(_, usage)| usage.live_bytes == 0).map(|(&id, _)| id).collect())?;
 
         let min_live_percent = if is_nearly_full { NEARLY_FULL_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
@@ -184,6 +187,10 @@ impl Collector {
         }
         Ok(())
     }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
 /// Selects partly live files for rewriting, the sparsest first, unless all of them together are live enough.
