@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy};
 use fjall::{
-    Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError, PersistMode, Readable, Snapshot,
+    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError, PersistMode, Readable,
+    Snapshot,
 };
 use parking_lot::Mutex;
 
@@ -31,6 +32,8 @@ const MAX_SEALED_MEMTABLE_COUNT: usize = 2;
 const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
 /// Disk space that a commit leaves for metadata files.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
+/// fjall has no call that updates its garbage collection watermark. It does so after this many snapshots, about 0.5 ms.
+const SNAPSHOTS_PER_WATERMARK_UPDATE: usize = 10_000;
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The caller serializes commits, and writes each key at most once in a batch.
@@ -84,6 +87,23 @@ impl FjallStore {
         FjallSnapshot { snapshot, keyspace: self.keyspace.clone(), path: self.path.clone() }
     }
 
+    /// Frees the flushed memtables and the replaced tables that no snapshot reads. fjall itself does that only at the next
+    /// rotation, so it would hold two full memtables, each with the whole batch that filled it.
+    fn release_old_versions(&self) -> Result<()> {
+        if self.keyspace.tree.version_free_list_len() == 0 {
+            return Ok(());
+        }
+        let tracker = &self.database.supervisor.snapshot_tracker;
+        (0..SNAPSHOTS_PER_WATERMARK_UPDATE).for_each(|_| drop(tracker.open()));
+        let mut versions = self.keyspace.tree.get_version_history_lock();
+        // Every read needs the lock, so this reference defers the freeing until it is released.
+        let oldest_version = versions.get_version_for_snapshot(0);
+        // The watermark is one less than the sequence number of the oldest snapshot, present or future.
+        let result = versions.maintenance(self.keyspace.path(), tracker.get_seqno_safe_to_gc() + 1);
+        drop((versions, oldest_version));
+        result.map_err(|error| convert_error("write", &self.path, error.into()))
+    }
+
     /// Waits until flushes and compactions keep up, and the journal and the next flush fit on the disk.
     fn wait_until_writable(&self, batch_bytes: u64) -> Result<()> {
         let mut is_logged = false;
@@ -127,6 +147,7 @@ impl Store for FjallStore {
 
     fn commit(&self, batch: WriteBatch) -> Result<()> {
         self.wait_until_writable(batch.size_bytes() as u64)?;
+        self.release_old_versions()?;
         let deletion_count = batch.count_deletions();
         let mut engine_batch = self.database.batch().durability(Some(PersistMode::SyncData));
         batch.apply_writes(|key, value| match value {
@@ -196,5 +217,32 @@ pub(super) fn convert_error(operation: &'static str, path: &Path, error: fjall::
         fjall::Error::Poisoned => StorageError::Poisoned { component: "store" },
         fjall::Error::Locked => StorageError::Locked { data_directory: path.to_owned() },
         error => StorageError::corrupt(format!("cannot {operation} {}: {error}", path.display())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flushed_memtable_is_freed_once_no_snapshot_reads_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(directory.path().join("store"), &StorageOptions::default()).unwrap();
+        let put_value = |value: Vec<u8>| {
+            let mut batch = WriteBatch::new();
+            batch.put("key", value);
+            store.commit(batch).unwrap();
+        };
+        let has_flushed_memtable = || store.keyspace.tree.get_version_history_lock().memtable_size_sum() > 100_000;
+        put_value(vec![1; 100_000]);
+        let snapshot = store.snapshot();
+        store.keyspace.rotate_memtable_and_wait().unwrap();
+        put_value(vec![2]);
+        assert!(has_flushed_memtable());
+        assert_eq!(snapshot.get(b"key").unwrap().unwrap().len(), 100_000);
+        drop(snapshot);
+        put_value(vec![3]);
+        assert!(!has_flushed_memtable());
+        assert_eq!(store.get(b"key").unwrap().unwrap(), [3][..]);
     }
 }
