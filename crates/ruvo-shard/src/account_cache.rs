@@ -1,12 +1,12 @@
 //! The accounts in memory: all that changed since the last completed checkpoint, and a bounded number of others.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_replication::StateReader;
 use ruvo_storage::{StorageError, prefetch};
-use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::account::{Account, AccountCapture};
@@ -20,13 +20,13 @@ const ACCOUNT_BYTES: usize = 1_024;
 pub struct AccountCache {
     state: StateReader,
     pub capacity: usize,
-    /// With the slots in the map itself, its empty buckets would take up to three times their memory.
-    slot_indexes: HashMap<AccountId, u32>,
-    slots: Slab<Slot>,
-    /// The slots that are not in `pinned_indexes`, for eviction by the clock algorithm.
-    eviction_queue: VecDeque<u32>,
-    /// The slots that eviction found modified. It examines them again after the next checkpoint.
-    pinned_indexes: Vec<u32>,
+    /// With the slots in the map itself, its empty buckets would take up to three times their memory. In an array, each
+    /// shard would keep the memory of its own peak.
+    slots: HashMap<AccountId, Box<Slot>>,
+    /// The cached accounts that are not in `pinned_ids`, for eviction by the clock algorithm.
+    eviction_queue: VecDeque<AccountId>,
+    /// The accounts that eviction found modified. It examines them again after the next checkpoint.
+    pinned_ids: Vec<AccountId>,
     /// Whether the shard has had more accounts in use than `capacity`.
     has_overflowed: bool,
     /// The accounts modified in the current generation.
@@ -36,8 +36,8 @@ pub struct AccountCache {
     stored_generation: u64,
 }
 
+#[derive(Default)]
 struct Slot {
-    account_id: AccountId,
     account: Account,
     modified_generation: u64,
     /// Whether the changes of `modified_generation` are still to be captured.
@@ -52,10 +52,9 @@ impl AccountCache {
         Self {
             state,
             capacity,
-            slot_indexes: HashMap::default(),
-            slots: Slab::new(),
+            slots: HashMap::default(),
             eviction_queue: VecDeque::new(),
-            pinned_indexes: Vec::new(),
+            pinned_ids: Vec::new(),
             has_overflowed: false,
             modified_ids: Vec::new(),
             generation: 1,
@@ -64,12 +63,12 @@ impl AccountCache {
     }
 
     pub fn get(&mut self, account_id: AccountId) -> Result<Option<&Account>, StorageError> {
-        Ok(self.load_slot(account_id)?.map(|index| &self.slots[index].account))
+        Ok(load_slot(&mut self.slots, &mut self.eviction_queue, &self.state, account_id)?.map(|slot| &slot.account))
     }
 
     /// Returns the account, which the next checkpoint will write.
     pub fn modify(&mut self, account_id: AccountId) -> Result<Option<&mut Account>, StorageError> {
-        let slot = self.load_slot(account_id)?.map(|index| &mut self.slots[index]);
+        let slot = load_slot(&mut self.slots, &mut self.eviction_queue, &self.state, account_id)?;
         Ok(slot.map(|slot| {
             if std::mem::replace(&mut slot.modified_generation, self.generation) != self.generation {
                 self.modified_ids.push(account_id);
@@ -83,7 +82,7 @@ impl AccountCache {
 
     /// Starts to load the cached ones of `accounts` into the CPU's caches, each with the send state of the given device.
     pub fn prefetch(&self, accounts: &[(AccountId, Option<DeviceIndex>)]) {
-        let find_slot = |account_id| self.slots.get(*self.slot_indexes.get(account_id)? as usize);
+        let find_slot = |account_id| self.slots.get(account_id).map(Box::as_ref);
         let slots = accounts.iter().filter_map(|(id, device_index)| Some((find_slot(id)?, *device_index)));
         let slots: SmallVec<[_; 128]> = slots.inspect(|&(slot, _)| prefetch(slot)).collect();
         // The second pass follows the pointers that the first one loaded.
@@ -99,15 +98,21 @@ impl AccountCache {
 
     /// Adds an account that does not exist yet.
     pub fn create(&mut self, account_id: AccountId, account: Account) {
-        let index = self.insert_slot(account_id, account);
-        (self.slots[index].modified_generation, self.slots[index].needs_capture) = (self.generation, true);
+        let slot = Slot {
+            account,
+            modified_generation: self.generation,
+            needs_capture: true,
+            capture: None,
+            is_referenced: true,
+        };
+        assert!(self.slots.insert(account_id, Box::new(slot)).is_none(), "account {account_id} already exists");
+        self.eviction_queue.push_back(account_id);
         self.modified_ids.push(account_id);
     }
 
     /// Returns an account of the checkpoint in progress, as it was when that began and as it is now.
     pub fn take_capture(&mut self, account_id: AccountId) -> (AccountCapture, &mut Account) {
-        let index = self.slot_indexes.get(&account_id).expect("an account stays cached until its checkpoint completes");
-        let slot = &mut self.slots[*index as usize];
+        let slot = self.slots.get_mut(&account_id).expect("an account stays cached until its checkpoint completes");
         let capture = match slot.capture.take() {
             Some(capture) => *capture,
             None => {
@@ -133,7 +138,7 @@ impl AccountCache {
 
     pub fn complete_checkpoint(&mut self) {
         self.stored_generation = self.generation - 1;
-        self.eviction_queue.extend(self.pinned_indexes.drain(..));
+        self.eviction_queue.extend(self.pinned_ids.drain(..));
     }
 
     /// Evicts stored accounts while the cache is above its capacity, examining at most `max_step_count`.
@@ -143,41 +148,36 @@ impl AccountCache {
                 return;
             }
             self.has_overflowed = true;
-            let Some(index) = self.eviction_queue.pop_front() else { return };
-            let slot = &mut self.slots[index as usize];
+            let Some(account_id) = self.eviction_queue.pop_front() else { return };
+            let slot = self.slots.get_mut(&account_id).expect("a queued account is cached");
             let was_referenced = std::mem::take(&mut slot.is_referenced);
             if slot.modified_generation > self.stored_generation {
-                self.pinned_indexes.push(index);
+                self.pinned_ids.push(account_id);
             } else if was_referenced {
-                self.eviction_queue.push_back(index);
+                self.eviction_queue.push_back(account_id);
             } else {
-                self.slot_indexes.remove(&self.slots.remove(index as usize).account_id);
+                self.slots.remove(&account_id);
             }
         }
     }
+}
 
-    /// Returns the index of the account's slot, after reading the account from the store if it has none.
-    fn load_slot(&mut self, account_id: AccountId) -> Result<Option<usize>, StorageError> {
-        if let Some(&index) = self.slot_indexes.get(&account_id) {
-            self.slots[index as usize].is_referenced = true;
-            return Ok(Some(index as usize));
+/// Returns the account's slot, after reading the account from `state` if it has none.
+fn load_slot<'a>(
+    slots: &'a mut HashMap<AccountId, Box<Slot>>,
+    eviction_queue: &mut VecDeque<AccountId>,
+    state: &StateReader,
+    account_id: AccountId,
+) -> Result<Option<&'a mut Slot>, StorageError> {
+    let slot = match slots.entry(account_id) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => {
+            let Some(value) = state.get(&Table::Account.build_account_key(account_id))? else { return Ok(None) };
+            let account = Account::from_record(account_id, decode_value(value)?)?;
+            eviction_queue.push_back(account_id);
+            entry.insert(Box::new(Slot { account, ..Slot::default() }))
         }
-        let Some(value) = self.state.get(&Table::Account.build_account_key(account_id))? else { return Ok(None) };
-        Ok(Some(self.insert_slot(account_id, Account::from_record(account_id, decode_value(value)?)?)))
-    }
-
-    fn insert_slot(&mut self, account_id: AccountId, account: Account) -> usize {
-        let slot = Slot {
-            account_id,
-            account,
-            modified_generation: 0,
-            needs_capture: false,
-            capture: None,
-            is_referenced: true,
-        };
-        let index = self.slots.insert(slot);
-        assert!(self.slot_indexes.insert(account_id, index as u32).is_none(), "account {account_id} already exists");
-        self.eviction_queue.push_back(index as u32);
-        index
-    }
+    };
+    slot.is_referenced = true;
+    Ok(Some(slot))
 }
