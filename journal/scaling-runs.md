@@ -1,6 +1,6 @@
 # Runs on 10, 100 and 1,000 machines
 
-`docs/scaling.md` has the method and the last figures. All runs had 3 nodes and a generator per one-core machine, and the
+`docs/scaling.md` has the method and the last figures. Unless stated, runs had 3 nodes and a generator per one-core machine, and the
 figures below are at 15 operations/s per machine. Each is one run.
 
 | Machines | Commit | Packets per operation | p50, ms | p99, ms | Outcome |
@@ -11,6 +11,7 @@ figures below are at 15 operations/s per machine. Each is one run.
 | 100 | The same | 94 | 25 | 506 | The balancer moved most shards during the preload, some several times a minute, and one stream stalled for 30 s; stopped |
 | 100 | 5d101e6, balancing off | 91; later 85 | 21; 19 | 424; 124 | Whole run, no violation |
 | 100 | 0d94512, grid | 91; 90 | 18; 18 | 138; 94 | Stopped after two steps, without a check |
+| 100 | e3d12e4 with a draft of f3dddc5, grid, 10 nodes per machine | 118; 125 | 36; 53 | 277; 369 | 60 s at the base load, no violation. The slowest machines were 98% busy, and the generators lagged by up to 346 ms |
 
 ## Where the packets went
 

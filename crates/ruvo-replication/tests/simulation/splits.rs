@@ -1,6 +1,6 @@
 //! Splits, with default timeouts, in virtual time.
 
-use ruvo_protocol::ShardId;
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{Options, RecoveryObstacle, ReplicaCondition, SplitError, restore_backup, write_backup};
 
 use crate::checker::BUCKET_SHIFT;
@@ -203,7 +203,8 @@ fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
     for node in 0..3 {
         let status = cluster.get_status(node, SHARD).unwrap();
         assert_eq!((status.leader, status.recovery_obstacle), (None, Some(RecoveryObstacle::LostSplit { child })));
-        cluster.update_node(node, |process, now| process.replication.force_recovery(SHARD, false, now)).unwrap();
+        let result = cluster.update_node(node, |process, now| process.replication.force_recovery(SHARD, false, now));
+        assert_eq!(result.unwrap().unwrap().source, NodeId(1));
     }
     cluster.run_until(5000, |cluster| {
         synchronize_maps(cluster);
