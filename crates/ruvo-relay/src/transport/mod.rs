@@ -7,6 +7,8 @@ mod pacer;
 mod peer;
 mod poller;
 mod settings;
+#[cfg(test)]
+mod tls_differential;
 mod tls_records;
 mod tls_stream;
 

@@ -13,7 +13,7 @@ use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
 use rustls::{AlertDescription, ClientConfig, CommonState, ServerConfig};
 
-use super::tls_records::{KeySchedule, MAX_RECORD_PLAINTEXT_BYTES, RECORD_OVERHEAD_BYTES, RecordLayer};
+use super::tls_records::{KeySchedule, MAX_RECORD_PLAINTEXT_BYTES, RECORD_OVERHEAD_BYTES, RecordError, RecordLayer};
 
 /// The most that one [`TlsStream::read`] takes from the socket.
 pub const MAX_READ_BYTES: usize = 256 << 10;
@@ -62,6 +62,16 @@ pub enum StreamError {
     OversizedHandshake,
     #[error("a TLS record is invalid: {0:?}")]
     InvalidRecord(AlertDescription),
+}
+
+impl From<RecordError> for StreamError {
+    fn from(error: RecordError) -> Self {
+        match error {
+            RecordError::Closed => Self::Closed,
+            RecordError::Invalid(description) => Self::InvalidRecord(description),
+            RecordError::Tls(error) => Self::Tls(error),
+        }
+    }
 }
 
 enum Session {
@@ -299,12 +309,15 @@ impl Session {
     ) -> Result<usize, StreamError> {
         match (self, outgoing) {
             (Self::Handshake(session), _) => session.process(input, plaintext, outgoing, output),
-            (Self::Established(records), Outgoing::Nothing) => records.decrypt(input, plaintext).inspect_err(|error| {
-                if let &StreamError::InvalidRecord(description) = error {
+            (Self::Established(records), Outgoing::Nothing) => records.decrypt(input, plaintext).map_err(|error| {
+                if let RecordError::Invalid(description) = error {
                     records.encrypt_alert(description, output);
                 }
+                error.into()
             }),
-            (Self::Established(records), Outgoing::Plaintext(bytes)) => records.encrypt(bytes, output).map(|()| 0),
+            (Self::Established(records), Outgoing::Plaintext(bytes)) => {
+                Ok(records.encrypt(bytes, output).map(|()| 0)?)
+            }
             (Self::Established(records), Outgoing::CloseNotify) => {
                 records.encrypt_alert(AlertDescription::CloseNotify, output);
                 Ok(0)

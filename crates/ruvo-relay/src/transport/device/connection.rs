@@ -15,6 +15,8 @@ use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream, WriteBuf
 const MAX_ROUND_READ_BYTES: usize = 64 << 10;
 /// The same limit before the login.
 const MAX_LOGIN_READ_BYTES: usize = 16 << 10;
+/// All input before the login. Such reads precede key exchanges, which an endless stream would therefore starve.
+const MAX_LOGIN_INPUT_BYTES: usize = 128 << 10;
 /// The unwritten output of one connection. The node stops delivering to a blocked device, so only a device that asks
 /// for responses without reading them reaches this.
 const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
@@ -27,6 +29,8 @@ pub struct Connection {
     /// The transport's own output, which precedes the frames of the next flush.
     plaintext_output: Vec<u8>,
     is_blocked: bool,
+    /// The input so far, or `None` once the device is logged in.
+    login_input_bytes: Option<u32>,
     /// Why the transport refused the connection, for the log.
     pub rejection: Option<String>,
     _permit: SocketPermit,
@@ -62,7 +66,16 @@ pub enum ReadKind {
 impl Connection {
     pub fn new(id: ConnectionId, stream: TlsStream, permit: SocketPermit) -> Self {
         let phase = Phase::Upgrading(Vec::new());
-        Self { id, stream, phase, plaintext_output: Vec::new(), is_blocked: false, rejection: None, _permit: permit }
+        Self {
+            id,
+            stream,
+            phase,
+            plaintext_output: Vec::new(),
+            is_blocked: false,
+            login_input_bytes: Some(0),
+            rejection: None,
+            _permit: permit,
+        }
     }
 
     /// What the next read is likely to be.
@@ -79,7 +92,7 @@ impl Connection {
     }
 
     fn is_logged_in(&self) -> bool {
-        matches!(&self.phase, Phase::Open(decoder) if decoder.max_message_bytes == MAX_FRAME_BYTES)
+        self.is_open() && self.login_input_bytes.is_none()
     }
 
     pub fn is_upgrading(&self) -> bool {
@@ -126,7 +139,10 @@ impl Connection {
         let result = self.stream.read(buffers, max_bytes);
         self.handle_plaintext(&buffers.plaintext, events);
         match result {
-            Ok(read_bytes) => return read_bytes,
+            Ok(read_bytes) => {
+                self.count_login_input(read_bytes, events);
+                return read_bytes;
+            }
             Err(StreamError::Closed | StreamError::Socket(_)) => self.abort(events),
             Err(error) => {
                 // The stream's output ends with the TLS alert, after which nothing may be encrypted.
@@ -136,6 +152,15 @@ impl Connection {
             }
         }
         0
+    }
+
+    fn count_login_input(&mut self, read_bytes: usize, events: &mut DeviceEvents) {
+        if let Some(input_bytes) = &mut self.login_input_bytes {
+            *input_bytes += read_bytes as u32;
+            if *input_bytes as usize > MAX_LOGIN_INPUT_BYTES {
+                self.evict(&format!("the input before the login exceeds {MAX_LOGIN_INPUT_BYTES} bytes"), events);
+            }
+        }
     }
 
     fn handle_plaintext(&mut self, mut input: &[u8], events: &mut DeviceEvents) {
@@ -199,6 +224,7 @@ impl Connection {
     fn lift_login_limit(&mut self) {
         if let Phase::Open(decoder) = &mut self.phase {
             decoder.max_message_bytes = MAX_FRAME_BYTES;
+            self.login_input_bytes = None;
         }
     }
 

@@ -285,10 +285,10 @@ fn padded_tls_record_is_accepted_in_single_bytes() {
 
 #[test]
 fn invalid_tls_records_get_a_fatal_alert() {
-    use AlertDescription::{BadRecordMac, RecordOverflow, UnexpectedMessage};
-    use ContentType::{ApplicationData, Handshake};
+    use AlertDescription::{BadRecordMac, DecodeError, IllegalParameter, RecordOverflow, UnexpectedMessage};
+    use ContentType::{Alert, ApplicationData, Handshake};
     type BuildInput = fn(&mut RecordClient) -> Vec<u8>;
-    let cases: [(BuildInput, AlertDescription); 10] = [
+    let cases: [(BuildInput, AlertDescription); 14] = [
         (
             |client| {
                 let mut record = client.encrypt_record(ApplicationData, b"modified");
@@ -303,7 +303,12 @@ fn invalid_tls_records_get_a_fatal_alert() {
         (|_| vec![21, 3, 3, 0, 2, 1, 0], UnexpectedMessage),
         (|client| client.encrypt_record(ContentType::Unknown(0), &[0]), UnexpectedMessage),
         (|client| client.encrypt_record(Handshake, b""), UnexpectedMessage),
-        (|client| client.encrypt_record(Handshake, &[24, 0, 0, 1, 2]), UnexpectedMessage),
+        (|client| client.encrypt_record(Handshake, &[24, 0, 0, 1, 2]), IllegalParameter),
+        (|client| client.encrypt_record(Alert, b""), UnexpectedMessage),
+        (|client| client.encrypt_record(Alert, &[1, 0, 0]), DecodeError),
+        (|client| client.encrypt_record(Alert, &[3, 90]), IllegalParameter),
+        // The legacy version is authenticated.
+        (|client| [&[23, 3, 1], &client.encrypt_record(ApplicationData, b"x")[3..]].concat(), BadRecordMac),
         (|client| client.encrypt_record(Handshake, &[24, 0, 0, 1, 0, 24]), UnexpectedMessage),
         (
             |client| [client.encrypt_record(Handshake, &[24]), client.encrypt_record(ApplicationData, b"x")].concat(),
@@ -410,6 +415,20 @@ fn endless_handshake_message_is_cut_off() {
         socket.set_read_timeout(Some(TEST_TIMEOUT / 2)).unwrap();
         socket.write_all(&records).unwrap();
         socket.read_to_end(&mut Vec::new()).unwrap();
+    });
+}
+
+#[test]
+fn endless_input_before_the_login_is_cut_off() {
+    run_test(|server| {
+        let pongs = encode_client_frame(0x8a, b"").repeat(100_000);
+        let mut client = server.log_in();
+        client.get_mut().write_all(&pongs).unwrap();
+        assert_echo(&mut client, "logged in".into());
+
+        let mut unauthenticated_client = server.connect();
+        let _may_be_evicted = unauthenticated_client.get_mut().write_all(&pongs);
+        assert_eq!(server.receive_event(), DeviceEvent::Closed);
     });
 }
 
