@@ -9,7 +9,11 @@ mod tls_records;
 use ruvo_fuzz::Step;
 use tls_differential::{Action, compare_record_layers};
 
-ruvo_fuzz::define_target!(|steps: &[Step]| compare_record_layers(steps.len(), steps.iter().map(parse_action)));
+ruvo_fuzz::define_target!(check_tls_records);
+
+fn check_tls_records(steps: &[Step]) {
+    compare_record_layers(steps.len(), steps.iter().map(parse_action));
+}
 
 /// The channel's lowest three bits select the action, and the next ones are its number.
 fn parse_action(step: &Step) -> Action {

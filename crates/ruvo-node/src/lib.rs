@@ -27,6 +27,7 @@ mod paths;
 mod peeks;
 mod peers;
 mod push;
+mod queries;
 mod rate_limits;
 mod read_checks;
 mod reconciliation;

@@ -6,7 +6,7 @@ use ed25519_dalek::VerifyingKey;
 use ruvo_protocol::wire::{AppendDeviceList, Error, ErrorCode, Login, SignUp, Welcome, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
 use ruvo_shard::format::{CreateAccount, RedeemToken, StartIncarnation, shard_request};
-use ruvo_shard::{build_deleted_error, build_revoked_error, build_unknown_account_error};
+use ruvo_shard::{build_deleted_error, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation};
 use ruvo_storage::StorageError;
 
 use crate::connection::{ConnectionState, MessageError, Session, build_origin};
@@ -118,7 +118,7 @@ impl Node {
     fn advance_login(&mut self, connection_id: ConnectionId) -> Result<(), MessageError> {
         let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
         let ConnectionState::LoggingIn(pending) = &mut connection.state else { return Ok(()) };
-        let (shard_id, device, incarnation) = (pending.shard_id, pending.device, pending.login.incarnation);
+        let (shard_id, device, mut incarnation) = (pending.shard_id, pending.device, pending.login.incarnation);
         let is_peek_only = pending.login.is_peek_only;
         let shard = &mut self.replicas.get_mut(&shard_id).expect("a login's shard is local").shard;
         let epoch = shard.epoch();
@@ -148,7 +148,9 @@ impl Node {
 
         if device.device_index.0 == 0 {
             let missing_key = || Error::new(ErrorCode::Unauthenticated, "the account has no recovery key");
-            pending.verify(&shard.read_recovery_key(device.account_id)?.ok_or_else(missing_key)?)?;
+            let recovery_key = shard.read_recovery_key(device.account_id)?.ok_or_else(missing_key)?;
+            pending.verify(&recovery_key)?;
+            incarnation = derive_recovery_incarnation(&recovery_key);
         } else {
             let Some(listed_device) = account.find_device(device.device_index) else {
                 return Err(if device.device_index.0 <= welcome.device_list_version {

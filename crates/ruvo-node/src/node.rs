@@ -22,6 +22,7 @@ use crate::output::Output;
 use crate::paths::Paths;
 use crate::peer_wire::DiskLevel;
 use crate::push::DeferredWakeUps;
+use crate::queries::QueryUsage;
 use crate::rate_limits::RateLimiter;
 use crate::reconciliation::build_configuration;
 use crate::replicas::Replica;
@@ -88,6 +89,7 @@ pub struct Node {
     pub(crate) next_idle_sweep_at: Instant,
     pub(crate) rate_limiter: RateLimiter,
     pub(crate) deferred_wake_ups: DeferredWakeUps,
+    pub(crate) query_usage: QueryUsage,
     pub(crate) reading_peek_count: usize,
     pub(crate) traces: Traces,
 }
@@ -175,6 +177,7 @@ impl Node {
             next_idle_sweep_at: now.instant + IDLE_SWEEP_INTERVAL,
             rate_limiter: RateLimiter::new(options.rate_limits, now.instant),
             deferred_wake_ups: DeferredWakeUps::new(),
+            query_usage: QueryUsage::default(),
             reading_peek_count: 0,
             traces: Traces::new(),
             cluster_map,

@@ -1,20 +1,19 @@
 //! Answers `PeekEnvelope` on the shard's leader, and reads the store outside the event loop.
 
-use ruvo_protocol::wire::{Error, ErrorCode, PeekedEnvelopes, Response, response};
-use ruvo_protocol::{DeviceAddress, NodeId, ShardId};
+use ruvo_protocol::wire::{Error, ErrorCode, PeekedEnvelopes, response};
+use ruvo_protocol::{DeviceAddress, ShardId};
 use ruvo_shard::{Page, Peek, PeekStatus};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::node::Node;
-use crate::peer_wire::peer_message;
+use crate::queries::QuerySource;
 
 /// The peeks that wait for the store. Each holds at most 256 headers and a page.
 const MAX_READING_PEEK_COUNT: usize = 8;
 
 pub struct PendingPeek {
-    reply_node_id: NodeId,
-    request_id: u64,
+    source: QuerySource,
     peek: Peek,
 }
 
@@ -22,12 +21,12 @@ impl Node {
     pub(crate) fn start_peek(
         &mut self,
         shard_id: ShardId,
-        (reply_node_id, request_id): (NodeId, u64),
+        source: QuerySource,
         device: DeviceAddress,
         sequence: u64,
     ) -> Result<(), StorageError> {
         let peek = self.replicas[&shard_id].shard.start_peek(device, sequence);
-        self.advance_peek(Box::new(PendingPeek { reply_node_id, request_id, peek }), None)
+        self.advance_peek(Box::new(PendingPeek { source, peek }), None)
     }
 
     pub(crate) fn advance_peek(
@@ -52,8 +51,7 @@ impl Node {
                 return Ok(());
             }
         };
-        let response = Response { request_id: pending.request_id, kind: Some(kind) };
-        self.output.send_to_peer(pending.reply_node_id, peer_message::Kind::Response(response));
+        self.send_query_response(pending.source, Some(kind));
         Ok(())
     }
 }

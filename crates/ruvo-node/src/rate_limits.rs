@@ -24,7 +24,7 @@ pub struct RateLimits {
     pub recipients_per_second: NonZeroU32,
     /// The recipient accounts that an idle account may address at once.
     pub recipient_burst: u32,
-    /// The size of its sends and requests.
+    /// The size of its requests and sends, with a send's body once per recipient account.
     pub bytes_per_second: NonZeroU32,
     /// The bytes that an idle account may submit at once.
     pub byte_burst: u32,
@@ -78,12 +78,15 @@ impl Bucket {
 pub struct Usage([u32; 3]);
 
 impl Usage {
-    pub fn build_send(recipient_count: usize, size: usize) -> Self {
-        Self([recipient_count.max(1) as u32, size as u32, 0])
+    /// `size` includes the body once, but every offline recipient's mailbox stores a copy of it.
+    pub fn build_send(recipient_count: usize, size: usize, body_size: usize) -> Self {
+        let recipient_count = recipient_count.max(1);
+        Self([recipient_count as u32, (size + (recipient_count - 1) * body_size) as u32, 0])
     }
 
-    pub fn build_request(size: usize) -> Self {
-        Self([0, size as u32, 1])
+    /// An expensive request has a `request_count` above 1.
+    pub fn build_request(size: usize, request_count: u32) -> Self {
+        Self([0, size as u32, request_count])
     }
 }
 
@@ -151,20 +154,27 @@ mod tests {
     #[test]
     fn account_gets_its_burst_and_then_its_rate() {
         let start = Instant::now();
-        let (mut limiter, usage) = (RateLimiter::new(RateLimits::default(), start), Usage::build_send(5_000, 100));
+        let (mut limiter, usage) = (RateLimiter::new(RateLimits::default(), start), Usage::build_send(5_000, 100, 0));
         assert_eq!(count_admitted(&mut limiter, usage, start), 201);
         let error = limiter.charge(ACCOUNT_ID, usage, start).unwrap_err();
         assert_eq!((error.code(), error.retry_after_ms), (ErrorCode::RateLimited, 5_000));
         assert_eq!(error.message, "the account exceeds 1000 recipients per second");
         assert!(limiter.charge(AccountId([2; 16]), usage, start).is_ok());
-        assert_eq!(count_admitted(&mut limiter, Usage::build_request(10), start), 50_001);
+        assert_eq!(count_admitted(&mut limiter, Usage::build_request(10, 1), start), 50_001);
         assert_eq!(count_admitted(&mut limiter, usage, start + Duration::from_secs(50)), 10);
+    }
+
+    #[test]
+    fn body_counts_once_per_recipient() {
+        let now = Instant::now();
+        let mut limiter = RateLimiter::new(RateLimits::default(), now);
+        assert_eq!(count_admitted(&mut limiter, Usage::build_send(1_024, 128 << 10, 128 << 10), now), 9);
     }
 
     #[test]
     fn sweep_forgets_only_full_buckets() {
         let start = Instant::now();
-        let (mut limiter, usage) = (RateLimiter::new(RateLimits::default(), start), Usage::build_send(1, 1 << 20));
+        let (mut limiter, usage) = (RateLimiter::new(RateLimits::default(), start), Usage::build_send(1, 1 << 20, 0));
         assert_eq!(count_admitted(&mut limiter, usage, start), 1_025);
         limiter.charge(AccountId([2; 16]), usage, start).unwrap();
         limiter.forget_idle_accounts(start + Duration::from_secs(2));
@@ -176,7 +186,7 @@ mod tests {
     fn lifted_limits_admit_everything_without_state() {
         let now = Instant::now();
         let mut limiter = RateLimiter::new(RateLimits { is_enabled: false, ..RateLimits::default() }, now);
-        assert_eq!(count_admitted(&mut limiter, Usage::build_send(5_000, 4 << 20), now), 100_000);
+        assert_eq!(count_admitted(&mut limiter, Usage::build_send(5_000, 4 << 20, 0), now), 100_000);
         assert!(limiter.refill_times.is_empty());
     }
 }

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_shard::format::{ShardRequest, shard_request};
+use ruvo_shard::format::ShardRequest;
 use ruvo_storage::StorageError;
 
 use crate::effect::ConnectionId;
 use crate::node::Node;
-use crate::peer_wire::peer_message;
 
 /// The queries that wait in one shard. Further ones are dropped, and their nodes time out.
 const MAX_WAITING_QUERY_COUNT: usize = 16_384;
@@ -68,16 +67,7 @@ impl Node {
             match waiter {
                 ReadWaiter::Login(connection_id) => self.checked_logins.push_back(connection_id),
                 ReadWaiter::Mailbox(connection_id) => self.complete_mailbox_check(connection_id)?,
-                ReadWaiter::Query(node_id, request)
-                    if let Some(shard_request::Kind::PeekEnvelope(peek)) = request.kind
-                        && let Some(device) = request.origin.as_ref().and_then(|origin| origin.parse_device()) =>
-                {
-                    self.start_peek(shard_id, (node_id, request.request_id), device, peek.sequence)?;
-                }
-                ReadWaiter::Query(node_id, request) => {
-                    let response = self.get_replica(shard_id).shard.answer_query(*request)?;
-                    self.send_to_node(node_id, peer_message::Kind::Response(response));
-                }
+                ReadWaiter::Query(node_id, request) => self.answer_query(shard_id, node_id, *request)?,
             }
         }
         Ok(())

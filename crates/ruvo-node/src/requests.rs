@@ -10,10 +10,12 @@ use ruvo_protocol::limits::{
     MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES, MAX_RECOVERY_RECORD_BYTES,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
-use ruvo_shard::check_limit;
 use ruvo_shard::format::shard_request::Kind;
 use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
+use ruvo_shard::{Account, check_limit};
+use ruvo_storage::StorageError;
 
+use crate::connection::MessageError;
 use crate::effect::ConnectionId;
 use crate::node::Node;
 use crate::peer_wire::peer_message;
@@ -28,6 +30,8 @@ const MAX_PENDING_BYTES: usize = 16 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 512;
 /// What a peek counts toward the rate limit of bytes, since it reads earlier envelopes too.
 const PEEK_COST_BYTES: usize = 256 << 10;
+/// What an `AppendDeviceList` counts toward the rate limit of requests, since each replica verifies its signature.
+const APPEND_REQUEST_COUNT: u32 = 100;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -60,28 +64,45 @@ impl Requests {
 }
 
 impl Node {
-    pub(crate) fn handle_request(&mut self, connection_id: ConnectionId, request: Request) -> Result<(), Error> {
+    pub(crate) fn handle_request(&mut self, connection_id: ConnectionId, request: Request) -> Result<(), MessageError> {
         let session = self.connections.get_session(connection_id);
         // A revocation does not close such a connection, and only a peek checks that its device is still active.
         let is_peek = matches!(request.kind, Some(request::Kind::PeekEnvelope(_)));
         if session.as_ref().is_some_and(|session| session.is_peek_only) && !is_peek {
-            return Err(Error::new(ErrorCode::PermissionDenied, "this login only sends PeekEnvelope"));
+            return Err(Error::new(ErrorCode::PermissionDenied, "this login only sends PeekEnvelope").into());
         }
         let (account_id, origin) = session.map(|session| (session.device.account_id, session.build_origin())).unzip();
         if origin.is_none() && !matches!(request.kind, Some(request::Kind::GetLinkRecord(_))) {
-            return Err(Error::new(ErrorCode::Unauthenticated, "the request needs a login"));
+            return Err(Error::new(ErrorCode::Unauthenticated, "the request needs a login").into());
         }
         let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
         connection.pending_request_count += 1;
         check_limit("unanswered request count", connection.pending_request_count, MAX_PENDING_REQUEST_COUNT)?;
         let requester = Requester::Device { request_id: request.request_id };
-        let usage = Usage::build_request(if is_peek { PEEK_COST_BYTES } else { request.encoded_len() });
+        let usage = Usage::build_request(
+            if is_peek { PEEK_COST_BYTES } else { request.encoded_len() },
+            self.compute_request_weight(connection_id, &request)?,
+        );
         let admission = account_id.map_or(Ok(()), |account_id| self.charge_account(account_id, usage));
         match admission.and_then(|()| self.validate_request(request.kind)) {
             Ok(kind) => self.send_shard_request(connection_id, requester, origin, kind),
             Err(error) => self.answer_requester(connection_id, requester, Some(response::Kind::Error(error))),
         }
         Ok(())
+    }
+
+    /// Returns the number of requests as which `request` counts. One for which the shard rebuilds the account's device
+    /// list counts once per entry.
+    fn compute_request_weight(&mut self, connection_id: ConnectionId, request: &Request) -> Result<u32, StorageError> {
+        let Some(session) = self.connections.get_session(connection_id) else { return Ok(1) };
+        let (shard_id, device) = (session.shard_id, session.device);
+        let base_weight = match request.kind {
+            Some(request::Kind::AppendDeviceList(_)) => APPEND_REQUEST_COUNT,
+            _ if device.device_index.0 == 0 => 1,
+            _ => return Ok(1),
+        };
+        let account = self.get_replica(shard_id).shard.load_account(device.account_id)?;
+        Ok(base_weight + account.map_or(0, Account::device_list_version))
     }
 
     pub(crate) fn send_shard_request(

@@ -66,6 +66,15 @@ impl SendTracker {
         load.unaccepted_count -= count;
     }
 
+    fn schedule_ack(&mut self, result_sequence: Option<u64>) {
+        self.needs_ack = true;
+        self.unreported_result_sequences.extend(result_sequence);
+        // A device that never reads gets no `SendAck`. The shard has discarded the results below the window.
+        if self.unreported_result_sequences.len() as u64 > 2 * SEND_WINDOW {
+            self.unreported_result_sequences.retain(|&sequence| sequence + SEND_WINDOW >= self.accepted_sequence);
+        }
+    }
+
     fn next_sequence(&self) -> u64 {
         self.accepted_sequence + self.unaccepted_sizes.len() as u64 + 1
     }
@@ -102,9 +111,10 @@ impl Node {
         let recipient_count = send.recipients.len();
         let command = prepare_send(origin, send);
         let size = command.encoded_len();
-        let admission = self
-            .admit_send(shard_id, Recipients::new(&command.recipients), unaccepted_count)
-            .and_then(|()| self.charge_account(device.account_id, Usage::build_send(recipient_count, size)));
+        let admission =
+            self.admit_send(shard_id, Recipients::new(&command.recipients), unaccepted_count).and_then(|()| {
+                self.charge_account(device.account_id, Usage::build_send(recipient_count, size, command.body.len()))
+            });
         let tracker = &mut self.connections.get_session(connection_id).expect("the session was found above").sends;
         if let Err(refusal) = admission {
             let message = tracker.request_retransmission(Some(refusal));
@@ -153,8 +163,7 @@ impl Node {
         let Some(connection_id) = self.replicas[&shard_id].find_connection(device) else { return };
         self.connections.schedule_write(connection_id);
         if let Some(session) = self.connections.get_session(connection_id) {
-            session.sends.needs_ack = true;
-            session.sends.unreported_result_sequences.extend(result_sequence);
+            session.sends.schedule_ack(result_sequence);
         }
     }
 

@@ -36,6 +36,7 @@ impl Node {
         }
         self.check_streams();
         self.check_requests();
+        self.query_usage = Default::default();
         self.redirect_from_unavailable_replicas();
         self.advance_migrations();
         self.submit_time_entries();

@@ -18,7 +18,9 @@ pub struct DeviceList {
     version: u32,
     head_hash: [u8; 32],
     recovery_key: Option<[u8; 32]>,
+    /// In index order.
     devices: Vec<Device>,
+    active_count: usize,
 }
 
 /// A device that the list has added.
@@ -61,22 +63,23 @@ pub enum DeviceListError {
 impl DeviceList {
     /// Creates the list at version 0, to which only the first entry of `account_id` can be appended.
     pub fn new(account_id: AccountId) -> Self {
-        Self { account_id, version: 0, head_hash: [0; 32], recovery_key: None, devices: Vec::new() }
+        Self { account_id, version: 0, head_hash: [0; 32], recovery_key: None, devices: Vec::new(), active_count: 0 }
     }
 
-    /// Rebuilds a list from the caller's own store, without verifying the signatures again.
+    /// Rebuilds a list from the caller's own store, without checking again for invalid signatures and duplicate devices.
+    /// It takes linear time.
     pub fn from_verified_entries<'a>(
         account_id: AccountId,
         entries: impl IntoIterator<Item = &'a DeviceListEntry>,
     ) -> Result<Self, DeviceListError> {
         let mut list = Self::new(account_id);
-        entries.into_iter().try_for_each(|entry| list.apply_entry(entry, |_| true))?;
+        entries.into_iter().try_for_each(|entry| list.apply_entry(entry, true))?;
         Ok(list)
     }
 
     /// Verifies `entry` and appends it. On an error the list is unchanged.
     pub fn append(&mut self, entry: &DeviceListEntry) -> Result<(), DeviceListError> {
-        self.apply_entry(entry, |key| verify_signature(key, &[ENTRY_CONTEXT, &entry.change].concat(), &entry.signature))
+        self.apply_entry(entry, false)
     }
 
     /// Returns the next change, with no action set. `signer` is `None` for the recovery key.
@@ -121,14 +124,14 @@ impl DeviceList {
 
     /// Returns the device with `index`, even if it is revoked.
     pub fn find_device(&self, index: DeviceIndex) -> Option<&Device> {
-        self.devices.iter().find(|device| device.index == index)
+        self.find_position(index).map(|position| &self.devices[position])
     }
 
-    fn apply_entry(
-        &mut self,
-        entry: &DeviceListEntry,
-        is_signed_by: impl FnOnce(&[u8; 32]) -> bool,
-    ) -> Result<(), DeviceListError> {
+    fn find_position(&self, index: DeviceIndex) -> Option<usize> {
+        self.devices.binary_search_by_key(&index, |device| device.index).ok()
+    }
+
+    fn apply_entry(&mut self, entry: &DeviceListEntry, is_verified: bool) -> Result<(), DeviceListError> {
         if entry.change.len() > MAX_DEVICE_LIST_CHANGE_BYTES {
             return Err(DeviceListError::Malformed { reason: "change is too large" });
         }
@@ -149,13 +152,14 @@ impl DeviceList {
             (_, 0) => self.recovery_key(),
             (_, index) => self.find_active_device(DeviceIndex(index)).map(|device| &device.signing_key),
         };
-        if !signer_key.is_some_and(is_signed_by) {
-            return Err(DeviceListError::InvalidSignature);
+        let signer_key = signer_key.ok_or(DeviceListError::InvalidSignature)?;
+        if !is_verified {
+            self.verify_entry(entry, signer_key, added_device.as_ref())?;
         }
-        self.check_actions(added_device.as_ref(), revoked_index)?;
+        self.active_count = self.count_active_devices_after(added_device.is_some(), revoked_index)?;
 
-        for device in &mut self.devices {
-            device.revoked |= Some(device.index) == revoked_index;
+        if let Some(position) = revoked_index.and_then(|index| self.find_position(index)) {
+            self.devices[position].revoked = true;
         }
         self.devices.extend(added_device);
         self.recovery_key = recovery_key.or(self.recovery_key);
@@ -181,20 +185,36 @@ impl DeviceList {
         }
     }
 
-    fn check_actions(&self, added: Option<&Device>, revoked_index: Option<DeviceIndex>) -> Result<(), DeviceListError> {
+    fn verify_entry(
+        &self,
+        entry: &DeviceListEntry,
+        signer_key: &[u8; 32],
+        added: Option<&Device>,
+    ) -> Result<(), DeviceListError> {
+        if !verify_signature(signer_key, &[ENTRY_CONTEXT, &entry.change].concat(), &entry.signature) {
+            return Err(DeviceListError::InvalidSignature);
+        }
         if let Some(added) = added
             && self.devices.iter().any(|device| device.signing_key == added.signing_key)
         {
             return Err(DeviceListError::DuplicateDevice { device_id: added.id() });
         }
+        Ok(())
+    }
+
+    fn count_active_devices_after(
+        &self,
+        adds_device: bool,
+        revoked_index: Option<DeviceIndex>,
+    ) -> Result<usize, DeviceListError> {
         if let Some(device_index) = revoked_index
             && self.find_active_device(device_index).is_none()
         {
             return Err(DeviceListError::UnknownDevice { device_index });
         }
-        match self.active_devices().count() + usize::from(added.is_some()) - usize::from(revoked_index.is_some()) {
+        match self.active_count + usize::from(adds_device) - usize::from(revoked_index.is_some()) {
             0 => Err(DeviceListError::LastDevice),
-            1..=MAX_DEVICE_COUNT => Ok(()),
+            count @ 1..=MAX_DEVICE_COUNT => Ok(count),
             _ => Err(DeviceListError::TooManyDevices),
         }
     }

@@ -1,5 +1,6 @@
-//! A node's TLS configurations, which a reload of its certificate files replaces for new connections.
+//! A node's TLS configurations, which a reload of its certificate files replaces.
 
+use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, ServerConfig};
 
 use crate::RelayConfig;
@@ -14,6 +15,7 @@ pub(crate) struct NodeTls {
     pub device_server_config: Reloadable<ServerConfig>,
     pub mutual_server_config: Reloadable<ServerConfig>,
     pub client_config: Reloadable<ClientConfig>,
+    pub peer_verifier: Reloadable<dyn ClientCertVerifier>,
     pub certificate: Reloadable<CertificateStatus>,
 }
 
@@ -28,6 +30,7 @@ impl NodeTls {
             device_server_config: identity.build_device_server_config()?.into(),
             mutual_server_config: identity.build_mutual_server_config()?.into(),
             client_config: identity.build_client_config()?.into(),
+            peer_verifier: identity.build_client_verifier()?.into(),
             certificate: std::sync::Arc::new(identity.describe_certificate()?).into(),
         })
     }
@@ -42,6 +45,7 @@ impl NodeTls {
         self.device_server_config.store(new.device_server_config.load());
         self.mutual_server_config.store(new.mutual_server_config.load());
         self.client_config.store(new.client_config.load());
+        self.peer_verifier.store(new.peer_verifier.load());
         self.certificate.store(new.certificate.load());
         let CertificateStatus { serial_number, authority_count, .. } = &*new.certificate.load();
         tracing::info!(serial_number, authority_count, "reloaded the certificates");

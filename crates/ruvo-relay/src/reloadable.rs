@@ -5,9 +5,9 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 
 /// Clones share one value. A reader keeps the version that it loaded.
-pub struct Reloadable<T>(Arc<RwLock<Arc<T>>>);
+pub struct Reloadable<T: ?Sized>(Arc<RwLock<Arc<T>>>);
 
-impl<T> Reloadable<T> {
+impl<T: ?Sized> Reloadable<T> {
     pub fn load(&self) -> Arc<T> {
         self.0.read().clone()
     }
@@ -17,13 +17,13 @@ impl<T> Reloadable<T> {
     }
 }
 
-impl<T> From<Arc<T>> for Reloadable<T> {
+impl<T: ?Sized> From<Arc<T>> for Reloadable<T> {
     fn from(value: Arc<T>) -> Self {
         Self(Arc::new(RwLock::new(value)))
     }
 }
 
-impl<T> Clone for Reloadable<T> {
+impl<T: ?Sized> Clone for Reloadable<T> {
     fn clone(&self) -> Self {
         Self(self.0.clone())
     }

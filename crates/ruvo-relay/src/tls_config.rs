@@ -23,6 +23,26 @@ pub(crate) struct TlsIdentity {
     private_key: PrivateKeyDer<'static>,
 }
 
+/// The certificates that another node proved in a handshake, and the time of that.
+pub(crate) struct PeerChain {
+    certificates: Vec<CertificateDer<'static>>,
+    verified_at: UnixTime,
+}
+
+impl PeerChain {
+    /// Returns `None` until the handshake has verified a certificate.
+    pub fn from_handshake(connection: &CommonState) -> Option<Self> {
+        Some(Self { certificates: connection.peer_certificates()?.to_vec(), verified_at: UnixTime::now() })
+    }
+
+    /// Checks that the handshake would also have succeeded with the authorities of `verifier`.
+    pub fn verify(&self, verifier: &dyn ClientCertVerifier) -> Result<(), rustls::Error> {
+        let (certificate, intermediates) =
+            self.certificates.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        verifier.verify_client_cert(certificate, intermediates, self.verified_at).map(drop)
+    }
+}
+
 /// Why the certificates cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
@@ -91,8 +111,12 @@ impl TlsIdentity {
     /// Returns the configuration of a listener that requires a certificate from the cluster's authority. The caller
     /// must still check the certificate's name with [`verify_peer_name`].
     pub fn build_mutual_server_config(&self) -> Result<Arc<ServerConfig>, TlsConfigError> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone());
-        self.build_server_config(verifier.build()?)
+        self.build_server_config(self.build_client_verifier()?)
+    }
+
+    /// Returns the verifier of the certificates that the cluster's authorities signed.
+    pub fn build_client_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, TlsConfigError> {
+        Ok(WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone()).build()?)
     }
 
     /// Returns the configuration of a client that presents the own certificate.

@@ -10,7 +10,7 @@ use crate::account::Account;
 use crate::identity::RequestError::Storage;
 use crate::identity::RequestResult;
 use crate::keys::Table;
-use crate::{Shard, build_revoked_error, build_superseded_error, build_unknown_account_error, check_limit};
+use crate::{Shard, check_limit};
 
 impl Shard {
     pub(crate) fn set_push_token(
@@ -55,9 +55,10 @@ impl Shard {
         Ok(())
     }
 
-    pub(crate) fn list_blocked_accounts(&mut self, account_id: AccountId) -> RequestResult {
-        let account = self.accounts.get(account_id).map_err(Storage)?;
-        let blocked_ids = &account.ok_or_else(|| build_unknown_account_error(account_id))?.blocked_account_ids;
+    pub(crate) fn list_blocked_accounts(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult {
+        self.authorize_origin(origin, incarnation)?;
+        let account = self.accounts.get(origin.account_id).map_err(Storage)?;
+        let blocked_ids = &account.expect("an authorized origin has an account").blocked_account_ids;
         let account_ids = blocked_ids.iter().map(|account_id| account_id.to_bytes()).collect();
         Ok(Some(response::Kind::BlockedAccounts(BlockedAccounts { account_ids })))
     }
@@ -73,27 +74,8 @@ impl Shard {
         Ok(())
     }
 
-    pub(crate) fn refuse_deleted_account(&mut self, account_id: AccountId) -> RequestResult<()> {
-        match self.accounts.get(account_id).map_err(Storage)? {
-            Some(account) if account.is_deleted() => Err(build_deleted_error(account_id).into()),
-            _ => Ok(()),
-        }
-    }
-
-    /// Returns the account of `origin`, unless the request was overtaken by a revocation or a newer incarnation.
     fn authorize_change(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult<&mut Account> {
-        let account = self.accounts.modify(origin.account_id).map_err(Storage)?;
-        let account = account.ok_or_else(|| build_unknown_account_error(origin.account_id))?;
-        let is_recovery = origin.device_index.0 == 0;
-        match account.find_device(origin.device_index).map(|device| device.sends.incarnation) {
-            None if !is_recovery => Err(build_revoked_error(origin).into()),
-            Some(current) if current != incarnation => Err(build_superseded_error(current).into()),
-            _ => Ok(account),
-        }
+        self.authorize_origin(origin, incarnation)?;
+        Ok(self.accounts.modify(origin.account_id).map_err(Storage)?.expect("an authorized origin has an account"))
     }
-}
-
-/// The error for an account that was deleted.
-pub fn build_deleted_error(account_id: AccountId) -> Error {
-    Error::new(ErrorCode::AccountDeleted, format!("account {account_id} was deleted"))
 }

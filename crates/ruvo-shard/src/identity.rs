@@ -7,6 +7,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceLis
 use ruvo_storage::StorageError;
 
 use crate::account::{Account, Device};
+use crate::authorization::{build_revoked_error, build_superseded_error, build_unknown_account_error};
 use crate::format::shard_request::Kind;
 use crate::format::{
     DeviceListRecord, ExpiringRecord, KeyRecord, MailboxRecord, OneTimeKeyRecord, Origin, RedeemToken, SendState,
@@ -157,14 +158,14 @@ impl Shard {
                 }
             }
             Kind::PutRecoveryRecord(put) => {
-                let key = Table::Recovery.build_account_key(device?.account_id);
+                let key = self.authorize_recovery_record(device?, origin.incarnation)?;
                 self.records.put_bytes(key, Bytes::copy_from_slice(&put.record));
             }
             Kind::SetPushToken(set) => self.set_push_token(device?, origin.incarnation, set.token)?,
             Kind::RemovePushToken(remove) => self.remove_push_token(device?, &remove.token)?,
             Kind::SetBlocked(set) => self.set_blocked(device?, origin.incarnation, &set)?,
             Kind::DeleteAccount(_) => self.delete_account(device?, origin.incarnation)?,
-            Kind::ListBlockedAccounts(_) => return self.list_blocked_accounts(device?.account_id),
+            Kind::ListBlockedAccounts(_) => return self.list_blocked_accounts(device?, origin.incarnation),
             Kind::PeekEnvelope(_) => {
                 return Err(Error::new(ErrorCode::Malformed, "a peek needs Shard::advance_peek").into());
             }
@@ -174,7 +175,7 @@ impl Shard {
                 return build_record_response(record.map(|record| record.value));
             }
             Kind::GetRecoveryRecord(_) => {
-                let key = Table::Recovery.build_account_key(device?.account_id);
+                let key = self.authorize_recovery_record(device?, origin.incarnation)?;
                 return build_record_response(self.records.get_bytes(&key).map_err(Storage)?);
             }
         }
@@ -185,6 +186,12 @@ impl Shard {
     pub fn find_device_id(&self, address: DeviceAddress) -> Result<Option<ruvo_protocol::DeviceId>, StorageError> {
         let (_, list) = self.read_device_list(address.account_id)?;
         Ok(list.devices().iter().find(|device| device.index == address.device_index).map(ruvo_protocol::Device::id))
+    }
+
+    /// Returns the key of the recovery record of `origin`'s account.
+    fn authorize_recovery_record(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult<Vec<u8>> {
+        self.authorize_origin(origin, incarnation)?;
+        Ok(Table::Recovery.build_account_key(origin.account_id))
     }
 
     fn read_device_list(&self, account_id: AccountId) -> Result<(DeviceListRecord, DeviceList), StorageError> {
@@ -374,21 +381,6 @@ impl Shard {
         self.records.put(key, record);
         Ok(true)
     }
-}
-
-/// The error for an account that does not exist.
-pub fn build_unknown_account_error(account_id: AccountId) -> Error {
-    Error::new(ErrorCode::UnknownAccount, format!("account {account_id} does not exist"))
-}
-
-/// The error for a device that is not active.
-pub fn build_revoked_error(device: DeviceAddress) -> Error {
-    Error::new(ErrorCode::DeviceRevoked, format!("device {device} was revoked"))
-}
-
-/// The error for an incarnation that `current_incarnation` replaced.
-pub fn build_superseded_error(current_incarnation: u64) -> Error {
-    Error { current_incarnation, ..Error::new(ErrorCode::DeviceSuperseded, "another copy of this device took over") }
 }
 
 fn build_record_response(record: Option<Bytes>) -> RequestResult {

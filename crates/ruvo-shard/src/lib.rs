@@ -7,6 +7,7 @@
 mod account;
 mod account_cache;
 mod account_settings;
+mod authorization;
 mod checkpoint;
 mod chunk;
 mod chunk_sweep;
@@ -32,10 +33,12 @@ mod split;
 mod watermarks;
 
 pub use account::{Account, Device};
-pub use account_settings::build_deleted_error;
+pub use authorization::{
+    build_deleted_error, build_revoked_error, build_superseded_error, build_unknown_account_error,
+    derive_recovery_incarnation,
+};
 pub use checkpoint::CheckpointWrite;
 pub use envelope_log::EnvelopeView;
-pub use identity::{build_revoked_error, build_superseded_error, build_unknown_account_error};
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
 pub use outbox::Outbox;

@@ -62,6 +62,7 @@ impl TransportSettings {
             addresses: list_peer_addresses(config.node_id, cluster_map, &config.peer_address_overrides),
             server_config: tls.mutual_server_config.clone(),
             client_config: tls.client_config.clone(),
+            verifier: tls.peer_verifier.clone(),
             handshake_timeout: options.handshake_timeout,
             peer_timeout: options.peer_timeout,
             counters,

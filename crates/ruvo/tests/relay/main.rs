@@ -7,4 +7,5 @@ mod bad_input;
 mod listeners;
 mod process;
 mod raw_device;
+mod requests;
 mod stalled_connections;

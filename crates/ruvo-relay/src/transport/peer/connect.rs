@@ -4,6 +4,7 @@
 //! Otherwise a new link replaces an existing one, because the dialer has evidently lost that.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -181,6 +182,21 @@ impl Peers {
         tracing::info!(peer = node_id.0, "connected to a peer");
         self.settings.counters.peer_connection_count.add(1);
         self.events.push((node_id, PeerEvent::Connected));
+    }
+
+    /// After a reload of the certificates, closes the links of withdrawn authorities, and the unfinished handshakes, which
+    /// still use the previous ones. A node with a new certificate connects again.
+    pub(super) fn close_untrusted_links(&mut self) {
+        let verifier = self.settings.verifier.load();
+        if Arc::ptr_eq(&verifier, &self.applied_verifier) {
+            return;
+        }
+        let is_trusted = |link: &Link| link.peer_chain.as_ref().is_some_and(|chain| chain.verify(&*verifier).is_ok());
+        let untrusted_links = self.links.iter().filter(|(_, link)| !is_trusted(link));
+        for link_index in untrusted_links.map(|(link_index, _)| link_index).collect::<Vec<_>>() {
+            self.close_link(link_index, &LinkError::Untrusted);
+        }
+        self.applied_verifier = verifier;
     }
 
     pub(super) fn close_link(&mut self, link_index: usize, error: &LinkError) {

@@ -19,6 +19,7 @@ use ruvo_protocol::NodeId;
 use super::framing::{FrameDecoder, FrameQueue, OversizedFrame, append_frame};
 use super::hello::{Hello, HelloError, MAX_HELLO_BYTES};
 use crate::TlsConfigError;
+use crate::tls_config::PeerChain;
 use crate::transport::counters::Counter;
 use crate::transport::poller::find_earliest;
 use crate::transport::tls_stream::{StreamError, TlsStream, WriteBuffers};
@@ -35,6 +36,8 @@ pub struct Link {
     pub phase: Phase,
     /// The peer whose frames this link carries or will carry. An accepted link has none until its hello is verified.
     pub node_id: Option<NodeId>,
+    /// Set once this node has sent its hello.
+    pub peer_chain: Option<PeerChain>,
     pub is_active: bool,
     /// It was reported as disconnected for its silence, but is still open.
     pub is_suspended: bool,
@@ -82,6 +85,8 @@ pub enum LinkError {
     QueueFull,
     #[error("a newer connection replaces this one")]
     Replaced,
+    #[error("the certificates were reloaded, and the peer's is not known to be trusted")]
+    Untrusted,
     #[error("the connection is idle")]
     Idle,
 }
@@ -92,6 +97,7 @@ impl Link {
             stream,
             phase: if node_id.is_some() { Phase::Connecting } else { Phase::AwaitingHello },
             node_id,
+            peer_chain: None,
             is_active: false,
             is_suspended: false,
             decoder: FrameDecoder::default(),
@@ -162,6 +168,7 @@ impl Link {
 
     /// Encrypts a hello or a refusal, ahead of all queued frames.
     pub fn send_hello(&mut self, hello: &[u8]) -> Result<(), StreamError> {
+        self.peer_chain = self.stream.handshake_state().and_then(PeerChain::from_handshake);
         let mut plaintext = Vec::new();
         append_frame(&mut plaintext, hello);
         self.stream.encrypt(&plaintext)

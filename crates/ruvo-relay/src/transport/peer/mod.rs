@@ -10,11 +10,13 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::Registry;
 use mio::event::Event;
+use rustls::server::danger::ClientCertVerifier;
 use ruvo_protocol::{ClusterId, NodeId};
 use slab::Slab;
 
@@ -60,6 +62,8 @@ pub struct PeerSettings {
     pub addresses: BTreeMap<NodeId, String>,
     pub server_config: Reloadable<rustls::ServerConfig>,
     pub client_config: Reloadable<rustls::ClientConfig>,
+    /// When it is replaced, the links whose certificates it rejects are closed.
+    pub verifier: Reloadable<dyn ClientCertVerifier>,
     pub handshake_timeout: Duration,
     pub peer_timeout: Duration,
     pub counters: SharedCounters,
@@ -70,6 +74,8 @@ pub struct PeerSettings {
 pub struct Peers {
     settings: PeerSettings,
     hello: Hello,
+    /// The version of `settings.verifier` that accepts all links.
+    applied_verifier: Arc<dyn ClientCertVerifier>,
     registry: Registry,
     listener: Listener,
     resolver: Resolver,
@@ -107,6 +113,7 @@ impl Peers {
     pub fn new(socket: std::net::TcpListener, settings: PeerSettings, poller: &Poller) -> io::Result<Self> {
         Ok(Self {
             hello: Hello::new(settings.cluster_id, settings.node_id),
+            applied_verifier: settings.verifier.load(),
             settings,
             registry: poller.registry().try_clone()?,
             listener: Listener::new(socket, poller.registry(), PEER_LISTENER_TOKEN)?,
@@ -159,6 +166,7 @@ impl Peers {
     /// Reads, connects, applies the timeouts, and appends the events to `events`.
     pub fn read(&mut self, now: Instant, events: &mut PeerEvents) {
         self.now = now;
+        self.close_untrusted_links();
         // Reading one link may close or activate another.
         for link_index in self.active_links.clone() {
             if self.links.contains(link_index)

@@ -163,6 +163,28 @@ fn full_queue_drops_the_frames_with_a_disconnect() {
     assert!(!nodes[1].has_event(&PeerEvent::Frame(frame)));
 }
 
+#[test]
+fn reload_closes_only_the_links_of_a_withdrawn_authority() {
+    let build_verifier = |cluster: &TestCluster| {
+        TlsIdentity::read(&cluster.issue_node_files(0)).unwrap().build_client_verifier().unwrap()
+    };
+    let cluster = TestCluster::new(2);
+    // First the acceptor reloads, then the dialer.
+    for reloading_index in 0..2 {
+        let mut nodes = start_pair(&cluster, |_| {});
+        nodes[1].send(0, "first");
+        run_until(&mut nodes, |nodes| nodes[0].has_frame("first"));
+        let verifier = nodes[reloading_index].transport.peers.settings.verifier.clone();
+        verifier.store(build_verifier(&cluster));
+        nodes[1].send(0, "second");
+        run_until(&mut nodes, |nodes| nodes[0].has_frame("second"));
+        assert!(!nodes.iter().any(|node| node.has_event(&PeerEvent::Disconnected)));
+
+        verifier.store(build_verifier(&TestCluster::new(1)));
+        run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.has_event(&PeerEvent::Disconnected)));
+    }
+}
+
 /// Checks that node 1, changed by `configure`, gets no frame to node 0 and learns a reason with `expected_text`.
 fn assert_refusal(cluster: &TestCluster, configure: impl FnOnce(&mut PeerSettings), expected_text: &str) {
     let mut nodes = [TestNode::start(cluster, 0, |_| {}), TestNode::start(cluster, 1, configure)];

@@ -1,0 +1,93 @@
+//! A request needs a key that is still valid, and costs the relay a bounded amount.
+
+use prost::Message as _;
+use ruvo_cluster::LocalCluster;
+use ruvo_protocol::limits::{MAX_PENDING_REQUEST_COUNT, MAX_RECOVERY_RECORD_BYTES};
+use ruvo_protocol::wire::client_message::Kind as ClientKind;
+use ruvo_protocol::wire::server_message::Kind as ServerKind;
+use ruvo_protocol::wire::{self, DeviceListChange, ErrorCode, request, response};
+use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
+
+use crate::raw_device::{Bystanders, RawDevice, build_cluster_options, start_cluster, wait_until};
+
+const GET_RECORD: request::Kind = request::Kind::GetRecoveryRecord(wire::GetRecoveryRecord {});
+
+fn send_requests(device: &mut RawDevice, kind: &request::Kind, count: usize) {
+    let kind = Some(ClientKind::Request(wire::Request { request_id: 1, kind: Some(kind.clone()) }));
+    device.send_frame(wire::ClientFrame { messages: vec![wire::ClientMessage { kind }; count] }.encode_to_vec());
+}
+
+fn receive_response(device: &mut RawDevice) -> Result<Option<response::Kind>, ErrorCode> {
+    loop {
+        match device.receive() {
+            Some(ServerKind::Response(wire::Response { kind: Some(response::Kind::Error(error)), .. })) => {
+                return Err(error.code());
+            }
+            Some(ServerKind::Response(response)) => return Ok(response.kind),
+            Some(ServerKind::DeviceListChanged(_)) => {}
+            message => panic!("expected Response, but received {message:?}"),
+        }
+    }
+}
+
+/// Repeats the request until its answer is final.
+fn complete_request(device: &mut RawDevice, kind: &request::Kind) -> Result<Option<response::Kind>, ErrorCode> {
+    wait_until(|| {
+        send_requests(device, kind, 1);
+        Some(receive_response(device)).filter(|result| !result.as_ref().is_err_and(|code| code.is_retryable()))
+    })
+}
+
+fn log_in_with_recovery_key(cluster: &LocalCluster, account: &TestAccount) -> RawDevice {
+    let mut device = RawDevice::connect(cluster);
+    device.send(ClientKind::Login(device.build_login(&account.build_recovery_identity())));
+    assert!(matches!(device.receive(), Some(ServerKind::Welcome(_))));
+    device
+}
+
+#[test]
+fn recovery_login_loses_its_access_when_the_key_is_replaced() {
+    let cluster = start_cluster(build_cluster_options());
+    let (account, mut owner) = (TestAccount::new(1), RawDevice::sign_up(&cluster, 1));
+    let mut recovery = log_in_with_recovery_key(&cluster, &account);
+    let put_record = request::Kind::PutRecoveryRecord(wire::PutRecoveryRecord { record: "record".into() });
+    assert_eq!(complete_request(&mut recovery, &put_record), Ok(None));
+
+    let recovery_key = TestAccount::new(2).device_list().recovery_key().unwrap().to_vec().into();
+    let change = DeviceListChange { recovery_key, ..account.device_list().prepare_change(Some(FIRST_DEVICE_INDEX)) };
+    let entry = Some(change.sign(|text| (account.build_identity(FIRST_DEVICE_INDEX).signer)(text)));
+    let replace_key = request::Kind::AppendDeviceList(wire::AppendDeviceList { entry, fallback_key: None });
+    assert_eq!(complete_request(&mut owner, &replace_key), Ok(None));
+
+    let block = wire::SetBlocked { account_id: vec![1; 16].into(), is_blocked: true };
+    for request in [
+        request::Kind::DeleteAccount(wire::DeleteAccount {}),
+        request::Kind::SetBlocked(block),
+        request::Kind::ListBlockedAccounts(wire::ListBlockedAccounts {}),
+        put_record,
+        GET_RECORD,
+    ] {
+        assert_eq!(complete_request(&mut recovery, &request), Err(ErrorCode::PermissionDenied), "{request:?}");
+    }
+    assert_eq!(complete_request(&mut owner, &GET_RECORD), Ok(Some(response::Kind::Record("record".into()))));
+}
+
+#[test]
+fn small_requests_for_large_records_are_refused_beyond_a_budget() {
+    let cluster = start_cluster(build_cluster_options());
+    let mut bystanders = Bystanders::connect(&cluster);
+    let (account, mut owner) = (TestAccount::new(1), RawDevice::sign_up(&cluster, 1));
+    let record = bytes::Bytes::from(vec![1; MAX_RECOVERY_RECORD_BYTES]);
+    let put_record = request::Kind::PutRecoveryRecord(wire::PutRecoveryRecord { record: record.clone() });
+    assert_eq!(complete_request(&mut owner, &put_record), Ok(None));
+
+    // All answers together would have 1 GiB.
+    let mut devices: Vec<_> = (0..8).map(|_| log_in_with_recovery_key(&cluster, &account)).collect();
+    devices.iter_mut().for_each(|device| send_requests(device, &GET_RECORD, MAX_PENDING_REQUEST_COUNT));
+    bystanders.assert_delivery();
+    for device in &mut devices {
+        let codes: Vec<_> = (0..MAX_PENDING_REQUEST_COUNT).filter_map(|_| receive_response(device).err()).collect();
+        assert!(codes.len() > MAX_PENDING_REQUEST_COUNT * 9 / 10 && codes.iter().all(|code| code.is_retryable()));
+    }
+    assert!(complete_request(&mut owner, &GET_RECORD) == Ok(Some(response::Kind::Record(record))));
+}
