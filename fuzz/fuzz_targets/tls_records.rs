@@ -4,6 +4,7 @@
 #[path = "../../crates/ruvo-relay/src/transport/tls_differential.rs"]
 mod tls_differential;
 #[path = "../../crates/ruvo-relay/src/transport/tls_records.rs"]
+#[expect(dead_code, reason = "only the server's role is compared")]
 mod tls_records;
 
 use ruvo_fuzz::Step;
