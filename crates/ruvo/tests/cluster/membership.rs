@@ -198,7 +198,7 @@ fn invalid_changes_name_their_cause() {
         (&["split-shard", "99"], "the cluster has no shard 99"),
         (&["set-policy", "shards_per_node=0"], "policy.shards_per_node must be 1 to 256"),
         (&["set-policy", "shard_count=1"], "unknown field `shard_count`"),
-        (&["add-node", "--host", "a:1", "--zone", "a"], "host must be a name or an IP address"),
+        (&["add-node", "--host", "a:1", "--zone", "a"], "host must be a DNS name or the machine's IP address"),
     ] {
         let (exit_code, result) =
             run_command(&[&["admin", "--config", config_path.to_str().unwrap()], arguments].concat());
