@@ -45,5 +45,14 @@ row and not as an error. And each statement outside a transaction takes a file l
 ## The first connection
 
 AWS-LC seeds its generator from CPU jitter, which is 70 ms in the profile of every process that connects. Building with
-`AWS_LC_SYS_NO_JITTER_ENTROPY=1` selects the operating system's source. I did not measure or set that: like `RUSTFLAGS`,
-it would reach only builds inside this repository.
+`AWS_LC_SYS_NO_JITTER_ENTROPY=1` selects the operating system's source, with RDRAND as the second. I first left it unset,
+because like `RUSTFLAGS` it reaches only builds inside this repository. But those include the release archive and the
+bindings, and it was the largest part of every short command, so `.cargo/config.toml` now sets it. Medians of 15 alternating
+runs on a loaded machine, between builds that also differ by an hour of other commits:
+
+| Command | With jitter | Without |
+|---|---|---|
+| `ruvo device sync` | 67 ms, 61 ms of CPU | 24 ms, 20 ms of CPU |
+| `ruvo admin status` | 60 ms, 64 ms of CPU | 21 ms, 21 ms of CPU |
+
+The Olm and Megolm keys always came from the operating system's source alone, so that source had to be trusted already.
