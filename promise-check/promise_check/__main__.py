@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=float, default=200, help="sends per second per run")
     parser.add_argument("--wheel", type=Path, help="the Python binding's wheel, which adds SDK devices to each run")
     parser.add_argument("--sdk-accounts", type=int, default=7, help="accounts of SDK devices per run")
+    parser.add_argument("--keep-records", action="store_true", help="keep the records of runs that pass, too")
     parser.add_argument("--print-record", type=Path, help="print the record of a failed run, and exit")
     local = parser.add_argument_group("local cluster")
     local.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="the scenarios to run")
@@ -76,6 +77,7 @@ def plan_runs(arguments: argparse.Namespace, output_directory: Path, package_dir
             sends_per_s=arguments.rate,
             duration_s=arguments.duration,
             timeout_s=arguments.timeout,
+            keeps_record=arguments.keep_records,
         )
         for seed in range(arguments.seed, arguments.seed + arguments.seed_count)
         for name, scenario in scenarios.items()
@@ -92,7 +94,7 @@ def print_result(result: RunResult) -> None:
         print(f"  {kind}: {count}")
         for violation in [violation for violation in result.violations if violation.kind == kind][:EXAMPLES_PER_KIND]:
             print(f"    {violation.description}")
-    if result.violations:
+    if result.violations or result.options.keeps_record:
         print(f"  The record and the logs are in {result.options.directory}")
     sys.stdout.flush()
 
@@ -127,7 +129,7 @@ def main() -> int:
             print_result(result)
             totals.update(runs=1, failed_runs=int(bool(result.violations)), **result.counts)
     print(f"total: {format_counts(totals)}")
-    if not totals["failed_runs"]:
+    if not totals["failed_runs"] and not arguments.keep_records:
         output_directory.rmdir()
     return int(totals["failed_runs"] > 0)
 

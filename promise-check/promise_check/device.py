@@ -19,6 +19,7 @@ RETRYABLE_CODES = (
     relay.ERROR_CODE_DISK_FULL,
     relay.ERROR_CODE_RATE_LIMITED,
 )
+FINAL_CODES = (relay.ERROR_CODE_DEVICE_SUPERSEDED, relay.ERROR_CODE_DEVICE_REVOKED, relay.ERROR_CODE_ACCOUNT_DELETED)
 ENVELOPE_OVERHEAD_BYTES = 32
 MAX_UNCONFIRMED_SEND_COUNT = 64
 PING_INTERVAL_S = 0.5
@@ -345,7 +346,7 @@ class Session:
         if error.code == relay.ERROR_CODE_DEVICE_SUPERSEDED and device.copies == [device]:
             # The user resumes the only copy that is left.
             device.start_incarnation(error.current_incarnation)
-        elif error.code in (relay.ERROR_CODE_DEVICE_SUPERSEDED, relay.ERROR_CODE_DEVICE_REVOKED):
+        elif error.code in FINAL_CODES:
             device.stop()
         device.disconnect(error.retry_after_ms / 1000)
 

@@ -13,6 +13,8 @@ from .record import Recorder
 MAX_NODE_COUNT = 7
 # These are never removed, so that the devices keep addresses that work.
 PERMANENT_NODE_COUNT = 2
+# SIGSTOP takes effect asynchronously.
+OUTAGE_START_DELAY_S = 0.05
 
 
 class FaultInjector:
@@ -85,6 +87,11 @@ class FaultInjector:
         follower = self._choose_other(leader)
         await self._pause([follower], self._rng.uniform(1, 3), lambda: self._crash([leader]))
         await self._restart([leader])
+
+    async def pause_all_but_leader(self) -> None:
+        leader = self._choose_leader()
+        others = [node for node in self._cluster.nodes if node != leader]
+        await self._pause(others, 0, lambda: self._record_outage(self._rng.uniform(0.5, 4)))
 
     async def wipe_disk(self) -> None:
         node = self._choose_leader()
@@ -167,6 +174,11 @@ class FaultInjector:
         """Devices still reach the isolated node."""
         await self._partition(self._list_links(self._choose_leader()))
 
+    async def isolate_all(self) -> None:
+        self._cluster.network.block_links(itertools.permutations(self._cluster.nodes, 2))
+        await self._record_outage(self._rng.uniform(0.5, 4))
+        self._cluster.network.block_links([])
+
     async def block_random_links(self) -> None:
         """Changes the partition several times, without time to recover. A link may be blocked in one direction."""
         for _ in range(3):
@@ -228,6 +240,14 @@ class FaultInjector:
         self._cluster.network.block_links(links)
         await asyncio.sleep(self._rng.uniform(0.3, 4))
         self._cluster.network.block_links([])
+
+    async def _record_outage(self, duration_s: float) -> None:
+        """Makes every device send while no two nodes can communicate."""
+        await asyncio.sleep(OUTAGE_START_DELAY_S)
+        self._recorder.record_outage(is_start=True)
+        await self._prepare_crash()
+        await asyncio.sleep(duration_s)
+        self._recorder.record_outage(is_start=False)
 
     def _list_links(self, node: int) -> list[tuple[int, int]]:
         return [link for link in itertools.permutations(self._cluster.nodes, 2) if node in link]
@@ -312,6 +332,7 @@ PROCESS_FAULTS: tuple[Fault, ...] = (
     FaultInjector.pause_leader,
     FaultInjector.pause_in_turn,
     FaultInjector.kill_leader_of_lagging_follower,
+    FaultInjector.pause_all_but_leader,
 )
 DISK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.wipe_disk,
@@ -333,6 +354,7 @@ RESHAPE_FAULTS: tuple[Fault, ...] = (
 )
 NETWORK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.isolate_leader,
+    FaultInjector.isolate_all,
     FaultInjector.block_random_links,
     FaultInjector.isolate_follower_and_restart_leader,
 )

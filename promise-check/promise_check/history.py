@@ -15,7 +15,7 @@ import relay_pb2 as relay
 
 from .device import compute_credit_cost
 from .identity import DeviceAddress, compute_entry_hash
-from .record import Event, Settled
+from .record import Event, Outage, Settled
 
 NEVER = sys.maxsize
 MAX_BODY_BYTES = 128 * 1024
@@ -179,7 +179,12 @@ class History:
         self.epochs: dict[bytes, list[int]] = defaultdict(list)
         self.epoch_indexes: dict[int, int] = {0: -1}
         self.incarnation_indexes: dict[int, int] = {}
+        # By account: the first DeleteAccount, and the first answer that confirmed it.
+        self.deletion_request_indexes: dict[bytes, int] = {}
+        self.deletion_indexes: dict[bytes, int] = {}
         self.settled_index = NEVER
+        # The events during which no shard had a majority.
+        self.outages: list[range] = []
         # The events in which the relay named something that no client sent.
         self.unexplained: list[str] = []
         self._operations_by_id: dict[tuple[int, int], Operation] = {}
@@ -222,6 +227,10 @@ class History:
         match event.message:
             case Settled():
                 self.settled_index = event.index
+            case Outage(is_start=True):
+                self.outages.append(range(event.index, NEVER))
+            case Outage(is_start=False):
+                self.outages[-1] = range(self.outages[-1].start, event.index)
             case relay.ServerMessage() as message if message.HasField("challenge"):
                 self._challenges[event.connection_id] = message.challenge
             case relay.ClientMessage() as message if message.HasField("login"):
@@ -261,6 +270,8 @@ class History:
                 exchange = Exchange(login, message.request, event.index)
                 self.exchanges.append(exchange)
                 login.exchanges[message.request.request_id] = exchange
+                if message.request.HasField("delete_account"):
+                    self.deletion_request_indexes.setdefault(login.address.account_id, event.index)
                 if message.request.HasField("append_device_list"):
                     self._add_list_entry(
                         login.address.account_id, message.request.append_device_list.entry, event.index
@@ -312,6 +323,8 @@ class History:
                 self._add_welcome(event, login, message.welcome)
             case "error", _:
                 login.error_index, login.error = event.index, message.error
+                if message.error.code == relay.ERROR_CODE_ACCOUNT_DELETED:
+                    self.deletion_indexes.setdefault(login.address.account_id, event.index)
             case "send_ack", Mailbox():
                 self._add_send_ack(event, login, message.send_ack)
             case "deliver", Mailbox() as mailbox:
@@ -413,6 +426,8 @@ class History:
             )
             return
         exchange.response, exchange.response_index = response, event.index
+        if exchange.is_successful and exchange.request.HasField("delete_account"):
+            self.deletion_indexes.setdefault(login.address.account_id, event.index)
         if exchange.is_successful and exchange.request.HasField("append_device_list"):
             entry = self._add_list_entry(
                 login.address.account_id, exchange.request.append_device_list.entry, event.index

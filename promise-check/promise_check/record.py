@@ -22,6 +22,7 @@ class _Kind(IntEnum):
     RECEIVED = 1
     NOTE = 2
     SETTLED = 3
+    OUTAGE = 4
 
 
 @dataclass(frozen=True)
@@ -29,7 +30,14 @@ class Settled:
     """Faults and sends have ended, so every accepted send is due in all of its mailboxes."""
 
 
-Message = relay.ClientMessage | relay.ServerMessage | Settled | str
+@dataclass(frozen=True)
+class Outage:
+    """The start or the end of a period in which no two nodes can communicate, so that no shard has a majority."""
+
+    is_start: bool
+
+
+Message = relay.ClientMessage | relay.ServerMessage | Settled | Outage | str
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,6 +69,9 @@ class Recorder:
     def record_settled(self) -> None:
         self._append(_Kind.SETTLED, 0, b"")
 
+    def record_outage(self, *, is_start: bool) -> None:
+        self._append(_Kind.OUTAGE, 0, bytes([is_start]))
+
     def _append(self, kind: _Kind, connection_id: int, payload: bytes) -> None:
         self._file.write(_HEADER.pack(kind, time.monotonic() - self.start_s, connection_id, len(payload)) + payload)
 
@@ -86,3 +97,5 @@ def _decode_messages(kind: _Kind, payload: bytes) -> list[Message]:
             return [payload.decode()]
         case _Kind.SETTLED:
             return [Settled()]
+        case _Kind.OUTAGE:
+            return [Outage(bool(payload[0]))]

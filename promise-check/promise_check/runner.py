@@ -79,6 +79,7 @@ class RunOptions:
     sends_per_s: float
     duration_s: float
     timeout_s: float
+    keeps_record: bool
 
 
 @dataclass
@@ -89,7 +90,7 @@ class RunResult:
 
 
 def execute_run(options: RunOptions) -> RunResult:
-    """Keeps the record and the nodes' logs in `options.directory` if there is a violation."""
+    """Keeps the record and the nodes' logs in `options.directory` if there is a violation or `keeps_record`."""
     # asyncio warns of each write to a killed node.
     logging.getLogger("asyncio").setLevel(logging.ERROR)
     options.directory.mkdir(parents=True)
@@ -101,18 +102,18 @@ def execute_run(options: RunOptions) -> RunResult:
         asyncio.run(_record_run(recorder, sdk_recorder, result))
     history = History(read_events(record_path))
     result.violations += find_violations(history, options.scenario.expectations)
-    result.counts.update(count_events(history))
+    result.counts.update(count_events(history, options.scenario.expectations.retention_s))
     if sdk_events := sdk_recorder.list_events():
         sdk_record.write_events(options.directory / SDK_RECORD_NAME, sdk_events)
         model = Model(sdk_events)
         result.violations += sdk_checks.find_violations(model, options.scenario.expectations)
         result.counts.update(sdk_checks.count_events(model))
-    if not result.violations:
+    if not result.violations and not options.keeps_record:
         shutil.rmtree(options.directory)
     return result
 
 
-def count_events(history: History) -> Counter[str]:
+def count_events(history: History, retention_s: float) -> Counter[str]:
     """Shows what a run exercised."""
     operations, mailboxes = history.operations.values(), history.mailboxes.values()
     counts = Counter(
@@ -121,10 +122,18 @@ def count_events(history: History) -> Counter[str]:
             operation.completed_index == NEVER != operation.delivered_index for operation in operations
         ),
         envelopes=sum(len(mailbox.deliveries) for mailbox in mailboxes),
+        delivered_near_expiry=sum(
+            delivery.subscription.time_s - delivery.operation.sent_s > retention_s - 1
+            for mailbox in mailboxes
+            for delivery in mailbox.deliveries
+            if delivery.subscription and delivery.operation
+        ),
+        sent_in_outage=sum(operation.sent_index in outage for operation in operations for outage in history.outages),
         caught_up=sum(len(mailbox.catch_ups) for mailbox in mailboxes),
         logins=sum(login.welcome_index != NEVER for login in history.logins),
         superseded=sum(login.error.code == relay.ERROR_CODE_DEVICE_SUPERSEDED for login in history.logins),
         revoked=sum(login.error.code == relay.ERROR_CODE_DEVICE_REVOKED for login in history.logins),
+        deleted_accounts=len(history.deletion_indexes),
         new_epochs=len(history.epoch_indexes) - 1,
     )
     reasons = (relay.ResyncReason.Name(resync.message.reason) for mailbox in mailboxes for resync in mailbox.resyncs)

@@ -31,7 +31,7 @@ class WorkloadOptions:
     account_count: int
     sends_per_s: float
     retention_s: float
-    # If the relay may lose data, device lists stay fixed, because the relay could forget a change.
+    # If the relay may lose data, device lists stay fixed and no account is deleted: the relay could forget it.
     has_fixed_device_lists: bool
 
 
@@ -247,12 +247,22 @@ class Workload:
             self._start_action(device.send_request(rng.choice(requests)))
 
     async def _send_and_never_return(self) -> None:
-        """Creates an account that nobody addresses, and abandons it in the middle of its sends."""
-        (device,) = Account(self._connector, self._tasks, self._rng).list_devices()
+        """Creates an account that nobody addresses, and abandons or deletes it in the middle of its sends."""
+        account = Account(self._connector, self._tasks, self._rng)
+        (device,) = account.list_devices()
+        store_before_sign_up = device.store.copy()
         try:
             await wait_until(lambda: device.store.sign_up is None)
             for _ in range(self._rng.randint(1, 8)):
                 self._send_operation(device)
             await asyncio.sleep(self._rng.uniform(0, 0.02))
+            if self._options.has_fixed_device_lists or self._rng.random() < 0.7:
+                return
+            await device.send_request(relay.Request(delete_account=relay.DeleteAccount()))
+            device.stop()
+            await asyncio.sleep(self._rng.uniform(0, 10))
+            store = self._rng.choice([device.store, store_before_sign_up])
+            device = account.start_device(device.address.device_index, device.signing_key, store)
+            await wait_until(lambda: device.is_online or not device.is_running)
         finally:
             device.stop()

@@ -7,6 +7,7 @@ from script import ALICE, BOB, CAROL, RETENTION_S, Script, build_deliver, build_
 from promise_check.checks import Expectations
 from promise_check.history import MAX_BODY_BYTES
 from promise_check.identity import DeviceAddress
+from promise_check.record import Outage
 
 
 @pytest.fixture
@@ -40,6 +41,33 @@ def test_acknowledged_send_is_absent(script: Script) -> None:
     script.get_received("bob caught up").caught_up.sequence = 1
     script.get_received("bob 3").deliver.first_sequence = script.get_received("bob drained").caught_up.sequence = 2
     assert script.find_kinds() == {"lost"}
+
+
+@pytest.mark.parametrize(
+    ("first_step", "next_step", "kinds"),
+    [("send 2", "bob 1", {"accepted_by_minority"}), ("send 1", "ack", set()), ("ack", "bob 1", set())],
+)
+def test_send_during_outage(script: Script, first_step: str, next_step: str, kinds: set[str]) -> None:
+    script.add_step("outage starts", 0, Outage(is_start=True))
+    script.add_step("outage ends", 0, Outage(is_start=False))
+    script.move_before(first_step, "outage starts")
+    script.move_before(next_step, "outage ends")
+    assert script.find_kinds() == kinds
+
+
+def test_deleted_account_logs_in(script: Script) -> None:
+    script.add_exchange("deletion", 6, relay.Request(delete_account=relay.DeleteAccount()), relay.Response())
+    refusal = relay.ServerMessage(error=relay.Error(code=relay.ERROR_CODE_ACCOUNT_DELETED))
+    script.add_login("refused", 20, DeviceAddress(CAROL, 1), 3, refusal)
+    assert script.find_kinds() == set()
+    script.add_login("admitted", 21, DeviceAddress(CAROL, 1), 3, build_welcome(1))
+    assert script.find_kinds() == {"deletion_ignored"}
+
+
+def test_account_is_deleted_without_a_request(script: Script) -> None:
+    refusal = relay.ServerMessage(error=relay.Error(code=relay.ERROR_CODE_ACCOUNT_DELETED))
+    script.add_login("refused", 20, DeviceAddress(CAROL, 1), 3, refusal)
+    assert script.find_kinds() == {"wrong_error"}
 
 
 def test_gap_is_too_small_for_the_absent_sends(script: Script) -> None:

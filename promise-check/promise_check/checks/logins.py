@@ -14,7 +14,7 @@ from .sends import find_replacement_indexes
 
 
 def check_welcomes(history: History) -> Iterator[Violation]:
-    """Welcome goes only to a device that signed this connection's challenge, and is neither revoked nor superseded."""
+    """Welcome goes only to a device that signed this connection's challenge, and is still current."""
     replacement_indexes = find_replacement_indexes(history)
     for login in history.logins:
         if login.welcome_index == NEVER:
@@ -26,6 +26,8 @@ def check_welcomes(history: History) -> Iterator[Violation]:
             yield Violation("unauthenticated_login", f"{location} answers a wrong signature")
         if revocation and revocation.confirmed_index < login.index:
             yield Violation("revocation_ignored", f"{location} follows the revocation")
+        if history.deletion_indexes.get(login.address.account_id, NEVER) < login.index:
+            yield Violation("deletion_ignored", f"{location} follows the deletion of its account")
         if replacement_indexes.get((login.welcome.epoch, login.message.incarnation), NEVER) < login.index:
             yield Violation("clone_accepted", f"{location} admits a replaced incarnation")
         if login.welcome.device_list_version < version:
@@ -48,6 +50,8 @@ def check_errors(history: History) -> Iterator[Violation]:
             case relay.ERROR_CODE_DEVICE_REVOKED:
                 revocation = history.find_revocation(login.address)
                 is_justified = revocation is not None and revocation.sent_index < login.error_index
+            case relay.ERROR_CODE_ACCOUNT_DELETED:
+                is_justified = history.deletion_request_indexes.get(login.address.account_id, NEVER) < login.error_index
             case relay.ERROR_CODE_DEVICE_SUPERSEDED:
                 current = login.error.current_incarnation
                 is_other = current != login.message.incarnation

@@ -19,10 +19,11 @@ def check_request_errors(history: History) -> Iterator[Violation]:
     for exchange in history.exchanges:
         error, kind = exchange.response.error, exchange.request.WhichOneof("kind")
         is_absent = error.code == relay.ERROR_CODE_NOT_FOUND and kind in _RECORD_READS
+        is_repeated_deletion = error.code == relay.ERROR_CODE_ACCOUNT_DELETED and kind == "delete_account"
         if (
             exchange.response.HasField("error")
             and error.code not in (*RETRYABLE_CODES, *device_errors)
-            and not is_absent
+            and not (is_absent or is_repeated_deletion)
         ):
             yield Violation("wrong_error", f"{kind} failed in event {exchange.response_index}: {error.message!r}")
 

@@ -30,6 +30,13 @@ def check_acceptance(history: History) -> Iterator[Violation]:
             yield Violation("revocation_ignored", f"{operation} was sent after the revocation, and accepted")
 
 
+def check_outages(history: History) -> Iterator[Violation]:
+    """A send that starts while no shard has a majority is neither accepted nor delivered until one has."""
+    for operation in history.operations.values():
+        if any(operation.sent_index in outage and operation.committed_index in outage for outage in history.outages):
+            yield Violation("accepted_by_minority", f"{operation} was accepted in event {operation.committed_index}")
+
+
 def check_results(history: History) -> Iterator[Violation]:
     """Exactly the oversized sends are refused, and results name unknown accounts and newer device lists."""
     for operation in history.operations.values():

@@ -64,6 +64,10 @@ def complete_link(directory: Path, timeout_s: float) -> None:
     _set_client(asyncio.run(ruvo.complete_link(directory, timeout=timeout_s)))
 
 
+def recover_account(directory: Path, config: str, recovery_key: str, timeout_s: float) -> None:
+    _set_client(asyncio.run(ruvo.recover_account(directory, config, recovery_key, timeout=timeout_s)))
+
+
 def open_device(directory: Path) -> None:
     _set_client(asyncio.run(ruvo.open_device(directory)))
 

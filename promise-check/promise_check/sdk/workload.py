@@ -32,6 +32,7 @@ EXPECTED_ERROR_CODES = (
 @dataclass
 class Account:
     account_id: str
+    recovery_key: str
     devices: list[SdkDevice] = field(default_factory=list)
     # Each device writes to the first, and shows both.
     writable_conversation_ids: list[str] = field(default_factory=list)
@@ -47,7 +48,7 @@ class SdkWorkload:
 
     Account 0 adds and removes account 1 in a group in which only its first device writes, so that the order of that
     device's calls determines each message's audience. Account 2 blocks an extra account. Account 3 restores backups,
-    and account 4 links and revokes devices. The other conversations keep their members.
+    and account 4 links, recovers and revokes devices. The other conversations keep their members.
     """
 
     def __init__(
@@ -134,20 +135,23 @@ class SdkWorkload:
         )
         self._secrets.append(recovery_key[RECOVERY_SECRET_SLICE])
         self._recorder.record_observation(DeviceAdded(first.name, first.account_id))
-        account = Account(first.account_id, [first])
+        account = Account(first.account_id, recovery_key, [first])
         for _ in range(device_count - 1):
-            await self._link_device(account)
+            await self._add_device(account)
         return account
 
     def _create_device(self) -> SdkDevice:
         self._all_devices.append(SdkDevice(self._directory / f"device-{len(self._all_devices)}", self._recorder))
         return self._all_devices[-1]
 
-    async def _link_device(self, account: Account) -> SdkDevice:
-        device = self._create_device()
-        link_code = await device.run_call(calls.request_link, device.directory, self._client_config, self._timeout_s)
-        await account.devices[0].run_call(calls.approve_link, link_code, self._timeout_s)
-        await device.run_call(calls.complete_link, device.directory, self._timeout_s)
+    async def _add_device(self, account: Account, *, uses_recovery_key: bool = False) -> SdkDevice:
+        device, config, timeout_s = self._create_device(), self._client_config, self._timeout_s
+        if uses_recovery_key:
+            await device.run_call(calls.recover_account, device.directory, config, account.recovery_key, timeout_s)
+        else:
+            link_code = await device.run_call(calls.request_link, device.directory, config, timeout_s)
+            await account.devices[0].run_call(calls.approve_link, link_code, timeout_s)
+            await device.run_call(calls.complete_link, device.directory, timeout_s)
         device.account_id, device.device_id = account.account_id, await device.run_call(calls.get_device_id)
         is_linked = bool(account.conversation_ids)
         self._recorder.record_observation(DeviceAdded(device.name, account.account_id, is_linked))
@@ -282,7 +286,7 @@ class SdkWorkload:
 
     async def _link_or_revoke_device(self, account: Account) -> None:
         if len(account.devices) < 3:
-            device = await self._link_device(account)
+            device = await self._add_device(account, uses_recovery_key=self._rng.random() < 0.5)
             with self._record_errors(account, device):
                 await self._reconnect(account, device)
             self._start_device(account, device)
