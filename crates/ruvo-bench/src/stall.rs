@@ -10,7 +10,13 @@ use serde::{Deserialize, Serialize};
 ///
 /// A worker sees only its own devices, so a stall can be found only after the timelines of all workers are merged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct StallTimelines(BTreeMap<u32, Timeline>);
+pub struct StallTimelines {
+    timelines: BTreeMap<u32, Timeline>,
+    max_waits: MaxWaits,
+}
+
+/// Per second, the longest wait of a send that was scheduled in it, in milliseconds.
+type MaxWaits = BTreeMap<u32, u32>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Timeline {
@@ -19,12 +25,16 @@ struct Timeline {
 }
 
 /// The stalls of all shards, in milliseconds.
-pub struct Stalls(Vec<Range<u32>>);
+pub struct Stalls {
+    intervals: Vec<Range<u32>>,
+    max_waits: MaxWaits,
+}
 
 impl StallTimelines {
     /// Records a send that waited during `wait_ms` and, if `is_acknowledged`, was acknowledged at its end.
     pub fn record_send(&mut self, shard_index: u32, wait_ms: Range<u32>, is_acknowledged: bool) {
-        let timeline = self.0.entry(shard_index).or_default();
+        self.record_wait(wait_ms.start / 1_000, wait_ms.len() as u32);
+        let timeline = self.timelines.entry(shard_index).or_default();
         if is_acknowledged {
             timeline.acknowledged.insert(wait_ms.end..wait_ms.end + 1);
         }
@@ -35,13 +45,15 @@ impl StallTimelines {
 
     /// Keeps only the acknowledgements, for a worker whose sends also waited for its own machine or network.
     pub fn discard_waits(&mut self) {
-        self.0.values_mut().for_each(|timeline| timeline.waiting.clear());
+        self.timelines.values_mut().for_each(|timeline| timeline.waiting.clear());
+        self.max_waits.clear();
     }
 
     /// Adds the sends of another worker.
     pub fn merge(&mut self, other: &Self) {
-        for (&shard_index, other_timeline) in &other.0 {
-            let timeline = self.0.entry(shard_index).or_default();
+        other.max_waits.iter().for_each(|(&second, &wait_ms)| self.record_wait(second, wait_ms));
+        for (&shard_index, other_timeline) in &other.timelines {
+            let timeline = self.timelines.entry(shard_index).or_default();
             timeline.waiting.extend(other_timeline.waiting.iter().cloned());
             timeline.acknowledged.extend(other_timeline.acknowledged.iter().cloned());
         }
@@ -50,10 +62,15 @@ impl StallTimelines {
     /// Returns the stalls.
     pub fn find_stalls(&self) -> Stalls {
         let mut stalls = Vec::new();
-        for timeline in self.0.values() {
+        for timeline in self.timelines.values() {
             timeline.waiting.iter().for_each(|wait_ms| stalls.extend(timeline.acknowledged.gaps(wait_ms)));
         }
-        Stalls(stalls)
+        Stalls { intervals: stalls, max_waits: self.max_waits.clone() }
+    }
+
+    fn record_wait(&mut self, second: u32, wait_ms: u32) {
+        let max_wait_ms = self.max_waits.entry(second).or_default();
+        *max_wait_ms = wait_ms.max(*max_wait_ms);
     }
 }
 
@@ -61,8 +78,14 @@ impl Stalls {
     /// Returns the length of the longest stall that overlaps `interval_s`.
     pub fn find_max_ms(&self, interval_s: Range<f64>) -> u64 {
         let (start_ms, end_ms) = ((interval_s.start * 1e3) as u32, (interval_s.end * 1e3) as u32);
-        let stalls = self.0.iter().filter(|stall| stall.start < end_ms && stall.end > start_ms);
+        let stalls = self.intervals.iter().filter(|stall| stall.start < end_ms && stall.end > start_ms);
         stalls.map(|stall| stall.len() as u64).max().unwrap_or(0)
+    }
+
+    /// Returns the longest wait of a send that was scheduled in a second that starts in `interval_s`.
+    pub fn find_max_wait_ms(&self, interval_s: Range<f64>) -> u64 {
+        let max_waits = self.max_waits.iter().filter(|&(&second, _)| interval_s.contains(&second.into()));
+        max_waits.map(|(_, &wait_ms)| wait_ms.into()).max().unwrap_or(0)
     }
 }
 
@@ -83,5 +106,17 @@ mod tests {
         first_worker.merge(&second_worker);
         assert_eq!(first_worker.find_stalls().find_max_ms(0.0..f64::MAX), 699);
         assert_eq!(first_worker.find_stalls().find_max_ms(2.0..f64::MAX), 20);
+    }
+
+    #[test]
+    fn max_wait_ignores_other_acknowledgements_and_interrupted_workers() {
+        let (mut worker, mut interrupted_worker) = (StallTimelines::default(), StallTimelines::default());
+        worker.record_send(0, 1_100..5_100, true);
+        worker.record_send(0, 3_000..3_010, true);
+        interrupted_worker.record_send(0, 1_000..9_000, true);
+        interrupted_worker.discard_waits();
+        interrupted_worker.merge(&worker);
+        let stalls = interrupted_worker.find_stalls();
+        assert_eq!([0.0..2.0, 2.0..4.0].map(|interval_s| stalls.find_max_wait_ms(interval_s)), [4_000, 10]);
     }
 }

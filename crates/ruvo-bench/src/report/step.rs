@@ -23,6 +23,7 @@ pub(crate) struct StepReport {
     login_ms: Percentiles,
     generator_lag_p99_ms: f64,
     max_stall_ms: u64,
+    max_send_wait_ms: u64,
     #[serde(flatten)]
     cost: CostReport,
 }
@@ -111,6 +112,7 @@ pub(crate) fn build_step_reports(outcome: &TrafficOutcome) -> Vec<StepReport> {
             login_ms: step.login.compute_percentiles(),
             generator_lag_p99_ms: step.generator_lag.compute_percentiles().p99,
             max_stall_ms: stalls.find_max_ms(from_s..to_s),
+            max_send_wait_ms: stalls.find_max_wait_ms(from_s..to_s),
             cost: CostReport::new(step, operation_count),
         }
     };
@@ -119,12 +121,14 @@ pub(crate) fn build_step_reports(outcome: &TrafficOutcome) -> Vec<StepReport> {
 
 impl fmt::Display for StepReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let max_send_wait_ms = self.max_send_wait_ms;
         let Self { from_s, to_s, rate, operations_per_s, refused_count, max_stall_ms, generator_lag_p99_ms, .. } = self;
         let (Percentiles { p50, p99, .. }, connected_p99) = (self.delivery_ms, self.connected_delivery_ms.p99);
         write!(
             formatter,
             "{from_s} to {to_s} s: {operations_per_s:.0} of {rate} operations/s, p50 {p50:.1} ms, p99 {p99:.1} ms \
-             ({connected_p99:.1} ms if connected), {refused_count} refusals, stall {max_stall_ms} ms, lag {generator_lag_p99_ms:.1} ms"
+             ({connected_p99:.1} ms if connected), {refused_count} refusals, stall {max_stall_ms} ms, \
+             slowest send {max_send_wait_ms} ms, lag {generator_lag_p99_ms:.1} ms"
         )?;
         if let Some(cpu_us) = self.cost.relay_cpu_us_per_operation {
             write!(formatter, ", relay CPU {cpu_us:.0} µs per operation")?;
