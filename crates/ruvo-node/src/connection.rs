@@ -259,7 +259,8 @@ impl Node {
         let mut replicas = self.order_replicas(key);
         replicas.sort_by_key(|&node_id| avoids_self && node_id == self.node_id);
         let addresses = self.list_device_addresses(&replicas);
-        self.close_connection(connection_id, server_message::Kind::Redirect(Redirect { addresses }));
+        let is_leader_missing = self.find_local_shard(key.0).is_some_and(|id| self.replicas[&id].leader.is_none());
+        self.close_connection(connection_id, server_message::Kind::Redirect(Redirect { addresses, is_leader_missing }));
     }
 
     /// Like [`Self::redirect_to_route`], for a shard with a replica on this node.

@@ -26,10 +26,15 @@ impl AddressSelector {
         self.attempted.last().map(String::as_str)
     }
 
+    /// Returns the replica that is next in this round.
+    pub fn find_untried_replica(&self) -> Option<&String> {
+        let untried = self.replicas.iter().find(|address| !self.attempted.contains(address));
+        untried.filter(|_| self.attempted.len() <= 2 * MAX_REPLICA_COUNT)
+    }
+
     /// Returns the address of the next attempt, or `None` if `configured` is empty.
     pub fn select_next(&mut self, configured: &[String]) -> Option<String> {
-        let untried = self.replicas.iter().find(|address| !self.attempted.contains(address));
-        let address = match untried.filter(|_| self.attempted.len() <= 2 * MAX_REPLICA_COUNT) {
+        let address = match self.find_untried_replica() {
             Some(address) => address.clone(),
             None => {
                 let index = self.next_configured_index.checked_rem(configured.len())?;

@@ -80,6 +80,9 @@ pub enum DisconnectReason {
     Timeout { timeout: Duration },
     #[error("the relay redirected the device to another node")]
     Redirected,
+    /// A replica reported this. It also stands for the failures to reach the other replicas that follow.
+    #[error("the account's shard has no leader, as when a majority of its nodes is down or unreachable")]
+    NoLeader,
     /// The error is retryable.
     #[error("the relay refused the connection: {0}")]
     Refused(wire::Error),

@@ -41,6 +41,10 @@ pub struct Session {
     is_following_redirect: bool,
     /// Whether an established connection has failed and has no successor yet.
     is_failing_over: bool,
+    /// Whether the caller has work that it passes to the session only after a login.
+    has_waiting_work: bool,
+    /// How many further failures to reach a node are reported as [`crate::DisconnectReason::NoLeader`].
+    leaderless_attempt_count: u8,
     backoff: Backoff,
     detector: FailureDetector,
     /// The relay's wall clock in Unix milliseconds, and when it was received.
@@ -105,6 +109,8 @@ impl Session {
             is_following_redirect: false,
             outage_start: now,
             is_failing_over: false,
+            has_waiting_work: false,
+            leaderless_attempt_count: 0,
             backoff: Backoff { rng, max_delay: config.options.max_backoff },
             detector: FailureDetector::new(now),
             relay_time: None,
@@ -129,13 +135,19 @@ impl Session {
         }
     }
 
+    /// Declares whether the caller waits for a login, for example with operations that it has not queued yet. The
+    /// session then reconnects as if a send waited, without the longer backoff of an idle device.
+    pub fn set_waiting_work(&mut self, has_waiting_work: bool) {
+        self.has_waiting_work = has_waiting_work;
+    }
+
     /// Drops the connection and goes offline. Sends, requests and the cursor remain for the next [`Self::connect`].
     pub fn disconnect(&mut self) {
         if self.is_established() {
             self.addresses.restart_at_current();
             self.failure_count = 0;
         }
-        self.is_failing_over = false;
+        (self.is_failing_over, self.leaderless_attempt_count) = (false, 0);
         if !self.is_stopped() {
             self.leave_connection(State::Offline);
         }

@@ -136,6 +136,7 @@ impl Worker<'_> {
             DisconnectReason::Transport(_) => "transport".to_owned(),
             DisconnectReason::Timeout { .. } => "timeout".to_owned(),
             DisconnectReason::Redirected => "redirect".to_owned(),
+            DisconnectReason::NoLeader => "no_leader".to_owned(),
             DisconnectReason::Refused(error) => error.code().to_snake_case(),
             // The session rejects the frame and reconnects, so the device's record would not show it.
             DisconnectReason::Violation(violation) => {

@@ -318,6 +318,9 @@ impl Worker {
             if !is_session_usable {
                 self.restart_session(&mut device)?;
             }
+            if !self.session.is_established() {
+                self.session.set_waiting_work(!self.calls.is_empty() || device.has_unacknowledged_operations()?);
+            }
             *shared.progress.lock() = device.measure_progress()?;
             Ok(device.poll_timeout(Instant::now()))
         });

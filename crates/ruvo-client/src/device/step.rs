@@ -87,6 +87,11 @@ impl Device {
             && !self.session_state.outbox_hold.is_active
     }
 
+    /// Whether the outbox has an operation. The session gets those only while it is logged in.
+    pub fn has_unacknowledged_operations(&self) -> Result<bool> {
+        Ok(self.find_outbox_bounds()?.is_some())
+    }
+
     /// Whether every send is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
     pub fn is_synced(&self, session: &Session, check_id: u64) -> bool {
         self.session_state.inbox.has_passed_check(check_id)

@@ -18,6 +18,8 @@ use crate::{Action, DisconnectReason, Event, ProtocolViolation, StopReason};
 const STABLE_CONNECTION_DURATION: Duration = Duration::from_secs(2);
 /// This many failures in a row are normal, because a node redirects to the home shard and a follower to its leader.
 const EXPECTED_FAILURE_COUNT: u32 = 2;
+/// Bounds the backoff between a node that did not answer and the next replica of the same round, to 200 to 400 ms.
+const MAX_ROUND_RETRY_COUNT: u32 = 3;
 
 impl Session {
     /// Handles one binary WebSocket message of the current connection.
@@ -93,7 +95,8 @@ impl Session {
 
     fn find_connect_time(&self) -> Option<Instant> {
         let State::BackingOff { connect_at, idle_connect_at } = self.state else { return None };
-        let is_idle = self.completed_sequence() == self.last_sequence()
+        let is_idle = !self.has_waiting_work
+            && self.completed_sequence() == self.last_sequence()
             && self.request_count() == 0
             && !self.inbox.has_unanswered_check();
         Some(if is_idle { idle_connect_at } else { connect_at })
@@ -147,15 +150,15 @@ impl Session {
                 self.events.push_back(Event::Stopped(reason));
             }
             Failure::Reconnect(reason) => {
+                // The first node that answers after an outage is rarely the right one, and one redirect ends the attempt.
+                self.is_following_redirect = matches!(reason, DisconnectReason::Redirected)
+                    && (!self.is_following_redirect || self.is_established());
                 let connect_at = now + self.draw_reconnect_delay(&reason, now);
                 self.is_failing_over |= self.is_established();
                 if self.failure_count == 0 {
                     self.outage_start = now;
                 }
                 let outage = now.saturating_duration_since(self.outage_start).min(self.config.options.max_idle_backoff);
-                // The first node that answers after an outage is rarely the right one, and one redirect ends the attempt.
-                self.is_following_redirect = matches!(reason, DisconnectReason::Redirected)
-                    && (!self.is_following_redirect || self.is_established());
                 // The first failures are one round over the replicas, of which some may only be silent.
                 let idle_delay = if self.failure_count > EXPECTED_FAILURE_COUNT && !self.is_following_redirect {
                     self.backoff.draw_idle_delay(outage)
@@ -168,8 +171,25 @@ impl Session {
                 });
                 self.redirect_count = self.redirect_count.saturating_add(1);
                 self.failure_count = self.failure_count.saturating_add(1);
+                let reason = self.select_reported_reason(reason);
                 self.events.push_back(Event::Disconnected(reason));
             }
+        }
+    }
+
+    /// While a shard has no leader, most of its replicas cannot be reached, and their errors would hide the cause.
+    fn select_reported_reason(&mut self, reason: DisconnectReason) -> DisconnectReason {
+        let is_leaderless = self.leaderless_attempt_count > 0;
+        self.leaderless_attempt_count = match reason {
+            // The replica that answered may be the first of one round and the last of the next.
+            DisconnectReason::NoLeader => 2 * self.addresses.replicas().len() as u8,
+            _ => self.leaderless_attempt_count.saturating_sub(1),
+        };
+        match reason {
+            DisconnectReason::Transport(_) | DisconnectReason::Timeout { .. } if is_leaderless => {
+                DisconnectReason::NoLeader
+            }
+            reason => reason,
         }
     }
 
@@ -180,10 +200,19 @@ impl Session {
         let retry_count = self.failure_count.saturating_sub(EXPECTED_FAILURE_COUNT);
         match reason {
             DisconnectReason::Refused(error) => self.backoff.draw_delay(retry_count, error.retry_after_ms),
-            DisconnectReason::Redirected | DisconnectReason::Timeout { .. }
+            DisconnectReason::Redirected | DisconnectReason::NoLeader | DisconnectReason::Timeout { .. }
                 if self.failure_count < EXPECTED_FAILURE_COUNT =>
             {
                 Duration::ZERO
+            }
+            DisconnectReason::Redirected if self.is_following_redirect && !self.is_established() => {
+                self.backoff.draw_delay(0, 0)
+            }
+            DisconnectReason::Transport(_) | DisconnectReason::Timeout { .. }
+                if matches!(self.state, State::AwaitingChallenge(_))
+                    && self.addresses.find_untried_replica().is_some() =>
+            {
+                self.backoff.draw_delay(retry_count.min(MAX_ROUND_RETRY_COUNT), 0)
             }
             _ => self.backoff.draw_delay(retry_count, 0),
         }
@@ -202,7 +231,10 @@ impl Session {
         match (kind, &self.state) {
             (Kind::Redirect(redirect), _) => {
                 self.addresses.prefer(redirect.addresses);
-                Err(Failure::Reconnect(DisconnectReason::Redirected))
+                Err(Failure::Reconnect(match redirect.is_leader_missing {
+                    true => DisconnectReason::NoLeader,
+                    false => DisconnectReason::Redirected,
+                }))
             }
             (Kind::Error(error), _) if error.code().is_retryable() => {
                 Err(Failure::Reconnect(DisconnectReason::Refused(error)))
@@ -306,7 +338,7 @@ impl Session {
     }
 
     fn enter_established_state(&mut self, epoch: u64, now: Instant) {
-        (self.redirect_count, self.is_failing_over) = (0, false);
+        (self.redirect_count, self.is_failing_over, self.leaderless_attempt_count) = (0, false, 0);
         self.detector.reset_connection(now);
         self.state = State::Established { since: now, epoch };
     }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
-use ruvo_protocol::wire::{Error, ErrorCode, Pong, Redirect};
-use ruvo_session::{Action, Session, SessionOptions};
+use ruvo_protocol::wire::{Error, ErrorCode, Pong};
+use ruvo_session::{Action, DisconnectReason, Event, Session, SessionOptions};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, build_redirect};
 
 #[test]
 fn waiting_device_leaves_a_silent_node_within_a_second() {
@@ -75,7 +75,7 @@ fn login_timeouts_grow_although_challenges_are_fast() {
 #[test]
 fn nodes_that_redirect_to_each_other_do_not_hide_a_third() {
     let mut fixture = Fixture::new(|_| {});
-    let redirect = |addresses: [&str; 2]| Server::Redirect(Redirect { addresses: addresses.map(str::to_owned).into() });
+    let redirect = |addresses: [&str; 2]| build_redirect(&addresses, false);
     assert_eq!(fixture.wait_for_connect().0, "a");
     fixture.receive(redirect(["b", "c"]));
     assert_eq!(fixture.wait_for_connect(), ("b".to_owned(), Duration::ZERO));
@@ -98,7 +98,8 @@ fn session_stays_small() {
 
 #[test]
 fn idle_device_backs_off_with_the_outage_until_something_waits() {
-    let inputs: [fn(&mut Fixture); 3] = [
+    let inputs: [fn(&mut Fixture); 4] = [
+        |fixture| fixture.session.set_waiting_work(true),
         |fixture| _ = fixture.send_operation(),
         |fixture| _ = fixture.session.check_mailbox(),
         |fixture| fixture.session.connect(fixture.now),
@@ -125,8 +126,42 @@ fn idle_device_follows_one_redirect_after_an_outage_without_waiting_again() {
         fixture.wait_for_connect();
     }
     let delays = ["b", "c"].map(|address| {
-        fixture.receive(Server::Redirect(Redirect { addresses: vec![address.to_owned()] }));
+        fixture.receive(build_redirect(&[address], false));
         fixture.wait_for_connect().1
     });
     assert!(delays[0] <= Duration::from_secs(4) && delays[1] >= Duration::from_secs(60), "delays are {delays:?}");
+}
+
+#[test]
+fn waiting_device_backs_off_once_per_round_of_unreachable_nodes() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.send_operation();
+    let attempts: Vec<_> = (0..30)
+        .map(|_| {
+            fixture.lose_connection();
+            fixture.wait_for_connect()
+        })
+        .collect();
+    for (address, delay) in &attempts[15..] {
+        let expected_range_ms = if address == "a" { 2_000..=4_000 } else { 200..=400 };
+        assert!(expected_range_ms.contains(&delay.as_millis()), "the delay before {address} is {delay:?}");
+    }
+    let delays = [false, false, true].map(|is_leader_missing| {
+        fixture.receive(build_redirect(&["d", "e", "f"], is_leader_missing));
+        fixture.wait_for_connect().1.as_millis()
+    });
+    assert!(delays[0] <= 50 && delays[1] >= 2_000 && delays[2] >= 2_000, "delays are {delays:?}");
+}
+
+#[test]
+fn missing_leader_is_reported_until_no_replica_confirms_it() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.receive(build_redirect(&["b", "c", "a"], true));
+    for _ in 0..7 {
+        fixture.wait_for_connect();
+        fixture.lose_connection();
+    }
+    let mut expected_events = vec![Event::Disconnected(DisconnectReason::NoLeader); 7];
+    expected_events.push(Event::Disconnected(DisconnectReason::Transport("reset".to_owned())));
+    assert_eq!(fixture.take_events(), expected_events);
 }

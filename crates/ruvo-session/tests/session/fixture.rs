@@ -8,7 +8,7 @@ use prost::Message;
 use ruvo_protocol::ClusterId;
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
-use ruvo_protocol::wire::{Challenge, ClientFrame, Login, SendAck, ServerFrame, ServerMessage, Welcome};
+use ruvo_protocol::wire::{Challenge, ClientFrame, Login, Redirect, SendAck, ServerFrame, ServerMessage, Welcome};
 use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
 use ruvo_session::{Action, Credentials, Event, Session, SessionConfig, SessionOptions};
 
@@ -41,6 +41,13 @@ pub fn build_welcome(send_state: SendAck) -> Server {
     let replica_addresses = ["a", "b", "c"].map(str::to_owned).into();
     let send_state = Some(send_state);
     Server::Welcome(Welcome { epoch: EPOCH, relay_time_ms: 9_000, send_state, replica_addresses, ..Welcome::default() })
+}
+
+pub fn build_redirect(addresses: &[&str], is_leader_missing: bool) -> Server {
+    Server::Redirect(Redirect {
+        addresses: addresses.iter().map(|&address| address.to_owned()).collect(),
+        is_leader_missing,
+    })
 }
 
 impl Fixture {

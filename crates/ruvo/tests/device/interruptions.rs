@@ -4,7 +4,8 @@ use std::process::{Command, Stdio};
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
-use ruvo_client::{Change, Content, Error, Event};
+use ruvo_client::{Change, Content, Error, Event, TimeoutCause};
+use ruvo_session::DisconnectReason;
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{DELETED, SdkDevice, assert_converged, generate_texts};
@@ -106,6 +107,34 @@ fn delete_stays_pending_while_a_shard_is_down_and_completes_without_its_sender()
         friend.read_texts(conversation_id) == [DELETED]
     });
     assert_eq!(laptop.sync_once().pending_count, 0);
+}
+
+#[test]
+fn outage_is_reported_as_a_missing_leader_and_a_queued_operation_keeps_the_device_retrying() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let notes_id = laptop.open_conversation(&laptop);
+    let (sender, events) = mpsc::channel();
+    laptop.set_listener(move |event| drop(sender.send(event)));
+    laptop.connect().unwrap();
+    let wait_for_disconnect = || loop {
+        if let Event::Disconnected(reason) = events.recv_timeout(TIMEOUT).unwrap() {
+            break reason;
+        }
+    };
+    cluster.nodes()[..2].iter().for_each(|node| node.kill().unwrap());
+    while wait_for_disconnect() != DisconnectReason::NoLeader {}
+
+    // The delays of an idle device grow with the outage, so it would take hours for these attempts.
+    let receipt = laptop.send_text(notes_id, "queued").unwrap();
+    for _ in 0..16 {
+        assert_eq!(wait_for_disconnect(), DisconnectReason::NoLeader);
+    }
+    let error = laptop.wait_for_acknowledgement(&receipt, Duration::from_millis(100)).unwrap_err();
+    let Error::Timeout { source: Some(TimeoutCause::Disconnected(reason)), .. } = error else { panic!("{error:?}") };
+    assert_eq!(reason, DisconnectReason::NoLeader);
+    cluster.start_stopped_nodes();
+    laptop.wait_for_acknowledgement(&receipt, TIMEOUT).unwrap();
 }
 
 #[test]
