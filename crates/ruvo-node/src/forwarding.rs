@@ -122,12 +122,12 @@ impl Node {
                     (stream.sent_position, stream.answered_position, stream.progressed_at) = (0, 0, now);
                     rewound.push((shard_id, first_hash));
                 } else if stream.is_waiting() && (leader.is_none() || now >= stream.silent_since + stall_timeout) {
-                    stalled_keys.push(stream.destination);
+                    stalled_keys.push((stream.destination, now - stream.silent_since));
                 }
                 true
             });
         }
-        stalled_keys.into_iter().for_each(|key| self.search_leader(key));
+        stalled_keys.into_iter().for_each(|(key, silence)| self.search_silent_leader(key, silence));
         rewound.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
     }
 
@@ -150,10 +150,14 @@ impl Node {
         let Some(leader) = self.router.select_leader(destination, &self.cluster_map, now) else {
             return self.search_leader(destination);
         };
-        stream.intermediate_node = Some(self.paths.select_hop(leader, now)).filter(|&hop| hop != leader);
+        let intermediate_node = Some(self.paths.select_hop(leader, now)).filter(|&hop| hop != leader);
         if !stream.is_waiting() {
             stream.silent_since = now;
+        } else if intermediate_node != stream.intermediate_node {
+            // The new path may overtake the old one, and the destination ignores a batch that leaves a hole.
+            (stream.sent_position, stream.answered_position) = (0, 0);
         }
+        stream.intermediate_node = intermediate_node;
         while let Some(batch) =
             replica.shard.build_forward_batch(first_hash, stream.sent_position, BATCH_BYTES, self.node_id)
         {

@@ -2,6 +2,7 @@
 //!
 //! Failures are handled from both ends. A node avoids the hops whose links it knows to be down, and tries the next hop
 //! for a destination that does not answer. The destination answers through the hop that the message came from.
+//! With or without a grid, that hop may also be a follower of the destination, through which the node has probed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -37,6 +38,13 @@ pub struct Paths {
 struct Detour {
     hop: NodeId,
     since: Instant,
+    expires_at: Instant,
+}
+
+impl Detour {
+    fn new(hop: NodeId, now: Instant) -> Self {
+        Self { hop, since: now, expires_at: now + DETOUR_LIFETIME }
+    }
 }
 
 impl Paths {
@@ -55,9 +63,16 @@ impl Paths {
 
     /// Returns the first hop toward `destination`.
     pub fn select_hop(&mut self, destination: NodeId, now: Instant) -> NodeId {
-        let Some(hops) = self.list_hops(destination) else { return destination };
+        let hops = self.list_hops(destination).into_iter().flatten();
         let detour = self.detours.get(&destination).map(|detour| detour.hop);
         detour.into_iter().chain(hops).find(|&hop| self.check_link(hop, now)).unwrap_or(destination)
+    }
+
+    /// Whether messages to `destination` take a detour that does not use the link to it.
+    pub fn bypasses_link(&self, destination: NodeId) -> bool {
+        self.detours
+            .get(&destination)
+            .is_some_and(|detour| !self.down_links.contains_key(&detour.hop) && detour.hop != destination)
     }
 
     /// Returns false if the link to `peer` is down, and then schedules a probe if one is due.
@@ -72,25 +87,31 @@ impl Paths {
 
     /// Records that `destination` is not reached through `hop`. Later messages take the next one.
     pub fn avoid_hop(&mut self, destination: NodeId, hop: NodeId, now: Instant) {
-        let Some(hops) = self.list_hops(destination) else { return };
         if self.select_hop(destination, now) == hop {
-            let hops: Vec<_> = hops.collect();
+            let hops: Vec<_> = self.list_hops(destination).into_iter().flatten().collect();
             let next_index = hops.iter().position(|&listed| listed == hop).map_or(0, |index| index + 1);
             let mut later_hops = hops.iter().cycle().skip(next_index).take(hops.len());
             let hop = later_hops.find(|hop| !self.down_links.contains_key(hop)).map_or(destination, |&hop| hop);
-            self.detours.insert(destination, Detour { hop, since: now });
+            self.detours.insert(destination, Detour::new(hop, now));
         }
     }
 
-    /// Records that a message from `origin` arrived through `hop`, which thus works.
-    pub fn record_arrival(&mut self, origin: NodeId, hop: NodeId, now: Instant) {
-        let is_held = |detour: &Detour| now < detour.since + DETOUR_HOLD_TIME;
-        if self.list_hops(origin).is_some()
-            && self.select_hop(origin, now) != hop
-            && !self.detours.get(&origin).is_some_and(is_held)
+    /// Records that a message from `origin` arrived through `hop`, which thus works. Returns whether that changes the
+    /// hop toward it. The first message of an `origin` that was silent does so at once.
+    pub fn record_arrival(&mut self, origin: NodeId, hop: NodeId, was_silent: bool, now: Instant) -> bool {
+        let is_held = |detour: &Detour| !was_silent && now < detour.since + DETOUR_HOLD_TIME;
+        let is_changed = self.select_hop(origin, now) != hop && !self.detours.get(&origin).is_some_and(is_held);
+        if is_changed {
+            self.detours.insert(origin, Detour::new(hop, now));
+        } else if hop != origin
+            && self.list_hops(origin).is_none()
+            && !self.check_link(origin, now)
+            && let Some(detour) = self.detours.get_mut(&origin)
         {
-            self.detours.insert(origin, Detour { hop, since: now });
+            // No other path exists until the link opens.
+            detour.expires_at = now + DETOUR_LIFETIME;
         }
+        is_changed
     }
 
     pub fn handle_link_up(&mut self, peer: NodeId) {
@@ -102,11 +123,11 @@ impl Paths {
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        self.detours.retain(|_, detour| now < detour.since + DETOUR_LIFETIME);
+        self.detours.retain(|_, detour| now < detour.expires_at);
         self.down_links.retain(|_, &mut probe_at| now < probe_at + DOWN_LINK_LIFETIME);
     }
 
-    /// Returns `None` if `destination` is always reached directly.
+    /// Returns `None` if `destination` is reached directly, except on a detour.
     fn list_hops(&self, destination: NodeId) -> Option<impl Iterator<Item = NodeId> + use<>> {
         let grid = self.grid.as_ref().filter(|_| destination != self.node_id && !self.is_direct_peer(destination))?;
         Some(grid.list_hops(self.node_id, destination))
@@ -155,10 +176,27 @@ mod tests {
     #[test]
     fn answers_take_the_hop_of_the_request() {
         let ((mut paths, hops), now) = (build_paths(), Instant::now());
-        paths.record_arrival(DESTINATION, hops[1], now);
-        paths.record_arrival(DESTINATION, hops[0], now);
+        paths.record_arrival(DESTINATION, hops[1], false, now);
+        paths.record_arrival(DESTINATION, hops[0], false, now);
         assert_eq!(paths.select_hop(DESTINATION, now), hops[1]);
-        paths.record_arrival(DESTINATION, hops[0], now + DETOUR_HOLD_TIME);
+        paths.record_arrival(DESTINATION, hops[0], false, now + DETOUR_HOLD_TIME);
         assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
+        assert!(paths.record_arrival(DESTINATION, hops[1], true, now + DETOUR_HOLD_TIME));
+    }
+
+    #[test]
+    fn detour_without_a_grid_lasts_until_the_link_opens() {
+        let (mut paths, follower, start) = (Paths::new(ORIGIN), NodeId(7), Instant::now());
+        paths.handle_link_down(DESTINATION, start);
+        let select_hop_at = |paths: &mut Paths, second| {
+            let now = start + Duration::from_secs(second);
+            paths.record_arrival(DESTINATION, follower, false, now);
+            paths.remove_expired(now + DETOUR_LIFETIME / 2);
+            paths.select_hop(DESTINATION, now)
+        };
+        assert!((0..30).all(|second| select_hop_at(&mut paths, second) == follower));
+        assert!(paths.bypasses_link(DESTINATION) && paths.due_probes.contains(&DESTINATION));
+        paths.handle_link_up(DESTINATION);
+        assert_eq!(select_hop_at(&mut paths, 35), DESTINATION);
     }
 }

@@ -28,7 +28,9 @@ impl Node {
         self.now = now;
         self.replication.handle_peer_disconnected(node_id, now);
         self.paths.handle_link_down(node_id, now.instant);
-        self.router.forget_node(node_id, &self.cluster_map, now.instant);
+        if !self.paths.bypasses_link(node_id) {
+            self.router.forget_node(node_id, &self.cluster_map, now.instant);
+        }
         self.rewind_streams(|stream| stream.intermediate_node == Some(node_id));
         self.set_disk_level(node_id, DiskLevel::Normal);
     }
@@ -69,10 +71,7 @@ impl Node {
             },
             Kind::Response(response) => self.handle_shard_response(response),
             Kind::FindLeader(find) => self.send_leader_hint(source, RouteKey(find.first_hash)),
-            Kind::LeaderHint(hint) => {
-                let leader = hint.leader_node_id.map(NodeId);
-                self.router.handle_hint(RouteKey(hint.first_hash), source, hint.term, leader, self.now.instant);
-            }
+            Kind::LeaderHint(hint) => self.handle_leader_hint(source, hint),
             Kind::Control(message) => self.handle_control_message(source, &message),
             Kind::Relayed(relayed) => self.handle_relayed(source, relayed),
             Kind::Unreachable(unreachable) => self.handle_unreachable(source, NodeId(unreachable.node_id)),

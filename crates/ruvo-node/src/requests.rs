@@ -150,7 +150,7 @@ impl Node {
                 break;
             }
             let hash = pending.request.shard_hash();
-            stalled_keys.push(self.find_route_key(hash));
+            stalled_keys.push((self.find_route_key(hash), now - pending.started_at));
             if now >= pending.started_at + REQUEST_TIMEOUT {
                 let error = Error::new(
                     ErrorCode::Unavailable,
@@ -159,7 +159,7 @@ impl Node {
                 timed_out.push(Response { request_id, kind: Some(response::Kind::Error(error)) });
             }
         }
-        stalled_keys.into_iter().for_each(|key| self.search_leader(key));
+        stalled_keys.into_iter().for_each(|(key, silence)| self.search_silent_leader(key, silence));
         timed_out.into_iter().for_each(|response| self.handle_shard_response(response));
     }
 

@@ -7,7 +7,7 @@ use ruvo_controller::ClusterMap;
 use ruvo_protocol::NodeId;
 
 use crate::node::Node;
-use crate::peer_wire::{FindLeader, peer_message};
+use crate::peer_wire::{FindLeader, LeaderHint, peer_message};
 
 /// The time between two searches for one shard's leader doubles from this.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(40);
@@ -15,6 +15,8 @@ const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_DOUBLING_COUNTS: [u32; 2] = [2, 3];
 /// A search that starts this long after it was permitted begins a new series.
 const SEARCH_SERIES_GAP: Duration = Duration::from_secs(1);
+/// A leader that answers nothing for this long is also asked through its followers.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(750);
 /// After this long without confirmation, a leader of any term is believed, since a recovery can lower the term.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
 /// How long an unused route is kept if the map leads to the same leader.
@@ -31,7 +33,7 @@ pub struct RouteKey(pub u64);
 #[derive(Default)]
 pub struct Router {
     routes: BTreeMap<RouteKey, Route>,
-    /// The nodes that could not be reached and have been silent since, with the time of the failure.
+    /// The nodes that could not be reached or did not answer, and have been silent since, with the time of the failure.
     failed_nodes: BTreeMap<NodeId, Instant>,
     /// Shards with a new leader or a new connection to it. What was sent to them may be lost.
     changed_shards: BTreeSet<RouteKey>,
@@ -111,9 +113,25 @@ impl Router {
         self.routes = routes;
     }
 
-    /// Records a message from `node_id`.
-    pub fn record_activity(&mut self, node_id: NodeId) {
-        self.failed_nodes.remove(&node_id);
+    /// Records that `node_id` has not answered in time. It keeps its routes, since it may only be slow.
+    pub fn record_silence(&mut self, node_id: NodeId, now: Instant) {
+        self.failed_nodes.insert(node_id, now);
+    }
+
+    /// Whether `node_id` could not be reached or did not answer, and has sent nothing since.
+    pub fn is_silent(&self, node_id: NodeId) -> bool {
+        self.failed_nodes.contains_key(&node_id)
+    }
+
+    /// Records a message from `node_id`, and returns whether it was silent.
+    pub fn record_activity(&mut self, node_id: NodeId) -> bool {
+        self.failed_nodes.remove(&node_id).is_some()
+    }
+
+    /// Makes the node send again what is unanswered by the shards that `node_id` leads.
+    pub fn mark_shards_changed(&mut self, node_id: NodeId) {
+        let routes = self.routes.iter().filter(|(_, route)| route.leader == Some(node_id));
+        self.changed_shards.extend(routes.map(|(&key, _)| key));
     }
 
     /// Returns a shard to which everything unanswered must be sent again.
@@ -162,6 +180,28 @@ impl Node {
         match local_leader.or(self.router.select_leader(key, &self.cluster_map, self.now.instant)) {
             Some(leader) => self.send_to_node(leader, message),
             None => self.search_leader(key),
+        }
+    }
+
+    /// Like [`Self::search_leader`], for a shard that has answered nothing for `silence`.
+    pub(crate) fn search_silent_leader(&mut self, key: RouteKey, silence: Duration) {
+        if silence >= SILENCE_TIMEOUT
+            && let Some(leader) = self.router.select_leader(key, &self.cluster_map, self.now.instant)
+            && leader != self.node_id
+        {
+            self.router.record_silence(leader, self.now.instant);
+        }
+        self.search_leader(key);
+    }
+
+    /// Considers the statement of `source` about a shard. If that follower has a leader which this node does not reach,
+    /// it repeats the question through the follower. An answer then makes that the path (`journal/partial-partitions.md`).
+    pub(crate) fn handle_leader_hint(&mut self, source: NodeId, hint: LeaderHint) {
+        let LeaderHint { first_hash, term, leader_node_id } = hint;
+        let leader = leader_node_id.map(NodeId);
+        self.router.handle_hint(RouteKey(first_hash), source, term, leader, self.now.instant);
+        if let Some(leader) = leader.filter(|&leader| source != self.node_id && self.router.is_silent(leader)) {
+            self.send_through_hop(source, leader, peer_message::Kind::FindLeader(FindLeader { first_hash }));
         }
     }
 

@@ -53,6 +53,11 @@ impl Node {
     /// Sends a message that may take two hops.
     pub(crate) fn send_to_node(&mut self, destination: NodeId, kind: Kind) {
         let hop = self.paths.select_hop(destination, self.now.instant);
+        self.send_through_hop(hop, destination, kind);
+    }
+
+    /// Sends a message on the link to `hop`, which passes it on unless it is `destination`.
+    pub(crate) fn send_through_hop(&mut self, hop: NodeId, destination: NodeId, kind: Kind) {
         if hop == destination {
             return self.send_on_link(hop, kind);
         }
@@ -81,8 +86,10 @@ impl Node {
 
     /// Handles a message from `origin` that arrived from `hop`, which may be the same node.
     pub(crate) fn handle_routed_message(&mut self, origin: NodeId, hop: NodeId, kind: Kind) {
-        self.paths.record_arrival(origin, hop, self.now.instant);
-        self.router.record_activity(origin);
+        let was_silent = self.router.record_activity(origin);
+        if self.paths.record_arrival(origin, hop, was_silent, self.now.instant) && was_silent {
+            self.router.mark_shards_changed(origin);
+        }
         self.handle_peer_message(origin, kind);
     }
 

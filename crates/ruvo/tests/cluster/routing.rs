@@ -1,4 +1,4 @@
-//! Forwarding over the grid, while its intermediate nodes fail, join and leave.
+//! Forwarding while links fail, and while the grid's intermediate nodes fail, join and leave.
 
 use ruvo_cluster::LocalNode;
 use ruvo_controller::ShardInfo;
@@ -12,11 +12,11 @@ const CLUSTER_SIZE: usize = 9;
 /// The preferred leader of the sender's shard.
 const SOURCE_INDEX: usize = 0;
 
-fn start_cluster(has_partition_proxies: bool) -> TestCluster {
+fn start_cluster(routing: Routing, has_partition_proxies: bool) -> TestCluster {
     TestCluster::start_with(|options| {
         (options.node_count, options.has_partition_proxies) = (CLUSTER_SIZE, has_partition_proxies);
         options.spec.policy.shards_per_node = 1;
-        options.spec.node.routing = Routing::Grid;
+        options.spec.node.routing = routing;
     })
 }
 
@@ -35,7 +35,7 @@ async fn find_intermediate_node<'a>(cluster: &'a TestCluster, conversation: &mut
 
 #[tokio::test]
 async fn forwards_bypass_failed_intermediate_nodes_and_a_lost_zone() {
-    let cluster = start_cluster(true);
+    let cluster = start_cluster(Routing::Grid, true);
     let mut conversation = Conversation::create(&cluster).await;
     let node = find_intermediate_node(&cluster, &mut conversation).await;
 
@@ -60,8 +60,30 @@ async fn forwards_bypass_failed_intermediate_nodes_and_a_lost_zone() {
 }
 
 #[tokio::test]
+async fn forwards_reach_a_leader_through_its_follower_when_only_their_link_fails() {
+    let cluster = start_cluster(Routing::Direct, true);
+    let mut conversation = Conversation::create(&cluster).await;
+    conversation.send_messages(10).await;
+    let shares_no_shard = |index: &usize| {
+        cluster
+            .cluster_map()
+            .list_node_groups(NodeId(*index as u32))
+            .all(|group| !group.has_node(NodeId(SOURCE_INDEX as u32)))
+    };
+    // Each of these keeps its followers, so it remains a leader.
+    for leader_index in (0..CLUSTER_SIZE).filter(shares_no_shard).take(2) {
+        cluster.block_links(|from, to| [from, to].contains(&SOURCE_INDEX) && [from, to].contains(&leader_index));
+        conversation.send_messages(50).await;
+    }
+    let count_relayed = |index| cluster.get_node_state(index).unwrap().counters.relayed_message_count;
+    assert!((0..CLUSTER_SIZE).map(count_relayed).sum::<u64>() > 0);
+    cluster.heal_partition();
+    conversation.assert_delivered().await;
+}
+
+#[tokio::test]
 async fn forwards_continue_while_nodes_join_and_an_intermediate_one_leaves() {
-    let mut cluster = start_cluster(false);
+    let mut cluster = start_cluster(Routing::Grid, false);
     let mut conversation = Conversation::create(&cluster).await;
     let index = find_intermediate_node(&cluster, &mut conversation).await.index();
     cluster.add_nodes(1).unwrap();
