@@ -254,12 +254,15 @@ impl Node {
         self.close_connection(connection_id, server_message::Kind::Error(error));
     }
 
-    /// Sends the device to the shard's replicas: the leader first, and this node last unless it is the leader.
+    /// Sends the device to the shard's replicas: the leader first, those that this node has lost later, and this node
+    /// last unless it is the leader.
     pub(crate) fn redirect_to_route(&mut self, connection_id: ConnectionId, key: RouteKey, avoids_self: bool) {
         let mut replicas = self.order_replicas(key);
-        replicas.sort_by_key(|&node_id| avoids_self && node_id == self.node_id);
-        let addresses = self.list_device_addresses(&replicas);
         let is_leader_missing = self.find_local_shard(key.0).is_some_and(|id| self.replicas[&id].leader.is_none());
+        let lost_leader = self.router.list_replicas(key, &self.cluster_map).0.filter(|_| is_leader_missing);
+        let is_lost = |node_id| Some(node_id) == lost_leader || (is_leader_missing && self.router.is_silent(node_id));
+        replicas.sort_by_key(|&node_id| (avoids_self && node_id == self.node_id, is_lost(node_id)));
+        let addresses = self.list_device_addresses(&replicas);
         self.close_connection(connection_id, server_message::Kind::Redirect(Redirect { addresses, is_leader_missing }));
     }
 

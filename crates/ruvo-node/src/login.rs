@@ -16,6 +16,7 @@ use crate::node::Node;
 use crate::read_checks::ReadWaiter;
 use crate::requests::{Requester, check_prekey};
 use crate::sends::SendTracker;
+use crate::timers::ELECTION_TIMEOUT;
 
 /// The logins that one round advances. Each verifies a signature, and a storm of them must not delay Raft.
 const LOGINS_PER_ROUND: usize = 32;
@@ -67,7 +68,13 @@ impl Node {
         let has_room = !self.is_shutting_down && connection_count <= self.options.max_connection_count;
         let can_serve = |shard_id: &ShardId| {
             let replica = &self.replicas[shard_id];
-            has_room && replica.unavailable_since.is_none() && (replica.is_leader || login.redirect_count > 0)
+            // The other replicas wait for the same election, so a redirect would only cost another handshake.
+            let awaits_election = |since| {
+                self.now.instant < since + ELECTION_TIMEOUT && self.replication.replica_status(*shard_id).is_current
+            };
+            has_room
+                && replica.unavailable_since.is_none_or(awaits_election)
+                && (replica.is_leader || login.redirect_count > 0)
         };
         let Some(shard_id) = self.find_local_shard(account_id.shard_hash()).filter(can_serve) else {
             self.redirect_to_route(connection_id, self.find_route_key(account_id.shard_hash()), true);

@@ -37,6 +37,19 @@ impl ReadChecks {
         !self.new_waiters.is_empty() || self.started.values().any(|waiters| !waiters.is_empty())
     }
 
+    /// Removes and returns the connections whose logins wait.
+    pub fn take_logins(&mut self) -> Vec<ConnectionId> {
+        let mut connection_ids = Vec::new();
+        for waiters in self.started.values_mut().chain([&mut self.new_waiters]) {
+            waiters.retain(|waiter| {
+                let &ReadWaiter::Login(connection_id) = waiter else { return true };
+                connection_ids.push(connection_id);
+                false
+            });
+        }
+        connection_ids
+    }
+
     /// Removes and returns all waiters.
     pub fn take_waiters(&mut self) -> Vec<ReadWaiter> {
         self.started.values_mut().chain([&mut self.new_waiters]).flat_map(std::mem::take).collect()

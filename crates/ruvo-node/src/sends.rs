@@ -16,12 +16,10 @@ use crate::effect::ConnectionId;
 use crate::node::Node;
 use crate::peer_wire::DiskLevel;
 use crate::rate_limits::Usage;
-use crate::timers::STALL_TIMEOUT;
+use crate::timers::{ELECTION_TIMEOUT, STALL_TIMEOUT};
 
 /// Submitted sends without progress for this long are presumed lost, although the leader is unchanged.
 const RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// A device with waiting sends is redirected once its replica has been unavailable for this long.
-const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(400);
 /// The submitted sends of one shard that this node waits for.
 const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
 /// A send is refused while this much waits in the outbox for one of its destinations.
@@ -206,7 +204,7 @@ impl Node {
                 return false;
             }
             let (shard_id, stall) = (session.shard_id, now - session.sends.progressed_at.unwrap_or(now));
-            if self.replicas[&shard_id].unavailable_since.is_some_and(|since| now >= since + UNAVAILABLE_TIMEOUT) {
+            if self.replicas[&shard_id].unavailable_since.is_some_and(|since| now >= since + ELECTION_TIMEOUT) {
                 self.redirect_connection(connection_id, shard_id, true);
             } else if stall >= RETRANSMIT_TIMEOUT {
                 self.abandon_unaccepted_sends(connection_id, None);

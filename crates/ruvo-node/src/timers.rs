@@ -16,6 +16,8 @@ pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 pub const IDLE_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 const ROUTE_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+/// A login, or a device with waiting sends, is redirected once its replica has been unavailable for this long.
+pub const ELECTION_TIMEOUT: Duration = Duration::from_millis(400);
 /// All devices are redirected from a replica that has been unavailable for this long. An election takes less.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The time entries per retention period. An envelope expires up to two of their intervals late.
@@ -49,6 +51,13 @@ impl Node {
 
     fn redirect_from_unavailable_replicas(&mut self) {
         let now = self.now.instant;
+        let mut logins = Vec::new();
+        for (&shard_id, replica) in &mut self.replicas {
+            if replica.unavailable_since.is_some_and(|since| now >= since + ELECTION_TIMEOUT) {
+                logins.extend(replica.read_checks.take_logins().into_iter().map(|id| (id, shard_id)));
+            }
+        }
+        logins.into_iter().for_each(|(id, shard_id)| self.redirect_connection(id, shard_id, true));
         let unavailable = self.replicas.iter().filter(|(_, replica)| {
             replica.unavailable_since.is_some_and(|since| now >= since + UNAVAILABLE_TIMEOUT)
                 && (!replica.devices.is_empty() || replica.read_checks.has_waiters())
