@@ -91,8 +91,12 @@ impl Node {
         }
     }
 
-    fn send_leader_hint(&mut self, node_id: NodeId, key: RouteKey) {
-        if let Some(replica) = self.find_local_shard(key.0).map(|shard_id| &self.replicas[&shard_id]) {
+    /// A replica without a leader sends another hint once it has one, so that `node_id` need not wait for its next search.
+    pub(crate) fn send_leader_hint(&mut self, node_id: NodeId, key: RouteKey) {
+        if let Some(replica) = self.find_local_shard(key.0).and_then(|shard_id| self.replicas.get_mut(&shard_id)) {
+            if replica.leader.is_none() {
+                replica.hint_waiters.insert(node_id, key);
+            }
             let leader_node_id = replica.leader.map(|leader| leader.0);
             let hint = LeaderHint { first_hash: key.0, term: replica.term, leader_node_id };
             self.send_to_node(node_id, Kind::LeaderHint(hint));

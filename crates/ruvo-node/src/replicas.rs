@@ -1,5 +1,6 @@
 //! The node's replicas: applies what replication commits, and passes the consequences to connections and peers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -33,6 +34,8 @@ pub struct Replica {
     pub is_leader: bool,
     /// Since when the replica has lacked a leader or been behind.
     pub unavailable_since: Option<Instant>,
+    /// The nodes that were told that it has no leader, each with the key that it asked for.
+    pub hint_waiters: BTreeMap<NodeId, RouteKey>,
     /// The logged-in devices, without recovery logins.
     pub devices: HashMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>>,
     pub migration: Option<Migration>,
@@ -159,6 +162,7 @@ impl Node {
             leader: None,
             is_leader: false,
             unavailable_since: Some(now),
+            hint_waiters: BTreeMap::new(),
             devices: HashMap::default(),
             migration: None,
             split: SplitState::None,
@@ -219,6 +223,11 @@ impl Node {
         for first_hash in later_rows.iter().map(|row| row.first_hash).chain([range.first]) {
             self.router.select_leader(RouteKey(first_hash), map, now);
             self.router.handle_hint(RouteKey(first_hash), self.node_id, status.term, status.leader, now);
+        }
+        if status.leader.is_some() {
+            for (node_id, key) in std::mem::take(&mut self.get_replica(shard_id).hint_waiters) {
+                self.send_leader_hint(node_id, key);
+            }
         }
         self.reset_streams(shard_id);
     }
