@@ -22,7 +22,9 @@ pub struct Directory {
     required_versions: BTreeMap<AccountId, u32>,
     /// The accounts in `required_versions` for which no request is in flight.
     unrequested_accounts: BTreeSet<AccountId>,
-    /// Versions that the relay was asked for and did not have.
+    /// The accounts whose request in flight may be older than a version that the relay has reported since.
+    outdated_requests: BTreeSet<AccountId>,
+    /// Versions that the relay was asked for and did not have, until [`Self::refresh_list`].
     unavailable_versions: BTreeMap<AccountId, u32>,
     /// The accounts whose known list has grown since [`Self::take_changed_accounts`].
     changed_accounts: BTreeSet<AccountId>,
@@ -86,6 +88,19 @@ impl Directory {
         self.resolve_list(store, device.account_id, device.device_index.0)
     }
 
+    /// Takes new evidence that the list has `version`. An older list is fetched, even if the relay lacked that version
+    /// earlier.
+    pub fn refresh_list(&mut self, store: &Store, account_id: AccountId, version: u32) -> Result<()> {
+        if self.load_list(store, account_id)?.version() >= version {
+            return Ok(());
+        }
+        self.unavailable_versions.remove(&account_id);
+        if self.required_versions.contains_key(&account_id) && !self.unrequested_accounts.contains(&account_id) {
+            self.outdated_requests.insert(account_id);
+        }
+        self.resolve_list(store, account_id, version).map(drop)
+    }
+
     /// Returns the next request to send. [`Self::complete_request`] must follow.
     pub fn poll_request(&mut self, store: &Store) -> Result<Option<ListRequest>> {
         let Some(account_id) = self.unrequested_accounts.pop_first() else { return Ok(None) };
@@ -104,8 +119,8 @@ impl Directory {
         }
         let (version, required_version) =
             (self.load_list(store, account_id)?.version(), self.required_versions[&account_id]);
-        if version < required_version && request.required_version < required_version {
-            // The requirement rose while the request was in flight.
+        let is_outdated = self.outdated_requests.remove(&account_id) || request.required_version < required_version;
+        if version < required_version && is_outdated {
             self.unrequested_accounts.insert(account_id);
             return Ok(());
         }

@@ -18,6 +18,19 @@ const MIN_BACKGROUND_DROP_COUNT: usize = 128;
 pub(super) type SuppliedOperation = (DeviceAddress, Result<Operation, OperationError>);
 
 impl Device {
+    /// Fetches the device lists that lack an author of newly received operations. The supplier may know a later version.
+    pub(super) fn refresh_author_lists(&mut self, supplied_operations: &[SuppliedOperation]) -> Result<()> {
+        for (supplier, operation) in supplied_operations {
+            if let Ok(operation) = operation
+                && operation.requires_signature(self.account_id(), supplier.account_id)
+            {
+                let author = operation.header.device();
+                self.directory.refresh_list(&self.store, author.account_id, author.device_index.0)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the authentic operations and reports the others. An operation that needs its author's signature waits
     /// in the store until the author's device list is known.
     pub(super) fn authenticate_operations(

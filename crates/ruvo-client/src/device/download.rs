@@ -150,7 +150,7 @@ impl Device {
             // No device list contains an invalid address, so its envelope is reported like any unknown sender's.
             let account_id = AccountId::try_from(&sender_account_id[..]).unwrap_or(AccountId([0; 16]));
             let sender = DeviceAddress { account_id, device_index: DeviceIndex(sender_device_index) };
-            self.directory.resolve_device(&self.store, sender)?;
+            self.directory.refresh_list(&self.store, account_id, sender_device_index)?;
             let position = StoredCursor { epoch: cursor.epoch, sequence };
             self.session_state.inbox.envelopes.push_back(QueuedEnvelope { position, sender, header, body });
         }

@@ -22,7 +22,7 @@ pub struct PreparedAudience {
     pub megolm: OutboundSession,
     /// Decrypts everything encrypted since the session was loaded. Exporting one per send would cost a signature each.
     key: MegolmKey,
-    /// Without headers, and without accounts that do not exist.
+    /// Without headers. An account that did not exist has version 0, so the relay reports it once it does.
     recipients: Vec<Recipient>,
     /// The devices that lack the key, by index into `recipients`.
     keyless_devices: Vec<(usize, Vec<DeviceAddress>)>,
@@ -58,7 +58,7 @@ impl Device {
             keyless_devices: Vec::new(),
         };
         let mut is_ready = true;
-        for list in lists.iter().filter(|list| list.version() > 0) {
+        for list in &lists {
             let mut peers = self.list_peers(list);
             peers.retain(|peer| !audience.megolm.has_key(*peer));
             if !peers.is_empty() {
@@ -147,11 +147,13 @@ impl Device {
             let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) else { continue };
             let outdated = result.recipients.iter().find(|outdated| outdated.account_id == recipient.account_id);
             let (known_version, current_version) = match outdated {
+                // The account does not exist.
+                Some(outdated) if outdated.device_list_version == 0 => continue,
                 Some(outdated) => (recipient.device_list_version, outdated.device_list_version),
                 None if result.refusal.is_some() && !recipient.headers.is_empty() => (0, recipient.device_list_version),
                 None => continue,
             };
-            self.directory.resolve_list(&self.store, account_id, current_version)?;
+            self.directory.refresh_list(&self.store, account_id, current_version)?;
             self.store.execute(
                 "INSERT INTO backfills (account_id, known_version, current_version, session_id, send_sequence, megolm_key)
                  SELECT ?, ?, ?, session_id, send_sequence, megolm_key FROM sends

@@ -85,7 +85,7 @@ impl Device {
     }
 
     pub(super) fn handle_own_list_version(&mut self, version: u32) -> Result<()> {
-        self.directory.resolve_list(&self.store, self.account_id(), version).map(drop)
+        self.directory.refresh_list(&self.store, self.account_id(), version)
     }
 
     /// Prepares the next session, or returns the error with which the connection ends once this is committed.

@@ -246,6 +246,24 @@ fn any_device_registers_an_account_that_a_restored_relay_lost() {
     assert_converged(&devices, conversation_id, &["while the accounts were lost", "registered"]);
 }
 
+#[test]
+fn connected_sender_reaches_an_account_that_the_relay_lacked_at_its_first_send() {
+    let cluster = TestCluster::start();
+    let friend = SdkDevice::create_account(&cluster);
+    back_up_relay(&cluster);
+    let laptop = SdkDevice::create_account(&cluster);
+    restore_relay(&cluster);
+    friend.sync_once();
+    let conversation_id = friend.open_direct_conversation(laptop.account_id()).unwrap().conversation_id;
+    friend.send_text(conversation_id, "while the account was lost").unwrap();
+    friend.sync(TIMEOUT).unwrap();
+
+    laptop.register_again(cluster.client_config().sign_up_token.as_ref().unwrap(), TIMEOUT).unwrap();
+    friend.send(conversation_id, "on the same connection");
+    run_sync_rounds(&[&laptop, &friend]);
+    assert_converged(&[&laptop, &friend], conversation_id, &["while the account was lost", "on the same connection"]);
+}
+
 fn back_up_relay(cluster: &TestCluster) {
     cluster.run_admin(&["backup", "--output", cluster.directory().join("backup").to_str().unwrap()]);
 }

@@ -136,6 +136,7 @@ impl Device {
                 Err(ciphertext) => self.keep_undecryptable(session, message_index, &ciphertext)?,
             }
         }
+        self.refresh_author_lists(&supplied_operations)?;
         let operations = self.authenticate_operations(supplied_operations)?;
         self.apply_operations(operations)
     }

@@ -77,7 +77,8 @@ impl Device {
     }
 
     pub(super) fn handle_supplied_operations(&mut self, peer: DeviceAddress, batch: OperationBatch) -> Result<()> {
-        let operations = parse_operations(batch).into_iter().map(|operation| (peer, operation)).collect();
+        let operations: Vec<_> = parse_operations(batch).into_iter().map(|operation| (peer, operation)).collect();
+        self.refresh_author_lists(&operations)?;
         if peer.account_id == self.account_id() {
             let operations = self.authenticate_operations(operations)?;
             self.apply_operations(operations)
@@ -113,6 +114,8 @@ impl Device {
         if !peers::record_answer(&self.store, peer, complete.request_id, &gaps)? {
             return Ok(());
         }
+        // The answer may reveal devices that the stored list lacks. Lookups of the list wait until it has them.
+        self.directory.refresh_list(&self.store, peer.account_id, gaps.device_list_version)?;
         self.session_state.sync.must_review = true;
         self.report_gap_change();
         if gaps.is_restored && !was_restored && self.has_gap(peer.account_id)? {

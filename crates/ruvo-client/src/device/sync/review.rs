@@ -187,7 +187,7 @@ impl Device {
 
     /// Whether another account's gap is supplied: by one device that has everything, or by each device that wrote.
     fn is_gap_supplied(&mut self, gap: Gap, peers: &Peers, asks_other_accounts: bool) -> Result<bool> {
-        // An answer may reveal devices that the stored list lacks. Lookups of the list wait until it has them.
+        // An earlier session may have ended before it fetched the devices that an answer revealed.
         for peer in gap.list_answers(peers, gap.account_id) {
             self.directory.resolve_list(&self.store, gap.account_id, peer.reported_gaps.device_list_version)?;
         }
