@@ -26,6 +26,7 @@ async def test_message_is_sent_edited_read_and_deleted(laptop: Client, friend: C
     receipt = laptop.send_text(conversation_id, text)
     (message,) = laptop.read_messages(conversation_id, Direction.BACKWARD)
     assert (message.id, message.state, message.time) == (receipt.message_id, ruvo.MessageState.PENDING, None)
+    assert laptop.get_sync_progress().pending_count > 0
 
     await laptop.wait_for_acknowledgement(receipt, timeout=60)
     assert (await friend.sync()).applied_count > 0

@@ -264,11 +264,13 @@ impl Invocation {
     }
 
     fn upload_outbox(&self, client: &Client, receipt: Option<Receipt>) -> Result<(), Error> {
-        // Without a new operation, the state is that of the outbox, which may hold an earlier one with the same effect.
-        let Some(receipt) = receipt.filter(|receipt| !receipt.is_empty()) else {
+        if let Some(receipt) = &receipt {
+            client.wait_for_acknowledgement(receipt, self.compute_remaining_time())?;
+        }
+        // Without a new operation, nothing has shown yet that the relay accepts this device.
+        if receipt.is_none_or(|receipt| receipt.is_empty()) {
             return client.flush(self.compute_remaining_time());
-        };
-        client.wait_for_acknowledgement(&receipt, self.compute_remaining_time())?;
+        }
         // The command's own operations are saved, and the next command repeats whatever this leaves undone.
         let _ = client.flush(FLUSH_TIMEOUT.min(self.compute_remaining_time()));
         Ok(())

@@ -184,7 +184,7 @@ impl Client {
 
     fn open_enrolled(directory: &Path, store: Store, profile: Profile) -> Result<Self> {
         match profile.enrollment {
-            Enrollment::Complete(membership) => Ok(Self::new(Device::open(store, profile.config, membership)?)),
+            Enrollment::Complete(membership) => Self::new(Device::open(store, profile.config, membership)?),
             Enrollment::Linking { .. } => Err(Error::LinkPending),
             Enrollment::SigningUp { .. } | Enrollment::Recovering => {
                 Err(Error::NoDevice { directory: directory.to_owned() })
@@ -236,7 +236,7 @@ impl NewDevice {
         self.save(Enrollment::Complete(membership), change)?;
         // The log still contains the recovery secret or the link secret.
         self.store.complete_erasures()?;
-        Ok(Client::new(Device::open(self.store, self.profile.config, membership)?))
+        Client::new(Device::open(self.store, self.profile.config, membership)?)
     }
 
     fn build_link_code(&self, secret: [u8; 32], expires_at_ms: u64) -> LinkCode {

@@ -49,13 +49,14 @@ struct Shared {
     waiting_caller_count: Arc<AtomicUsize>,
     listener: Mutex<Option<Listener>>,
     subscribers: Mutex<Vec<Subscriber>>,
-    /// As of the last step.
+    /// As of the last step or local change.
     progress: Mutex<SyncProgress>,
 }
 
 impl Client {
-    fn new(device: Device) -> Self {
-        Self {
+    fn new(device: Device) -> Result<Self> {
+        let progress = device.measure_progress()?;
+        Ok(Self {
             connection: Mutex::new(None),
             membership: device.membership(),
             device_id: device.identity().public_keys().device_id(),
@@ -64,9 +65,9 @@ impl Client {
                 waiting_caller_count: Arc::default(),
                 listener: Mutex::new(None),
                 subscribers: Mutex::default(),
-                progress: Mutex::default(),
+                progress: Mutex::new(progress),
             }),
-        }
+        })
     }
 
     /// The ID by which other users address this account.
@@ -169,7 +170,12 @@ impl Client {
     fn change_device<T>(&self, change: impl FnOnce(&mut Device) -> Result<T>) -> Result<T> {
         let (result, events) = {
             let mut device = self.shared.lock_device();
-            (change(&mut device), device.take_events())
+            let result = change(&mut device);
+            // The change is committed, so a failure to count must not make it look failed.
+            if let Ok(progress) = device.measure_progress() {
+                self.shared.progress.lock().pending_count = progress.pending_count;
+            }
+            (result, device.take_events())
         };
         if let Some(connection) = &*self.connection.lock() {
             connection.handle().wake();

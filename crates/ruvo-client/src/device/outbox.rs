@@ -33,7 +33,7 @@ pub struct Receipt {
 
 impl Receipt {
     /// Whether the call changed nothing, such as a read marker without an unread message. An earlier operation with the
-    /// same effect may still be pending.
+    /// same effect may still be pending, so such a receipt is acknowledged once the conversation's earlier ones are.
     pub fn is_empty(&self) -> bool {
         self.positions.is_empty()
     }
@@ -94,6 +94,10 @@ impl Device {
         if let Some((_, error)) = self.refusals.0.range(receipt.positions.clone()).next() {
             return Err(Error::Refused(error.clone()));
         }
+        if receipt.is_empty() {
+            let sql = "SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE position < ? AND conversation_id = ?)";
+            return self.store.query_value(sql, (receipt.positions.end, receipt.conversation_id.0));
+        }
         let sql = "SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE position >= ? AND position < ?)";
         self.store.query_value(sql, [receipt.positions.start, receipt.positions.end])
     }
@@ -109,6 +113,11 @@ impl Device {
         self.store.query_optional(sql, (), |row| row.try_into())
     }
 
+    /// Returns the last position of the outbox, or 0.
+    fn find_outbox_end(&self) -> Result<i64> {
+        self.store.query_value("SELECT coalesce(max(position), 0) FROM outbox", ())
+    }
+
     pub(super) fn add_draft(&mut self, draft: Draft, wall_time_ms: u64) -> Result<Receipt> {
         let opens_direct_conversation = matches!(draft, Draft::OpenDirect { .. });
         let created = self.history.run(&self.store, |history| history.create(draft, wall_time_ms, &mut rand::rng()))?;
@@ -119,14 +128,14 @@ impl Device {
         if opens_direct_conversation {
             self.history.mark_control_operation();
         }
-        let end_position = self.store.connection().last_insert_rowid() + 1;
+        let end_position = self.find_outbox_end()? + 1;
         let positions = end_position - created.handles.len() as i64..end_position;
         Ok(Receipt { conversation_id: created.conversation_id, operation_id: created.operation_id, positions })
     }
 
     /// Records that the operations now in the outbox were created without a connection.
     pub(super) fn hold_outbox(&mut self) -> Result<()> {
-        self.session_state.outbox_hold.last_position = self.find_outbox_bounds()?.map_or(0, |bounds| bounds.1);
+        self.session_state.outbox_hold.last_position = self.find_outbox_end()?;
         Ok(())
     }
 

@@ -83,6 +83,7 @@ impl Device {
         session.is_established()
             && session.accepted_sequence() == session.last_sequence()
             && session.request_count() == 0
+            && self.session_state.send_window.has_room_for_operation(session)
             && !self.session_state.has_more_work
             && !self.session_state.outbox_hold.is_active
     }
