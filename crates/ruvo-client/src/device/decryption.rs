@@ -101,6 +101,12 @@ pub(super) fn read_message_index(ciphertext: &[u8]) -> Option<u32> {
     prost::decode_length_delimiter(fields).ok()?.try_into().ok()
 }
 
+/// Returns the valid operations and the first error. One envelope can hold 65,000 malformed operations.
 pub(super) fn parse_operations(batch: OperationBatch) -> ParsedOperations {
-    batch.operations.into_iter().map(Operation::decode).collect()
+    let mut has_error = false;
+    let results = batch.operations.into_iter().map(Operation::decode);
+    // Collecting would reuse the batch's allocation.
+    let mut operations = Vec::with_capacity(1);
+    operations.extend(results.filter(|result| result.is_ok() || !std::mem::replace(&mut has_error, true)));
+    operations
 }
