@@ -114,7 +114,8 @@ fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option
         connection.execute_batch("PRAGMA cipher_log_level = NONE")?;
         connection.key(None::<&str>, &key.to_blob_literal()[..], false)?;
     }
-    match connection.execute_batch("PRAGMA user_version") {
+    // On Apple's systems, SQLite's default fsync leaves the data in the disk's cache. Elsewhere this has no effect.
+    match connection.execute_batch("PRAGMA user_version; PRAGMA fullfsync = ON") {
         Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => Ok(None),
         result => Ok(result.map(|()| Some(connection))?),
     }

@@ -153,3 +153,13 @@ fn key_parses_as_an_editor_saves_it() {
         assert!(matches!(text.parse::<StoreKey>(), Err(Error::InvalidStoreKey)), "{text}");
     }
 }
+
+#[test]
+fn commits_and_checkpoints_flush_the_disk_cache() {
+    let (store, _directory) = create_store();
+    let checkpoint_connection = super::open::open_database(&store.options, rusqlite::OpenFlags::SQLITE_OPEN_READ_WRITE);
+    for connection in [store.connection(), &checkpoint_connection.unwrap()] {
+        let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u8>(0)).unwrap();
+        assert_eq!(["synchronous", "fullfsync"].map(read_pragma), [2, 1]);
+    }
+}
