@@ -5,6 +5,7 @@ use ruvo_protocol::{ClientConfig, ClusterId, DeviceAddress};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use crate::crypto::inbound_megolm::PendingAdvances;
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
 
@@ -51,6 +52,8 @@ pub struct Progress {
     pub cursor: Option<StoredCursor>,
     /// The last envelope whose Olm messages are processed. It runs ahead of `cursor` while bodies are decrypted.
     pub olm_sequence: u64,
+    #[serde(default)]
+    pub pending_advances: PendingAdvances,
     /// The replicas of the home shard, which save a redirect at the next login.
     pub replica_addresses: Vec<String>,
     /// The last reading of the sync clock: the relay's time in milliseconds, made strictly increasing.

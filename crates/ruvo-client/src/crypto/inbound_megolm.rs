@@ -3,7 +3,10 @@
 //! A mailbox delivers a sender's envelopes in order, so the stored ratchet advances past each applied message. The
 //! store thus holds no key for ciphertext that the device has already decrypted.
 
+use std::collections::BTreeMap;
+
 use ruvo_protocol::DeviceAddress;
+use serde::{Deserialize, Serialize};
 use vodozemac::megolm::{InboundGroupSession, SessionConfig, SessionKey};
 
 use super::outbound_megolm::MAX_SESSION_AGE_MS;
@@ -15,11 +18,17 @@ use crate::wire::MegolmKey;
 const KEY_LIFETIME_MS: u64 = 4 * MAX_SESSION_AGE_MS;
 
 /// Names a session. Its ID is scoped to the device that sent its key, so no device can claim another's session.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct InboundSessionId {
     pub sender: DeviceAddress,
     pub session_id: i64,
 }
+
+/// The index to which each stored ratchet must still advance. A catch-up commits only these, because advancing a
+/// ratchet costs as much as decrypting a message.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Vec<(InboundSessionId, u32)>", into = "Vec<(InboundSessionId, u32)>")]
+pub struct PendingAdvances(BTreeMap<InboundSessionId, u32>);
 
 /// A loaded session.
 pub struct InboundSession {
@@ -41,21 +50,23 @@ impl InboundSessionId {
         Ok(Some(InboundSession { first_index, ratchet }))
     }
 
+    /// `relay_time_ms` is 0 before the first connection, and then leaves the time of last use unchanged.
     pub fn save(self, store: &Store, session: &InboundSession, relay_time_ms: u64) -> Result<()> {
         let (account_id, device_index, session_id) = self.bind();
         store.execute(
-            "REPLACE INTO inbound_megolm_sessions (account_id, device_index, session_id, first_index, used_at_ms, state)
-             VALUES (?, ?, ?, ?, ?, ?)",
-            (account_id, device_index, session_id, session.first_index, relay_time_ms, encode_json(&session.ratchet.pickle())),
+            "INSERT INTO inbound_megolm_sessions (account_id, device_index, session_id, first_index, used_at_ms, state)
+             VALUES (?, ?, ?, ?, ?, ?)
+             ON CONFLICT DO UPDATE SET first_index = ?4, used_at_ms = max(used_at_ms, ?5), state = ?6",
+            (
+                account_id,
+                device_index,
+                session_id,
+                session.first_index,
+                relay_time_ms,
+                encode_json(&session.ratchet.pickle()),
+            ),
         )?;
         Ok(())
-    }
-
-    /// Discards the keys of the messages before `next_index`.
-    pub fn advance(self, store: &Store, next_index: u32, relay_time_ms: u64) -> Result<()> {
-        let Some(mut session) = self.load(store)? else { return Ok(()) };
-        session.ratchet.advance_to(next_index);
-        self.save(store, &session, relay_time_ms)
     }
 
     /// Returns the three parameters that select the session's rows.
@@ -69,6 +80,42 @@ impl InboundSession {
     pub fn import(key: &MegolmKey) -> Option<Self> {
         let ratchet = InboundGroupSession::new(&SessionKey::from_bytes(&key.key).ok()?, SessionConfig::version_1());
         Some(Self { first_index: ratchet.first_known_index(), ratchet })
+    }
+}
+
+impl PendingAdvances {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Records that the messages of session `id` before `index` are stored.
+    pub fn raise_index(&mut self, id: InboundSessionId, index: u32) {
+        let next_index = self.0.entry(id).or_default();
+        *next_index = index.max(*next_index);
+    }
+
+    /// Discards the keys of those messages.
+    pub fn advance_ratchets(&mut self, store: &Store, relay_time_ms: u64) -> Result<()> {
+        for (id, next_index) in std::mem::take(&mut self.0) {
+            if let Some(mut session) = id.load(store)? {
+                session.ratchet.advance_to(next_index);
+                id.save(store, &session, relay_time_ms)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+// The keys of a JSON object can only be strings.
+impl From<Vec<(InboundSessionId, u32)>> for PendingAdvances {
+    fn from(entries: Vec<(InboundSessionId, u32)>) -> Self {
+        Self(entries.into_iter().collect())
+    }
+}
+
+impl From<PendingAdvances> for Vec<(InboundSessionId, u32)> {
+    fn from(advances: PendingAdvances) -> Self {
+        advances.0.into_iter().collect()
     }
 }
 

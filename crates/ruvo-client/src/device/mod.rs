@@ -96,7 +96,7 @@ struct SessionState {
 impl Device {
     pub fn open(store: Store, config: ClientConfig, membership: Membership) -> Result<Self> {
         let progress = Progress::load(&store)?;
-        Ok(Self {
+        let mut device = Self {
             has_erasures: !store.is_log_empty()?,
             identity: Identity::load(&store)?,
             history: HistoryAccess::new(LocalDevice {
@@ -116,7 +116,9 @@ impl Device {
             events: Vec::new(),
             refusals: outbox::Refusals::default(),
             registration: registration::Registration::default(),
-        })
+        };
+        device.discard_used_keys()?;
+        Ok(device)
     }
 
     /// Identifies the session that [`Self::start_session`] returned last. Only that one may step or end.

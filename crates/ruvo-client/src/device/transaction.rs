@@ -32,9 +32,20 @@ impl Device {
         let result = self.commit_transaction();
         self.session_state = Default::default();
         result?;
+        self.discard_used_keys()?;
         self.store.sync_log()?;
         self.complete_erasures_if_due();
         Ok(())
+    }
+
+    /// Discards the keys of the messages that an interrupted catch-up has stored.
+    pub(super) fn discard_used_keys(&mut self) -> Result<()> {
+        if self.progress.pending_advances.is_empty() {
+            return Ok(());
+        }
+        // The log has the old keys, and the catch-up may have applied deletes.
+        self.has_erasures = true;
+        self.run_transaction(Self::advance_ratchets)
     }
 
     /// Runs `change` atomically and durably. After a failure the device again matches its store.

@@ -23,8 +23,6 @@ pub struct KeyCache {
     sessions: BTreeMap<InboundSessionId, Option<InboundSession>>,
     /// For the batch that is being built, each session's key at its first message, with that index.
     batch_keys: BTreeMap<InboundSessionId, (u32, Arc<ExportedSessionKey>)>,
-    /// The index after each session's last stored message.
-    next_indexes: BTreeMap<InboundSessionId, u32>,
 }
 
 enum KeyLookup {
@@ -59,11 +57,6 @@ impl KeyCache {
         };
         self.batch_keys.insert(id, (message_index, Arc::clone(&key)));
         Ok(KeyLookup::Found(key))
-    }
-
-    fn raise_next_index(&mut self, id: InboundSessionId, index: u32) {
-        let next_index = self.next_indexes.entry(id).or_default();
-        *next_index = index.max(*next_index);
     }
 }
 
@@ -101,7 +94,7 @@ impl Device {
         }
         id.save(&self.store, &session, self.relay_time_ms)?;
         if let Some(replaced) = cached_session.replace(session) {
-            keys.raise_next_index(id, replaced.ratchet.first_known_index());
+            self.progress.pending_advances.raise_index(id, replaced.ratchet.first_known_index());
         }
 
         let (account_id, device_index, session_id) = id.bind();
@@ -130,7 +123,7 @@ impl Device {
         for DecryptedMessage { session, message_index, result } in messages {
             match result {
                 Ok(operations) => {
-                    self.session_state.inbox.keys.raise_next_index(session, message_index.saturating_add(1));
+                    self.progress.pending_advances.raise_index(session, message_index.saturating_add(1));
                     supplied_operations.extend(operations.into_iter().map(|operation| (session.sender, operation)));
                 }
                 Err(ciphertext) => self.keep_undecryptable(session, message_index, &ciphertext)?,
@@ -142,11 +135,9 @@ impl Device {
     }
 
     /// Discards the keys of all stored messages. The pipeline must be empty.
-    pub(super) fn advance_ratchets(&mut self) -> Result<()> {
-        let keys = std::mem::take(&mut self.session_state.inbox.keys);
-        keys.next_indexes
-            .into_iter()
-            .try_for_each(|(id, next_index)| id.advance(&self.store, next_index, self.relay_time_ms))
+    pub(in crate::device) fn advance_ratchets(&mut self) -> Result<()> {
+        self.session_state.inbox.keys = KeyCache::default();
+        self.progress.pending_advances.advance_ratchets(&self.store, self.relay_time_ms)
     }
 
     fn keep_undecryptable(&mut self, session: InboundSessionId, message_index: u32, ciphertext: &[u8]) -> Result<()> {
