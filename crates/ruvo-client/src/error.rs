@@ -82,6 +82,8 @@ pub enum Error {
     IncompatibleRelay(StopReason),
     #[error("the relay sent an invalid {name}")]
     InvalidResponse { name: &'static str },
+    #[error("the SDK or the app's listener panicked")]
+    Panicked,
     #[error("the connection was closed during the call")]
     Disconnected,
     #[error("the relay did not complete the call within {timeout:?}")]
@@ -138,6 +140,7 @@ impl Error {
             Self::Refused(error) if error.code() == ErrorCode::InvalidToken => "invalid_token",
             Self::Refused(_) => "refused",
             Self::IncompatibleRelay(_) | Self::InvalidResponse { .. } => "incompatible_relay",
+            Self::Panicked => "internal_error",
             Self::Disconnected => "disconnected",
         }
     }

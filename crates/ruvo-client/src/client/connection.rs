@@ -1,6 +1,7 @@
 //! The thread that connects a device to the relay: it owns the socket and the session, and steps the device.
 
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::task::{Context, Poll};
@@ -276,7 +277,8 @@ impl Worker {
                     Command::Close => return self.end_session(),
                 }
             }
-            timeout_at = self.step_device(StepInput { is_subscribed: self.is_subscribed, ..input })?;
+            let input = StepInput { is_subscribed: self.is_subscribed, ..input };
+            timeout_at = catch_unwind(AssertUnwindSafe(|| self.step_device(input))).unwrap_or(Err(Error::Panicked))?;
         }
     }
 

@@ -51,7 +51,8 @@ impl Client {
         conversation_id: ConversationId,
         changes: impl IntoIterator<Item = Change>,
     ) -> Result<Vec<Receipt>> {
-        self.submit_drafts(changes.into_iter().map(|change| Draft::Change { conversation_id, change }))
+        // The app's iterator must not run under the device's lock: it may call this client.
+        self.submit_drafts(changes.into_iter().map(|change| Draft::Change { conversation_id, change }).collect())
     }
 
     /// Returns all conversations, the one with the latest message first.
@@ -112,10 +113,10 @@ impl Client {
     }
 
     fn submit_draft(&self, draft: Draft) -> Result<Receipt> {
-        Ok(self.submit_drafts([draft])?.remove(0))
+        Ok(self.submit_drafts(vec![draft])?.remove(0))
     }
 
-    fn submit_drafts(&self, drafts: impl IntoIterator<Item = Draft>) -> Result<Vec<Receipt>> {
+    fn submit_drafts(&self, drafts: Vec<Draft>) -> Result<Vec<Receipt>> {
         self.change_device(|device| device.submit(drafts, Now::read_system_clocks().wall_time_ms))
     }
 }

@@ -4,11 +4,13 @@
 //! a commit writes every page that it changed, and thousands of operations change the same pages. The relay keeps the
 //! envelopes until they are acknowledged, so nothing is lost with such a transaction.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
 use super::{Counters, Device};
 use crate::crypto::identity::Identity;
 use crate::profile::Progress;
 use crate::store::Durability;
-use crate::{Event, Result};
+use crate::{Error, Event, Result};
 
 /// What a rollback of the open transaction restores in memory.
 pub struct OpenTransaction {
@@ -76,7 +78,8 @@ impl Device {
         self.store.roll_back().and(result)
     }
 
-    /// Runs `change` in the open transaction, or in a new one with `durability`. A failure rolls all of it back.
+    /// Runs `change` in the open transaction, or in a new one with `durability`. A failure or a panic rolls all of it
+    /// back.
     pub(super) fn extend_transaction<T>(
         &mut self,
         durability: Durability,
@@ -87,8 +90,15 @@ impl Device {
             let (progress, counters, event_count) = (self.progress.clone(), self.counters, self.events.len());
             self.transaction = Some(OpenTransaction { progress, counters, event_count });
         }
-        let result = change(self).and_then(|value| self.absorb_history_changes().map(|()| value));
-        self.roll_back_on_error(result)
+        let run_change = || change(self).and_then(|value| self.absorb_history_changes().map(|()| value));
+        match catch_unwind(AssertUnwindSafe(run_change)) {
+            Ok(result) => self.roll_back_on_error(result),
+            // The app may survive the panic, and its next call would commit the incomplete change.
+            Err(panic) => {
+                let _ = self.roll_back_on_error::<()>(Err(Error::Panicked));
+                resume_unwind(panic)
+            }
+        }
     }
 
     /// Commits the open transaction, if there is one.
