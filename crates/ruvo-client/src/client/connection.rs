@@ -9,6 +9,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use ruvo_protocol::Now;
 use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::transport::{Connector, Driver};
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
@@ -316,7 +317,7 @@ impl Worker {
         if device.session_number() != self.session_number {
             return Ok(None);
         }
-        let result = device.step(&mut self.session, input, Instant::now()).and_then(|is_session_usable| {
+        let result = device.step(&mut self.session, input, Now::read_system_clocks()).and_then(|is_session_usable| {
             if !is_session_usable {
                 self.restart_session(&mut device)?;
             }

@@ -105,7 +105,7 @@ pub(super) fn read_message_index(ciphertext: &[u8]) -> Option<u32> {
 pub(super) fn parse_operations(batch: OperationBatch) -> ParsedOperations {
     let mut has_error = false;
     let results = batch.operations.into_iter().map(Operation::decode);
-    // Collecting would reuse the batch's allocation.
+    // Most batches have one operation, and `collect` would allocate four.
     let mut operations = Vec::with_capacity(1);
     operations.extend(results.filter(|result| result.is_ok() || !std::mem::replace(&mut has_error, true)));
     operations

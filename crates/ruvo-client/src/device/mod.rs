@@ -39,7 +39,7 @@ pub use query::{Conversation, DeviceInfo, Message, MessageState};
 use requests::Requests;
 use ruvo_history::LocalDevice;
 use ruvo_protocol::wire::DeviceListEntry;
-use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceList};
+use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceList, Now};
 use sends::SendWindow;
 pub use step::{Counters, StepInput};
 pub use sync::open_enrollment_gap;
@@ -87,6 +87,7 @@ struct SessionState {
     one_time_key_count: usize,
     /// The devices for which the relay had no valid prekey. They get no keys, and so start a sync if they exist.
     unreachable_devices: BTreeSet<DeviceAddress>,
+    last_step_at: Option<Now>,
     /// Whether the last step stopped at a limit on its duration.
     has_more_work: bool,
     /// Why the transaction that held the session's envelopes was rolled back outside a step.
@@ -117,7 +118,10 @@ impl Device {
             refusals: outbox::Refusals::default(),
             registration: registration::Registration::default(),
         };
-        device.discard_used_keys()?;
+        // The history must stay readable on a full disk.
+        if let Err(error) = device.discard_used_keys() {
+            tracing::warn!(%error, "cannot discard used keys; the next session retries");
+        }
         Ok(device)
     }
 

@@ -4,11 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
+use ruvo_protocol::Now;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 
 use super::{DecryptedBatch, Device};
 use crate::store::Durability;
 use crate::{Error, Event, Result};
+
+/// A shorter suspension of the system does not end the session.
+const MIN_SUSPENSION_MS: u128 = 10_000;
 
 /// The inputs since the last step.
 #[derive(Default)]
@@ -39,11 +43,16 @@ pub(super) enum SessionEnd {
 impl Device {
     /// Handles `input` and continues all pending work. Returns false if the caller must start a new session. After an
     /// error the caller must drop `session` without transmitting.
-    pub fn step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<bool> {
+    pub fn step(&mut self, session: &mut Session, input: StepInput, clocks: Now) -> Result<bool> {
+        let now = clocks.instant;
         self.relay_time_ms = session.estimate_relay_time_ms(now).unwrap_or(self.relay_time_ms);
         self.session_state.has_more_work = false;
         if let Some(error) = self.session_state.failure.take() {
             return Err(error);
+        }
+        // The estimate of the relay's time is too early, and the connection has probably timed out.
+        if self.session_state.last_step_at.replace(clocks).is_some_and(|last| was_suspended(last, clocks)) {
+            return Ok(false);
         }
         let durability =
             if self.session_state.inbox.has_backlog() { Durability::Deferred } else { Durability::Immediate };
@@ -172,4 +181,11 @@ impl Device {
         }
         Ok(None)
     }
+}
+
+/// Whether the system may have been suspended between two readings. [`Instant`] stops meanwhile on Linux, Android and
+/// Apple's systems, and the wall clock does not. If the wall clock was set instead, that costs one reconnect.
+fn was_suspended(earlier: Now, later: Now) -> bool {
+    let wall_duration_ms = later.wall_time_ms.saturating_sub(earlier.wall_time_ms);
+    u128::from(wall_duration_ms) >= (later.instant - earlier.instant).as_millis() + MIN_SUSPENSION_MS
 }

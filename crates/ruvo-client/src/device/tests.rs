@@ -8,17 +8,21 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use ruvo_history::testing::TestDevice;
 use ruvo_history::{Change, Content, ConversationId, Direction, Draft};
+use ruvo_protocol::limits::SEND_WINDOW;
 use ruvo_protocol::wire::{
-    Challenge, ClientFrame, Deliver, DeviceListChange, Envelope, ErrorCode, Send, SendAck, SendResult, ServerFrame,
-    ServerMessage, Welcome, client_message, server_message,
+    Challenge, ClientFrame, Deliver, DeviceListChange, DeviceListChanged, Envelope, ErrorCode, RecipientResult,
+    Request, Response, Send, SendAck, SendResult, ServerFrame, ServerMessage, Welcome, client_message, request,
+    server_message,
 };
-use ruvo_protocol::{ClusterId, DeviceIndex, PROTOCOL_VERSION};
+use ruvo_protocol::{ClusterId, DeviceIndex, Now, PROTOCOL_VERSION};
 use ruvo_session::{Action, Session};
 
 use super::*;
 use crate::Error;
+use crate::crypto::inbound_megolm::InboundSessionId;
 use crate::profile::{Enrollment, Incarnation, Profile};
 use crate::store::{StoreKey, StoreOptions};
+use crate::test_sender::TestSender;
 use crate::wire::{
     Body, CipherSuite, ConversationVersion, DeviceMessage, MegolmKey, OlmCiphertext, OperationBatch, ReportedGaps,
     SyncComplete, SyncRequest, SyncRequestFragment, body, device_message,
@@ -32,6 +36,9 @@ pub struct ScriptedDevice {
     session: Session,
     pub conversation_id: ConversationId,
     now: Instant,
+    wall_time_ms: u64,
+    /// The transmitted requests without an answer.
+    requests: Vec<Request>,
     /// The greatest sequence that the device has acknowledged.
     acknowledged_sequence: u64,
     pub directory: tempfile::TempDir,
@@ -75,6 +82,8 @@ impl ScriptedDevice {
             device,
             conversation_id,
             now,
+            wall_time_ms: 0,
+            requests: Vec::new(),
             acknowledged_sequence: 0,
             directory,
         }
@@ -128,17 +137,30 @@ impl ScriptedDevice {
         }))
     }
 
+    /// Returns whether the session continues.
+    fn step_device(&mut self, input: StepInput) -> bool {
+        let clocks = Now { instant: self.now, wall_time_ms: self.wall_time_ms };
+        self.device.step(&mut self.session, input, clocks).unwrap()
+    }
+
+    /// Answers each request without a result, and returns the accounts whose device list was requested.
+    fn answer_requests(&mut self) -> Vec<AccountId> {
+        let mut account_ids = Vec::new();
+        while let Some(Request { request_id, kind }) = self.requests.pop() {
+            if let Some(request::Kind::GetDeviceList(request)) = kind {
+                account_ids.push(request.account_id[..].try_into().unwrap());
+            }
+            self.receive(server_message::Kind::Response(Response { request_id, kind: None }));
+        }
+        account_ids
+    }
+
     fn run_step(&mut self) -> Vec<Send> {
         let session_events = std::iter::from_fn(|| self.session.poll_event()).collect();
-        assert!(
-            self.device
-                .step(&mut self.session, StepInput { session_events, ..StepInput::default() }, self.now)
-                .unwrap()
-        );
+        assert!(self.step_device(StepInput { session_events, ..StepInput::default() }));
         let decrypted_batches: Vec<_> = self.device.take_decryption_jobs().into_iter().map(|job| job.run()).collect();
         if !decrypted_batches.is_empty() {
-            let input = StepInput { decrypted_batches, ..StepInput::default() };
-            assert!(self.device.step(&mut self.session, input, self.now).unwrap());
+            assert!(self.step_device(StepInput { decrypted_batches, ..StepInput::default() }));
         }
         let mut sends = Vec::new();
         while let Some(action) = self.session.poll_action(self.now) {
@@ -146,6 +168,7 @@ impl ScriptedDevice {
             for message in ClientFrame::decode(frame).unwrap().messages {
                 match message.kind {
                     Some(client_message::Kind::Send(send)) => sends.push(send),
+                    Some(client_message::Kind::Request(request)) => self.requests.push(request),
                     Some(client_message::Kind::Ack(ack)) => self.acknowledged_sequence = ack.sequence,
                     _ => {}
                 }
@@ -243,6 +266,137 @@ fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
     device.now += Duration::from_secs(1);
     device.run_step();
     assert_eq!([device.read_committed_sequence(), device.acknowledged_sequence], [ENVELOPE_COUNT; 2]);
+}
+
+#[test]
+fn panic_rolls_its_transaction_back() {
+    let mut device = ScriptedDevice::new();
+    let conversation_id = device.conversation_id;
+    let drafts = (0..2).map(|index| {
+        assert_eq!(index, 0, "the second draft panics");
+        Draft::Change { conversation_id, change: Change::Send(Content::from_text("half of a batch")) }
+    });
+    assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| device.device.submit(drafts, 0))).is_err());
+
+    device.send_text("later");
+    let messages = device.device.read_messages(conversation_id, Direction::Forward, None, 10).unwrap();
+    assert_eq!(messages.iter().map(Message::text).collect::<Vec<_>>(), [Some("later")]);
+}
+
+#[test]
+fn session_ends_after_a_system_suspension_before_it_dates_a_message() {
+    let mut device = ScriptedDevice::new();
+    device.log_in();
+    device.now += Duration::from_secs(50);
+    device.wall_time_ms += 50_000;
+    device.run_step();
+
+    device.wall_time_ms += 8 * 3_600_000;
+    device.send_text("in the morning");
+    assert!(!device.step_device(StepInput::default()));
+    let conversation = device.device.get_conversation(device.conversation_id).unwrap();
+    assert_eq!(conversation.last_message.unwrap().time_ms(), None);
+    assert_eq!(device.log_in().len(), 2);
+}
+
+#[test]
+fn version_that_the_relay_reports_is_fetched_although_it_was_once_unavailable() {
+    let mut device = ScriptedDevice::new();
+    let account_id = device.device.account_id();
+    let sends = device.log_in();
+    device.answer_requests();
+    let request_missing_version = |device: &mut ScriptedDevice| {
+        let Device { directory, store, .. } = &mut device.device;
+        assert!(directory.resolve_list(store, account_id, u32::MAX).unwrap().is_none());
+        device.run_step();
+    };
+    request_missing_version(&mut device);
+    assert_eq!(device.answer_requests(), [account_id]);
+
+    device.receive(server_message::Kind::DeviceListChanged(DeviceListChanged { version: 2 }));
+    assert_eq!(device.answer_requests(), [account_id]);
+
+    let recipients = vec![RecipientResult { account_id: account_id.to_bytes(), device_list_version: 2 }];
+    device.acknowledge(&sends[0], vec![SendResult { send_sequence: 1, recipients, ..SendResult::default() }]);
+    assert_eq!(device.answer_requests(), [account_id]);
+
+    // The answer to a request in flight may precede the new version.
+    request_missing_version(&mut device);
+    let envelope = Envelope { sender_account_id: account_id.to_bytes(), sender_device_index: 2, ..Envelope::default() };
+    device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes: vec![envelope] }));
+    assert_eq!(device.answer_requests(), [account_id; 2]);
+    assert_eq!(device.device.progress.stored_sequence(), 1);
+}
+
+#[test]
+fn upload_is_not_idle_while_operations_wait_for_the_send_window() {
+    let mut device = ScriptedDevice::new();
+    let change = Change::Send(Content::from_text("text"));
+    let draft = Draft::Change { conversation_id: device.conversation_id, change };
+    device.device.submit(vec![draft; SEND_WINDOW as usize], 0).unwrap();
+    let mut sends = device.log_in();
+    while sends.len() < SEND_WINDOW as usize {
+        sends.extend(device.run_step());
+    }
+    device.answer_requests();
+    let Send { send_sequence: accepted_sequence, send_id: accepted_send_id, .. } = sends[sends.len() - 1];
+    let pending_sequences = (1..=accepted_sequence).collect();
+    let ack = SendAck { accepted_sequence, accepted_send_id, pending_sequences, ..SendAck::default() };
+    device.receive(server_message::Kind::SendAck(ack));
+    assert!(!device.device.is_upload_idle(&device.session));
+
+    let last_sends = device.acknowledge(&sends[sends.len() - 1], Vec::new());
+    device.acknowledge(&last_sends[0], Vec::new());
+    assert!(device.device.is_upload_idle(&device.session));
+}
+
+#[test]
+fn empty_receipt_waits_for_the_earlier_operation_with_its_effect() {
+    let mut device = ScriptedDevice::new();
+    let receipt = device.device.submit([Draft::OpenDirect { peer: device.device.account_id() }], 0).unwrap().remove(0);
+    assert!(receipt.is_empty() && !device.device.is_acknowledged(&receipt).unwrap());
+    let sends = device.log_in();
+    device.acknowledge(&sends[0], Vec::new());
+    assert!(device.device.is_acknowledged(&receipt).unwrap());
+}
+
+#[test]
+fn interrupted_catch_up_keeps_no_key_of_a_stored_message() {
+    for is_killed in [false, true] {
+        let mut device = ScriptedDevice::new();
+        let mut sender = TestSender::new(&mut device, true);
+        let conversation_id = sender.history.open_direct(device.device.account_id());
+        let message = sender.history.send_text(conversation_id, "text", 1);
+        let session = InboundSessionId { sender: sender.history.local_device.address, session_id: 1 };
+        // The mailbox stalls at the second envelope, until its sender's device list arrives.
+        let envelope =
+            Envelope { sender_account_id: vec![9; 16].into(), sender_device_index: 1, ..Envelope::default() };
+        let envelopes = vec![sender.encrypt(&message), envelope];
+        device.log_in();
+        device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes }));
+        assert_eq!(device.read_committed_sequence(), 1);
+
+        if is_killed {
+            let ScriptedDevice { device: Device { store, config, membership, .. }, .. } = device;
+            device.device = Device::open(store, config, membership).unwrap();
+        } else {
+            device.device.end_session().unwrap();
+        }
+        assert_eq!(session.load(&device.device.store).unwrap().unwrap().ratchet.first_known_index(), 1);
+    }
+}
+
+#[test]
+fn batch_of_malformed_operations_is_reported_once_and_keeps_the_valid_ones() {
+    let (mut device, mut peer) = (ScriptedDevice::new(), TestDevice::new(1, 1));
+    let conversation_id = peer.open_direct(device.device.account_id());
+    let mut operations = vec![bytes::Bytes::new(); 60_000];
+    operations.push(peer.send_text(conversation_id, "text", 1).encode());
+    let message = device_message::Kind::Operations(OperationBatch { operations });
+    device.device.handle_sync_message(peer.local_device.address, 1, Some(message)).unwrap();
+    let events = device.device.take_events();
+    assert_eq!(events.iter().filter(|event| matches!(event, Event::InvalidEnvelope { .. })).count(), 1);
+    assert!(device.device.get_conversation(conversation_id).unwrap().last_message.is_some());
 }
 
 /// Changes up to three bytes of one of `samples`.
