@@ -21,6 +21,8 @@ pub(crate) struct Requests {
 struct Entry {
     request: Request,
     is_transmitted: bool,
+    /// It stays only because the relay counts it as unanswered on the current connection.
+    is_cancelled: bool,
     retry_at: Option<Instant>,
     retry_count: u32,
     refusal: Option<Error>,
@@ -30,8 +32,22 @@ impl Requests {
     pub fn push(&mut self, kind: request::Kind) -> u64 {
         self.last_request_id += 1;
         let request = Request { request_id: self.last_request_id, kind: Some(kind) };
-        self.entries.push_back(Entry { request, is_transmitted: false, retry_at: None, retry_count: 0, refusal: None });
+        self.entries.push_back(Entry {
+            request,
+            is_transmitted: false,
+            is_cancelled: false,
+            retry_at: None,
+            retry_count: 0,
+            refusal: None,
+        });
         self.last_request_id
+    }
+
+    pub fn cancel(&mut self, request_id: u64) {
+        self.entries.retain_mut(|entry| {
+            entry.is_cancelled |= entry.request.request_id == request_id;
+            entry.is_transmitted || !entry.is_cancelled
+        });
     }
 
     pub fn count(&self) -> usize {
@@ -43,6 +59,7 @@ impl Requests {
     }
 
     pub fn reset_connection(&mut self) {
+        self.entries.retain(|entry| !entry.is_cancelled);
         self.entries.iter_mut().for_each(|entry| entry.is_transmitted = false);
     }
 
@@ -58,7 +75,7 @@ impl Requests {
         let Response { request_id, kind } = response;
         let index = self.entries.binary_search_by_key(&request_id, |entry| entry.request.request_id).ok()?;
         let result = match kind {
-            Some(response::Kind::Error(error)) if error.code().is_retryable() => {
+            Some(response::Kind::Error(error)) if error.code().is_retryable() && !self.entries[index].is_cancelled => {
                 let entry = &mut self.entries[index];
                 entry.is_transmitted = false;
                 entry.retry_at = Some(now + backoff.draw_delay(entry.retry_count, error.retry_after_ms));
@@ -69,11 +86,11 @@ impl Requests {
             Some(response::Kind::Error(error)) => Err(error),
             kind => Ok(kind),
         };
-        self.entries.remove(index);
+        let entry = self.entries.remove(index)?;
         if self.entries.is_empty() {
             self.entries.shrink_to_fit();
         }
-        Some(Event::Response { request_id, result })
+        (!entry.is_cancelled).then_some(Event::Response { request_id, result })
     }
 
     pub fn write_requests(&mut self, frame: &mut FrameBuilder, now: Instant) {

@@ -196,6 +196,11 @@ impl Session {
         self.requests.push(kind)
     }
 
+    /// Ends the retries of a request, and suppresses its response. The relay may still apply one that was transmitted.
+    pub fn cancel_request(&mut self, request_id: u64) {
+        self.requests.cancel(request_id);
+    }
+
     /// Starts delivery in a session that was created without it.
     pub fn subscribe(&mut self) {
         self.inbox.is_enabled = true;

@@ -290,6 +290,7 @@ impl Worker {
         input: &mut StepInput,
         commands: &mut Vec<Command>,
     ) -> Poll<()> {
+        self.cancel_expired_calls();
         while let Poll::Ready(Some(command)) = self.inputs.poll_recv(context) {
             commands.push(command);
         }
@@ -388,9 +389,18 @@ impl Worker {
         Ok(())
     }
 
-    /// Also forgets the calls whose callers have timed out.
+    /// Forgets the calls whose callers have timed out. A retry of such a request could undo a later one.
+    fn cancel_expired_calls(&mut self) {
+        let now = Instant::now();
+        for pending in self.calls.extract_if(.., |pending| pending.deadline <= now) {
+            if matches!(pending.call, Call::Request(_)) {
+                self.session.cancel_request(pending.session_id);
+            }
+        }
+    }
+
     fn take_completed_calls(&mut self, device: &Device) -> Vec<(Reply, Result<()>)> {
-        let (now, mut replies) = (Instant::now(), Vec::new());
+        let mut replies = Vec::new();
         self.calls.retain(|pending| {
             let is_complete = match &pending.call {
                 Call::Request(_) => Ok(false),
@@ -400,7 +410,7 @@ impl Worker {
                 Call::Sync => Ok(device.is_synced(&self.session, pending.session_id)),
             };
             if matches!(is_complete, Ok(false)) {
-                return now < pending.deadline;
+                return true;
             }
             replies.push((pending.reply.clone(), is_complete.map(drop)));
             false

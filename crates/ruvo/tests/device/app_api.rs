@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ruvo_client::{Change, ClientConfig, Direction, Event, MessageState, Subscription};
+use ruvo_client::{Change, ClientConfig, Direction, Error, Event, MessageState, Subscription};
 use ruvo_cluster::LocalNode;
 use ruvo_protocol::ClusterId;
 
@@ -178,4 +178,40 @@ fn conversations_are_ordered_by_their_last_message_for_every_limit() {
     conversations.retain(|conversation| conversation.id.is_group());
     let ids: Vec<_> = conversations.iter().map(|conversation| conversation.id).collect();
     assert_eq!(ids, [pending, new, old, empty.min(other_empty), empty.max(other_empty)]);
+}
+
+#[test]
+fn request_that_timed_out_is_not_sent_later() {
+    let cluster = TestCluster::start();
+    let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    cluster.apply_to_nodes(LocalNode::stop).unwrap();
+    let result = laptop.set_blocked(friend.account_id(), true, Duration::from_millis(100));
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+
+    cluster.start_stopped_nodes();
+    laptop.sync(TIMEOUT).unwrap();
+    assert_eq!(laptop.list_blocked_accounts(TIMEOUT).unwrap(), []);
+}
+
+#[test]
+fn progress_counts_the_outbox_of_an_offline_client() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    laptop.create_group(&[]).unwrap();
+    assert_eq!(laptop.get_sync_progress().pending_count, 1);
+    assert_eq!(laptop.restart().get_sync_progress().pending_count, 1);
+}
+
+#[test]
+fn panic_on_the_connection_thread_is_reported_and_the_next_call_reconnects() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let events = laptop.subscribe();
+    laptop.set_listener(|event| assert!(!matches!(event, Event::Connected)));
+    laptop.connect().unwrap();
+    let mut events = std::iter::from_fn(|| events.wait_for_event(TIMEOUT));
+    assert!(events.any(|event| matches!(event, Event::Stopped(error) if error.code() == "internal_error")));
+
+    laptop.set_listener(drop);
+    laptop.sync(TIMEOUT).unwrap();
 }
