@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 import socket
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -82,6 +83,22 @@ async def test_waiting_call_does_not_block_the_event_loop(unresponsive_config: s
     assert tick_count > 2
     with pytest.raises(RuvoError.Timeout, match="1.5s"):
         await call
+
+
+async def test_cancelled_account_creation_keeps_the_recovery_key(config: str, tmp_path: Path) -> None:
+    call = asyncio.ensure_future(ruvo.create_account(tmp_path / "laptop", config))
+    await asyncio.sleep(0)
+    # The event loop stays blocked until the call's thread holds the directory, so the call cannot complete first.
+    deadline = time.monotonic() + TIMEOUT
+    while not (tmp_path / "laptop/device.sqlite").exists():
+        assert time.monotonic() < deadline
+    call.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await call
+
+    account = await ruvo.create_account(tmp_path / "laptop", config, timeout=TIMEOUT)
+    with account.client as laptop, await ruvo.recover_account(tmp_path / "new", config, account.recovery_key) as new:
+        assert new.account_id() == laptop.account_id()
 
 
 async def test_close_releases_the_directory_and_ends_subscriptions(

@@ -28,7 +28,7 @@ pub mod store;
 #[cfg(test)]
 mod test_sender;
 
-pub use client::{Client, Subscription, SyncReport, fetch_notification};
+pub use client::{Client, PendingAccount, Subscription, SyncReport, fetch_notification};
 pub use device::{Conversation, Delivery, DeviceInfo, Message, MessageState, Receipt, SyncProgress};
 pub use error::{Error, Result, TimeoutCause};
 pub use event::Event;

@@ -21,7 +21,7 @@ pub struct NewAccount {
 /// Creates an account and its first device. `config` is the text of `client.toml`, and `token` overrides its sign-up
 /// token. `store_key` is 32 random bytes that encrypt the directory.
 ///
-/// After a failure, the same call continues with the same account. Do not cancel it: the recovery key would be lost.
+/// After a failure or a cancellation, the same call continues with the same account.
 #[uniffi::export(default(token = None, store_key = None, timeout = None))]
 pub async fn create_account(
     directory: Directory,
@@ -32,8 +32,8 @@ pub async fn create_account(
 ) -> Result<NewAccount> {
     let options = directory.with_key(store_key)?;
     let (config, timeout) = (parse_config(&config)?, resolve_timeout(timeout));
-    let (client, recovery_key) =
-        unblock(move || sdk::Client::create_account(options, &config, token.as_deref(), timeout)).await?;
+    let account = unblock(move || sdk::Client::prepare_account(options, &config, token.as_deref(), timeout)).await?;
+    let (client, recovery_key) = account.complete()?;
     Ok(NewAccount { client: Arc::new(Client::new(client)), recovery_key })
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ruvo_protocol::wire::{
-    DeviceListChange, ErrorCode, GetDeviceList, GetLinkRecord, SignUp, SignUpToken, request, response,
+    DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord, SignUp, SignUpToken, request, response,
 };
 use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceIndex, DeviceList, Now};
 use ruvo_session::Credentials;
@@ -18,6 +18,7 @@ use super::devices::{ListEditor, decode_list_entries};
 use super::single_request::{SingleResponse, run_single_request, send_single_request};
 use crate::crypto::identity::Identity;
 use crate::device::{Device, open_enrollment_gap};
+use crate::directory::Directory;
 use crate::profile::{Enrollment, Incarnation, Membership, Profile, Progress};
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
@@ -34,6 +35,26 @@ struct NewDevice {
     progress: Progress,
 }
 
+/// An account that the relay has, and whose recovery key is still in its device's store.
+pub struct PendingAccount {
+    device: NewDevice,
+    address: DeviceAddress,
+    first_entry: DeviceListEntry,
+    recovery_secret: RecoverySecret,
+}
+
+impl PendingAccount {
+    /// Erases the recovery key from the store and returns it, without waiting for the relay.
+    pub fn complete(self) -> Result<(Client, RecoveryKey)> {
+        let Self { device, address, first_entry, recovery_secret: secret } = self;
+        let (account_id, recovery_record_key) = (address.account_id, secret.derive_record_key());
+        let client = device.complete(Membership { address, recovery_record_key }, |store, _| {
+            Directory::default().append_entries(store, account_id, 0, &[first_entry])
+        })?;
+        Ok((client, RecoveryKey { account_id, secret }))
+    }
+}
+
 impl Client {
     /// Creates an account and its first device in the store of `options`. `token` overrides the configuration's sign-up token.
     ///
@@ -45,6 +66,17 @@ impl Client {
         token: Option<&str>,
         timeout: Duration,
     ) -> Result<(Self, RecoveryKey)> {
+        Self::prepare_account(options, config, token, timeout)?.complete()
+    }
+
+    /// The part of [`Self::create_account`] that waits for the relay, for a caller that can be cancelled. If the result
+    /// is dropped, the next call continues with the same account and recovery key.
+    pub fn prepare_account(
+        options: impl Into<StoreOptions>,
+        config: &ClientConfig,
+        token: Option<&str>,
+        timeout: Duration,
+    ) -> Result<PendingAccount> {
         let deadline = Deadline::start(timeout);
         let token: SignUpToken = token.or(config.sign_up_token.as_deref()).ok_or(Error::MissingToken)?.parse()?;
         let mut device = NewDevice::open(&options.into(), config, timeout)?;
@@ -77,11 +109,7 @@ impl Client {
         device.save(device.profile.enrollment.clone(), |_, _| Ok(()))?;
         send_single_request(config, credentials, request::Kind::PublishPrekeys(publication), deadline)?;
         device.identity.confirm_publication();
-
-        let membership = Membership { address, recovery_record_key: recovery_secret.derive_record_key() };
-        let client = device.complete(membership, |_, _| Ok(()))?;
-        client.shared.lock_device().extend_device_list(address.account_id, 0, &[first_entry])?;
-        Ok((client, RecoveryKey { account_id: address.account_id, secret: recovery_secret }))
+        Ok(PendingAccount { device, address, first_entry, recovery_secret })
     }
 
     /// Creates a device in the store of `options`, and returns the code that an existing device passes to [`Self::approve_link`].
@@ -234,8 +262,10 @@ impl NewDevice {
         change: impl FnOnce(&Store, &mut Progress) -> Result<()>,
     ) -> Result<Client> {
         self.save(Enrollment::Complete(membership), change)?;
-        // The log still contains the recovery secret or the link secret.
-        self.store.complete_erasures()?;
+        // The log still contains the recovery secret or the link secret. An error here would lose the recovery key.
+        if let Err(error) = self.store.complete_erasures() {
+            tracing::warn!(%error, "cannot empty the write-ahead log; the next transaction retries");
+        }
         Client::new(Device::open(self.store, self.profile.config, membership)?)
     }
 

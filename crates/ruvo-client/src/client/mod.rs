@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use connection::{Call, Connection, ConnectionHandle, Deadline};
+pub use enrollment::PendingAccount;
 use parking_lot::{Mutex, MutexGuard};
 pub use peek::fetch_notification;
 pub use progress::SyncReport;
