@@ -32,7 +32,7 @@ pub enum Event {
         /// The member.
         account_id: AccountId,
     },
-    /// [`Conversation::has_gap`](crate::Conversation::has_gap) may have changed for any conversation.
+    /// [`Conversation::has_gap`](crate::Conversation::has_gap) or `has_private_gap` may have changed for any conversation.
     GapsChanged,
     /// This account or a correspondent added or revoked a device, which changes its safety numbers.
     DevicesChanged(AccountId),

@@ -61,6 +61,9 @@ pub struct Progress {
     /// The sync clock at the last comparison of digests with the account's other devices.
     pub audited_at: Option<u64>,
     pub own_gap: OwnGap,
+    /// Whether a lost or restored device may have written read markers or account state that no device has.
+    #[serde(default)]
+    pub has_lost_private_operations: bool,
     /// Whether the recovery record must be read, and extended with new correspondents.
     pub is_recovery_record_stale: bool,
     pub sends_delivery_receipts: bool,

@@ -26,7 +26,7 @@ pub enum Event {
     MessagesChanged { conversation_id: ConversationId, messages: Vec<MessageReference> },
     /// A member reported which of the account's messages it has received.
     DeliveryReceipt { conversation_id: ConversationId, account_id: AccountId },
-    /// `has_gap` may have changed for any conversation.
+    /// `has_gap` or `has_private_gap` may have changed for any conversation.
     GapsChanged,
     /// This account or a correspondent added or revoked a device, which changes its safety numbers.
     DevicesChanged { account_id: AccountId },

@@ -21,19 +21,24 @@ pub struct Conversation {
     pub last_message: Option<Message>,
     /// Whether operations may be missing. The device keeps asking other devices for them.
     pub has_gap: bool,
+    /// Whether the account's read markers or account state may be missing, so that messages may count as unread again.
+    /// Only the account's own devices can supply them, so it is the same for all conversations.
+    pub has_private_gap: bool,
     /// Equal on all devices of the account that show the same history and read state.
     pub digest: String,
 }
 
 impl From<sdk::Conversation> for Conversation {
     fn from(conversation: sdk::Conversation) -> Self {
-        let sdk::Conversation { id, direct_peer, unread_count, last_message, has_gap, digest, .. } = conversation;
+        let sdk::Conversation { id, direct_peer, unread_count, last_message, has_gap, has_private_gap, digest, .. } =
+            conversation;
         Self {
             id,
             direct_peer,
             unread_count,
             last_message: last_message.map(Into::into),
             has_gap,
+            has_private_gap,
             digest: digest.to_string(),
         }
     }

@@ -122,6 +122,8 @@ impl Device {
     fn handle_restore(&mut self, replaced_incarnation: u64, replaced_copy: Option<ReplacedCopy>) -> Result<()> {
         self.events.push(Event::RestoreDetected);
         self.progress.own_gap.replaced_copy = replaced_copy;
+        // Until another device of the account answers without a gap.
+        self.progress.has_lost_private_operations = true;
         self.start_incarnation(replaced_incarnation)?;
         self.open_unbounded_gap(true)
     }

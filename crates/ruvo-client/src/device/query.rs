@@ -26,6 +26,9 @@ pub struct Conversation {
     pub last_message: Option<Message>,
     /// Whether operations may be missing. The device keeps asking other devices for them.
     pub has_gap: bool,
+    /// Whether the account's read markers or account state may be missing, so that messages may count as unread again.
+    /// Only the account's own devices can supply them, so it is the same for all conversations.
+    pub has_private_gap: bool,
     /// Equal on all devices of the account that show the same history and read state. It ignores unsent operations.
     pub digest: Digest,
 }
@@ -109,6 +112,7 @@ impl Device {
             unread_count: 0,
             last_message: None,
             has_gap: true,
+            has_private_gap: self.load_gap_view()?.has_private_gap,
             digest,
         })
     }
@@ -194,7 +198,15 @@ impl Device {
                 let ConversationSummary { direct_peer, unread_count, has_gap, .. } = history.get_conversation(id)?;
                 let has_gap = has_gap || gaps.affects_conversation(history, id)?;
                 let digest = history.compute_digest(id)?;
-                let conversation = Conversation { id, direct_peer, unread_count, last_message: None, has_gap, digest };
+                let conversation = Conversation {
+                    id,
+                    direct_peer,
+                    unread_count,
+                    last_message: None,
+                    has_gap,
+                    has_private_gap: gaps.has_private_gap,
+                    digest,
+                };
                 Ok((conversation, history.read_messages(id, Direction::Backward, None, 1)?))
             })?;
             Ok(Conversation { last_message: self.describe_messages(id, last_messages)?.pop(), ..conversation })

@@ -27,6 +27,8 @@ pub struct ConversationRow {
     title: Option<String>,
     unread_count: u64,
     has_gap: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_private_gap: bool,
     last_message: Option<MessageView>,
 }
 
@@ -45,7 +47,7 @@ pub struct DeviceRow {
 
 impl ConversationRow {
     pub fn load(client: &Client, conversation: Conversation) -> ruvo_client::Result<Self> {
-        let Conversation { id, direct_peer, unread_count, has_gap, last_message, .. } = conversation;
+        let Conversation { id, direct_peer, unread_count, has_gap, has_private_gap, last_message, .. } = conversation;
         let title = client.get_state(id, StateScope::Conversation, "title")?;
         Ok(Self {
             conversation_id: id,
@@ -53,6 +55,7 @@ impl ConversationRow {
             title: title.map(|title| String::from_utf8_lossy(&title).into_owned()),
             unread_count,
             has_gap,
+            has_private_gap,
             last_message: last_message.as_ref().map(MessageView::from),
         })
     }

@@ -17,6 +17,8 @@ pub struct HistoryView {
     pub messages: Vec<MessageView>,
     pub unread_count: u64,
     pub has_gap: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_private_gap: bool,
     pub digest: String,
 }
 
@@ -61,12 +63,13 @@ impl HistoryView {
         conversation_id: ConversationId,
         after: Option<Position>,
     ) -> ruvo_client::Result<Self> {
-        let Conversation { unread_count, has_gap, digest, .. } = client.get_conversation(conversation_id)?;
+        let Conversation { unread_count, has_gap, has_private_gap, digest, .. } =
+            client.get_conversation(conversation_id)?;
         let mut messages = Vec::new();
         for page in read_pages(client, conversation_id, after) {
             messages.extend(page?.iter().map(MessageView::from));
         }
-        Ok(Self { messages, unread_count, has_gap, digest: digest.to_string() })
+        Ok(Self { messages, unread_count, has_gap, has_private_gap, digest: digest.to_string() })
     }
 }
 
@@ -126,7 +129,10 @@ impl fmt::Display for HistoryView {
             writeln!(formatter, "{}", message.format_line())?;
         }
         write!(formatter, "{} unread, digest {:.16}", self.unread_count, self.digest)?;
-        if self.has_gap { write!(formatter, "; messages may be missing") } else { Ok(()) }
+        write_labels(
+            formatter,
+            [(self.has_gap, "; messages may be missing"), (self.has_private_gap, "; read markers may be missing")],
+        )
     }
 }
 
@@ -137,6 +143,10 @@ impl fmt::Display for MessageView {
             None => write!(formatter, "(deleted)")?,
         }
         let labels = [(self.edited, " (edited)"), (self.pending, " (pending)"), (self.delivered, " (delivered)")];
-        labels.iter().filter(|(applies, _)| *applies).try_for_each(|(_, label)| formatter.write_str(label))
+        write_labels(formatter, labels)
     }
+}
+
+fn write_labels<const N: usize>(formatter: &mut fmt::Formatter<'_>, labels: [(bool, &str); N]) -> fmt::Result {
+    labels.iter().filter(|(applies, _)| *applies).try_for_each(|(_, label)| formatter.write_str(label))
 }

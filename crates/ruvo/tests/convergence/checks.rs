@@ -58,7 +58,11 @@ fn find_violations(world: &World, conversation_index: usize) -> Vec<String> {
         }
         let has_same_messages = conversation.has_changing_members || view.list_messages() == views[0].list_messages();
         check(has_same_messages, view, "messages differ between the accounts");
-        check(world.loses_stores || !view.has_gap(), view, "a gap remains although nothing was lost");
+        check(
+            world.loses_stores || (!view.has_gap() && view.history["has_private_gap"].is_null()),
+            view,
+            "a gap remains although nothing was lost",
+        );
 
         let mut texts: Vec<_> = view.list_messages().iter().filter_map(|message| message["text"].as_str()).collect();
         check(texts.iter().all(|text| world.texts.iter().any(|sent| sent == text)), view, "a text was never sent");

@@ -39,6 +39,12 @@ fn only_device_restored_from_a_backup_recovers_through_correspondents() {
     assert_converged(&[&restored, &friend], conversation_id, &texts);
     assert_converged(&[&restored, &new_friend], new_conversation_id, &["to a new correspondent"]);
     assert!(restored.has_gap(notes_id));
+
+    // A new device lacks the same operations.
+    let phone = restored.link_device(&cluster);
+    run_sync_rounds(&[&phone, &restored]);
+    assert_converged(&[&restored, &phone], conversation_id, &texts);
+    assert!(phone.has_gap(notes_id) && phone.has_private_gap(conversation_id));
 }
 
 #[test]
@@ -68,6 +74,7 @@ fn two_restored_accounts_show_a_gap_only_if_an_operation_was_lost() {
             assert_eq!(device.read_texts(conversation_id), ["only in the friend's backup"]);
             assert_eq!(device.has_gap(conversation_id), is_message_lost);
         }
+        assert!(restored_friend.has_private_gap(conversation_id), "its read marker is lost");
     }
 }
 
@@ -123,6 +130,7 @@ fn superseded_clone_stops_and_keeps_its_outbox_until_it_resumes() {
     laptop.resume().unwrap();
     run_sync_rounds(&[&phone, &laptop, &friend]);
     assert_converged(&[&laptop, &phone, &friend], conversation_id, &["original", "clone", "superseded"]);
+    assert!(!laptop.has_private_gap(conversation_id), "the phone has everything");
     assert!(matches!(clone.sync(TIMEOUT), Err(Error::DeviceSuperseded)));
 }
 

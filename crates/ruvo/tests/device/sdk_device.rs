@@ -124,6 +124,10 @@ impl SdkDevice {
         messages.iter().map(|message| message.text().unwrap_or(DELETED).to_owned()).collect()
     }
 
+    pub fn has_private_gap(&self, conversation_id: ConversationId) -> bool {
+        self.get_conversation(conversation_id).unwrap().has_private_gap
+    }
+
     pub fn has_gap(&self, conversation_id: ConversationId) -> bool {
         self.get_conversation(conversation_id).unwrap().has_gap
     }

@@ -85,6 +85,27 @@ fn device_forwards_what_it_recovered_to_its_own_account() {
 }
 
 #[test]
+fn expired_read_marker_is_a_private_gap_until_its_device_answers() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let conversation_id = friend.open_conversation(&laptop);
+    friend.send(conversation_id, "read on the phone");
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    phone.publish(conversation_id, Change::MarkRead);
+    friend.send(conversation_id, "expired");
+    wait_for_expiry();
+
+    run_sync_rounds(&[&laptop, &friend]);
+    let conversation = laptop.get_conversation(conversation_id).unwrap();
+    assert_eq!((conversation.unread_count, conversation.has_gap, conversation.has_private_gap), (2, false, true));
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    assert_converged(&[&laptop, &phone], conversation_id, &["read on the phone", "expired"]);
+    assert_eq!(laptop.get_conversation(conversation_id).unwrap().unread_count, 1);
+    assert!(!laptop.has_private_gap(conversation_id));
+}
+
+#[test]
 fn device_that_lost_its_keys_shows_a_gap_and_repairs_it() {
     let cluster = TestCluster::start();
     let (mut laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));

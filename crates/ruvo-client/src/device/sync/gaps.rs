@@ -30,8 +30,10 @@ impl Gap {
     /// Whether a device that received everything from the gap's account has answered: one of that account or one of
     /// `own_account_id`, without such a gap itself.
     pub fn has_complete_answer(self, peers: &Peers, own_account_id: AccountId) -> bool {
-        let mut answers = self.list_answers(peers, self.account_id).chain(self.list_answers(peers, own_account_id));
-        answers.any(|peer| !peer.reported_gaps.includes(self.account_id))
+        self.list_complete_answers(peers, self.account_id)
+            .chain(self.list_complete_answers(peers, own_account_id))
+            .next()
+            .is_some()
     }
 
     /// Whether each of `devices` has answered.
@@ -46,7 +48,12 @@ impl Gap {
 
     /// Whether `correspondent` has returned everything that the gap's account sent to it.
     pub fn is_supplied_by(self, peers: &Peers, correspondent: AccountId) -> bool {
-        self.list_answers(peers, correspondent).any(|peer| !peer.reported_gaps.includes(self.account_id))
+        self.list_complete_answers(peers, correspondent).next().is_some()
+    }
+
+    /// Returns those of [`Self::list_answers`] that report no gap in the operations of the gap's account.
+    pub fn list_complete_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
+        self.list_answers(peers, account_id).filter(move |peer| !peer.reported_gaps.includes(self.account_id))
     }
 
     /// Returns the devices of `account_id` that have answered a request made after the gap was opened.
@@ -67,6 +74,8 @@ pub struct GapView {
     /// If the own account has a gap, the correspondents that have supplied its operations.
     own_gap_suppliers: Option<BTreeSet<AccountId>>,
     unrecoverable_conversations: BTreeSet<ConversationId>,
+    /// Only devices of the own account have its private lane, so no correspondent's answer changes this.
+    pub has_private_gap: bool,
 }
 
 impl GapView {
@@ -165,6 +174,7 @@ impl Device {
             gap_accounts: self.list_other_gap_accounts()?,
             complete_groups: BTreeMap::new(),
             own_gap_suppliers: None,
+            has_private_gap: self.progress.has_lost_private_operations,
             unrecoverable_conversations: self.store.query_all(
                 "SELECT conversation_id FROM unrecoverable_conversations",
                 (),
@@ -172,6 +182,7 @@ impl Device {
             )?,
         };
         let own_gap = self.find_own_gap()?;
+        view.has_private_gap |= own_gap.is_some() || view.gap_accounts.contains_key(&own_account_id);
         if own_gap.is_none() && view.gap_accounts.is_empty() {
             return Ok(view);
         }
@@ -216,6 +227,8 @@ impl Device {
             is_restored,
             device_list_version,
             complete_group_ids,
+            has_lost_private_operations: account_id == own_account_id && self.progress.has_lost_private_operations,
+            has_unrecoverable_conversations: account_id == own_account_id && self.has_unrecoverable_conversations()?,
         })
     }
 
@@ -260,8 +273,32 @@ impl Device {
         self.store.query_optional(sql, [self.account_id().0], read_gap)
     }
 
+    /// Records what stays missing when the own account's `gap` closes, because no correspondent has a copy of it.
+    pub(super) fn record_losses(&mut self, gap: Gap, peers: &Peers, may_have_lost_author: bool) -> Result<()> {
+        let complete_answers: Vec<_> = gap.list_complete_answers(peers, gap.account_id).collect();
+        // One complete answer without a loss has supplied everything. Otherwise this device shares any reported loss.
+        let is_reported = |get_flag: fn(&ReportedGaps) -> bool| match complete_answers.is_empty() {
+            true => gap.list_answers(peers, gap.account_id).any(|peer| get_flag(&peer.reported_gaps)),
+            false => complete_answers.iter().all(|peer| get_flag(&peer.reported_gaps)),
+        };
+        let has_lost_author = may_have_lost_author && complete_answers.is_empty();
+        self.progress.has_lost_private_operations = has_lost_author
+            || (self.progress.has_lost_private_operations && complete_answers.is_empty())
+            || is_reported(|gaps| gaps.has_lost_private_operations);
+        if has_lost_author
+            || (is_reported(|gaps| gaps.has_unrecoverable_conversations) && !self.has_unrecoverable_conversations()?)
+        {
+            self.mark_unrecoverable_conversations()?;
+        }
+        Ok(())
+    }
+
+    fn has_unrecoverable_conversations(&self) -> Result<bool> {
+        self.store.query_value("SELECT EXISTS (SELECT 1 FROM unrecoverable_conversations)", ())
+    }
+
     /// Records that what a lost or restored device wrote in conversations without another member is gone.
-    pub(super) fn mark_unrecoverable_conversations(&mut self) -> Result<()> {
+    fn mark_unrecoverable_conversations(&mut self) -> Result<()> {
         for summary in self.history.run(&self.store, |history| history.list_conversations())? {
             let members = self.history.run(&self.store, |history| history.list_members(summary.id))?;
             if members.iter().all(|member| member.account_id == self.account_id()) {

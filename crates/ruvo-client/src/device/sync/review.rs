@@ -165,10 +165,11 @@ impl Device {
         let is_supplied = is_answered
             && !self.progress.is_recovery_record_stale
             && (!may_have_lost_author || is_supplied_by_correspondents);
-        if is_supplied && may_have_lost_author && !has_complete_answer {
-            self.mark_unrecoverable_conversations()?;
+        if has_complete_answer || is_supplied {
+            self.record_losses(gap, peers, may_have_lost_author)?;
+            self.close_gap(gap)?;
         }
-        if has_complete_answer || is_supplied { self.close_gap(gap) } else { Ok(()) }
+        Ok(())
     }
 
     /// Returns whether every account with a gap has supplied the own account's operations, and asks again those that
