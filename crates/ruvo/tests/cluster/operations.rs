@@ -130,6 +130,9 @@ async fn the_authority_is_replaced_without_a_restart() {
     let (exit_code, result) = try_admin(&cluster, &["issue-certificate", "--certificate", "x", "--private-key", "y"]);
     assert!(exit_code == 1 && result.to_string().contains("does not belong"), "{result}");
     fs::rename(directory.join("next.key"), directory.join("ca.key")).unwrap();
+    let admin_paths = ["admin.pem", "admin.key"].map(|name| directory.join(name));
+    let read_admin_credential = || admin_paths.each_ref().map(|path| fs::read(path).unwrap());
+    let old_admin_credential = read_admin_credential();
     replace_credential(&cluster, &["issue-certificate"], &directory.join("admin"));
     for index in 0..3 {
         let command = ["issue-certificate", "--node", &index.to_string()];
@@ -148,6 +151,15 @@ async fn the_authority_is_replaced_without_a_restart() {
     write_authorities(&new_authority);
     assert_eq!(cluster.run_admin(&["reload-certificates"])["nodes"][1]["authority_count"], 1);
     assert_eq!(list_pids(), pids);
+
+    // Every node now refuses the old authority, and the nodes connect to each other with their new certificates.
+    for (credential, expected_count) in [(old_admin_credential, 0), (read_admin_credential(), 3)] {
+        admin_paths.iter().zip(credential).for_each(|(path, contents)| fs::write(path, contents).unwrap());
+        let status = cluster.run_admin(&["status"]);
+        let answered_count = (0..3).filter(|&index| status["nodes"][index]["certificate"].is_object()).count();
+        assert_eq!(answered_count, expected_count, "{status}");
+    }
+    assert_eq!(cluster.run_admin(&["status", "--wait", "2m"])["health"]["state"], "healthy");
 
     let client_config = ClientConfig { ca_certificate: new_authority, ..cluster.client_config().clone() };
     let mut new_device = Device::sign_up(&client_config, TestAccount::new(0)).await;
