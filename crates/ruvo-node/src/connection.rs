@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, Redirect, server_message};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, PROTOCOL_VERSION, ShardId};
-use ruvo_shard::format::Origin;
+use ruvo_shard::format::{Fence, Origin};
 use ruvo_storage::{StorageError, prefetch};
 
 use crate::delivery::Delivery;
@@ -61,6 +61,7 @@ pub struct Session {
     pub incarnation: u64,
     pub is_peek_only: bool,
     pub device_list_version: u32,
+    pub fence: Fence,
     pub sends: SendTracker,
     pub delivery: Delivery,
 }

@@ -5,7 +5,7 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use ed25519_dalek::VerifyingKey;
 use ruvo_protocol::wire::{AppendDeviceList, Error, ErrorCode, Login, SignUp, Welcome, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
-use ruvo_shard::format::{CreateAccount, RedeemToken, StartIncarnation, shard_request};
+use ruvo_shard::format::{CreateAccount, Fence, RedeemToken, StartIncarnation, shard_request};
 use ruvo_shard::{build_deleted_error, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation};
 use ruvo_storage::StorageError;
 
@@ -153,6 +153,7 @@ impl Node {
             ..Welcome::default()
         };
 
+        let mut fence = Fence { login_id: self.requests.allocate_id(), replaced_login_id: 0 };
         if device.device_index.0 == 0 {
             let missing_key = || Error::new(ErrorCode::Unauthenticated, "the account has no recovery key");
             let recovery_key = shard.read_recovery_key(device.account_id)?.ok_or_else(missing_key)?;
@@ -169,14 +170,15 @@ impl Node {
             let has_incarnation = (listed_device.sends.incarnation, listed_device.sends.epoch) == (incarnation, epoch);
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
             welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(|_| true));
-            let (signing_key, one_time_key_count) = shard.read_login_keys(device, incarnation)?;
-            pending.verify(&signing_key)?;
+            let keys = shard.read_login_keys(device, incarnation)?;
+            pending.verify(&keys.signing_key)?;
             if !has_incarnation && !is_peek_only {
                 let start = StartIncarnation { replaced_incarnation: pending.login.replaced_incarnation };
                 self.send_login_request(connection_id, shard_request::Kind::StartIncarnation(start));
                 return Ok(());
             }
-            welcome.one_time_key_count = one_time_key_count as u32;
+            welcome.one_time_key_count = keys.one_time_key_count;
+            fence.replaced_login_id = keys.change_login_id;
         }
 
         let subscribe = pending.login.subscribe.take();
@@ -186,6 +188,7 @@ impl Node {
             incarnation,
             is_peek_only,
             device_list_version: welcome.device_list_version,
+            fence,
             sends: SendTracker::new(welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence)),
             delivery: Delivery::default(),
         });

@@ -30,6 +30,7 @@ impl Node {
             request_id: 0,
             origin: Some(build_origin(device, 0)),
             kind: Some(shard_request::Kind::RemovePushToken(RemovePushToken { token })),
+            fence: None,
         };
         let key = self.find_route_key(device.account_id.shard_hash());
         self.submissions.submit(key, command::Kind::Request(request), now.instant);

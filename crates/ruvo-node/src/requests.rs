@@ -39,7 +39,7 @@ const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 pub struct Requests {
     pending: BTreeMap<u64, PendingRequest>,
     pending_bytes: usize,
-    last_request_id: u64,
+    last_id: u64,
 }
 
 struct PendingRequest {
@@ -59,7 +59,13 @@ pub enum Requester {
 impl Requests {
     /// `seed` must differ between starts, since the log still has the requests of earlier processes.
     pub fn new(seed: u64) -> Self {
-        Self { pending: BTreeMap::new(), pending_bytes: 0, last_request_id: seed >> 1 }
+        Self { pending: BTreeMap::new(), pending_bytes: 0, last_id: seed >> 1 }
+    }
+
+    /// Returns an ID for a request or a login. It exceeds this process's earlier ones, and differs from any other's.
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
     }
 }
 
@@ -117,9 +123,12 @@ impl Node {
             let error = response::Kind::Error(error.with_retry_delay(RETRY_DELAY));
             return self.answer_requester(connection_id, requester, Some(error));
         }
-        self.requests.last_request_id += 1;
-        let request_id = self.requests.last_request_id;
-        let request = ShardRequest { reply_node_id: self.node_id.0, request_id, origin, kind: Some(kind) };
+        let request_id = self.requests.allocate_id();
+        // A paused node may pass a request on long after its device has repeated it elsewhere and made a contrary one.
+        let overwrites_value = matches!(kind, Kind::SetBlocked(_) | Kind::SetPushToken(_) | Kind::PutRecoveryRecord(_));
+        let session = self.connections.get_session(connection_id);
+        let fence = session.filter(|session| overwrites_value && !session.is_requests_only()).map(|it| it.fence);
+        let request = ShardRequest { reply_node_id: self.node_id.0, request_id, origin, kind: Some(kind), fence };
         self.transmit_request(request.clone());
         self.requests.pending_bytes += request.encoded_len() + REQUEST_OVERHEAD_BYTES;
         let pending = PendingRequest { connection_id, requester, request, started_at: self.now.instant };
@@ -127,9 +136,16 @@ impl Node {
     }
 
     pub(crate) fn handle_shard_response(&mut self, response: Response) {
-        if let Some(pending) = self.requests.pending.remove(&response.request_id) {
-            self.requests.pending_bytes -= pending.request.encoded_len() + REQUEST_OVERHEAD_BYTES;
-            self.answer_requester(pending.connection_id, pending.requester, response.kind);
+        let Some(pending) = self.requests.pending.remove(&response.request_id) else { return };
+        self.requests.pending_bytes -= pending.request.encoded_len() + REQUEST_OVERHEAD_BYTES;
+        match response.kind {
+            // The fence may be out of date, and only a login reads the current one.
+            Some(response::Kind::Error(error))
+                if pending.request.fence.is_some() && error.code() == ErrorCode::Unavailable =>
+            {
+                self.close_with_error(pending.connection_id, error);
+            }
+            kind => self.answer_requester(pending.connection_id, pending.requester, kind),
         }
     }
 

@@ -4,8 +4,10 @@ use ruvo_protocol::wire::{Error, ErrorCode};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use crate::Shard;
+use crate::format::{Fence, KeyRecord};
 use crate::identity::RequestError::Storage;
 use crate::identity::RequestResult;
+use crate::keys::Table;
 
 impl Shard {
     pub(crate) fn refuse_deleted_account(&mut self, account_id: AccountId) -> RequestResult<()> {
@@ -28,6 +30,29 @@ impl Shard {
                 _ => Err(Error::new(ErrorCode::PermissionDenied, "the login's recovery key was replaced").into()),
             },
         }
+    }
+
+    /// Records `request_id` as the last change of `origin`, or fails with `UNAVAILABLE` if it is not the latest.
+    pub(crate) fn advance_fence(
+        &mut self,
+        origin: DeviceAddress,
+        incarnation: u64,
+        fence: Fence,
+        request_id: u64,
+    ) -> RequestResult<()> {
+        self.authorize_origin(origin, incarnation)?;
+        let key = Table::Keys.build_device_key(origin);
+        let record: KeyRecord = self.records.get(&key).map_err(Storage)?.unwrap_or_default();
+        let is_latest = if record.change_login_id == fence.login_id {
+            request_id > record.change_request_id
+        } else {
+            record.change_login_id == fence.replaced_login_id
+        };
+        if !is_latest {
+            return Err(Error::new(ErrorCode::Unavailable, "another change of the device overtook this one").into());
+        }
+        self.records.put(key, &KeyRecord { change_login_id: fence.login_id, change_request_id: request_id, ..record });
+        Ok(())
     }
 }
 

@@ -34,6 +34,16 @@ use RequestError::Storage;
 
 pub type RequestResult<T = Option<response::Kind>> = Result<T, RequestError>;
 
+/// What a device's login needs from the store.
+pub struct LoginKeys {
+    /// Verifies the login's signature.
+    pub signing_key: [u8; 32],
+    /// The unclaimed one-time keys of the login's incarnation.
+    pub one_time_key_count: u32,
+    /// The value for the login's `Fence.replaced_login_id`.
+    pub change_login_id: u64,
+}
+
 impl ShardRequest {
     /// Whether the request changes nothing, and so needs a read-index check instead of a log entry.
     pub fn is_query(&self) -> bool {
@@ -101,13 +111,13 @@ impl Shard {
         Ok(self.read_device_list(account_id)?.1.recovery_key().copied())
     }
 
-    /// Returns the key that verifies the logins of the active `device`, and its unclaimed one-time keys in `incarnation`.
-    pub fn read_login_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<([u8; 32], usize), StorageError> {
-        let record = self.read_keys(device, incarnation)?;
-        let signing_key = record.signing_key[..].try_into();
+    /// Reads the keys for a login of the active `device` in `incarnation`.
+    pub fn read_login_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<LoginKeys, StorageError> {
+        let KeyRecord { signing_key, one_time_key_count, change_login_id, .. } = self.read_keys(device, incarnation)?;
+        let signing_key = signing_key[..].try_into();
         let signing_key =
             signing_key.map_err(|_| StorageError::corrupt(format!("device {device} has no signing key")))?;
-        Ok((signing_key, record.one_time_key_count as usize))
+        Ok(LoginKeys { signing_key, one_time_key_count, change_login_id })
     }
 
     pub(crate) fn execute_request(&mut self, request: ShardRequest) -> Result<Response, StorageError> {
@@ -130,6 +140,9 @@ impl Shard {
         let device = origin.parse_device().ok_or_else(malformed);
         if is_about_origin {
             self.refuse_deleted_account(device.clone()?.account_id)?;
+        }
+        if let Some(fence) = request.fence {
+            self.advance_fence(device.clone()?, origin.incarnation, fence, request.request_id)?;
         }
         match request.kind.ok_or_else(malformed)? {
             Kind::CreateAccount(create) => {

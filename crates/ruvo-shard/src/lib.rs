@@ -39,6 +39,7 @@ pub use authorization::{
 };
 pub use checkpoint::CheckpointWrite;
 pub use envelope_log::EnvelopeView;
+pub use identity::LoginKeys;
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
 pub use outbox::Outbox;

@@ -8,8 +8,8 @@ use ruvo_protocol::wire::{
 
 use super::requests::get_error_code;
 use super::*;
-use crate::format::RemovePushToken;
 use crate::format::shard_request::Kind;
+use crate::format::{Fence, RemovePushToken};
 use crate::keys::{Table, build_chunk_key};
 use crate::{TraceStep, WakeUp};
 
@@ -88,6 +88,34 @@ fn wake_up_needs_a_priority_and_a_current_token() {
         assert_eq!(shard.request(recipient.build_origin(), request), None);
         let events = shard.apply(build_push_send(&sender, sequence, &recipient, priority));
         assert_eq!(has_wake_up(&events), expected, "send {sequence}");
+    }
+}
+
+#[test]
+fn fence_refuses_repeated_and_overtaken_changes() {
+    let (account, other) = (TestAccount::new(1), TestAccount::new(2));
+    let mut shard = TestShard::new(HashRange::FULL, &[&account]);
+    let [first, concurrent, later] =
+        [(10, 0), (20, 0), (5, 10)].map(|(login_id, replaced_login_id)| Some(Fence { login_id, replaced_login_id }));
+    let mut expected_is_blocked = false;
+    for (fence, request_id, is_applied) in [
+        (first, 12, true),
+        (first, 12, false),
+        (first, 11, false),
+        (concurrent, 21, false),
+        (first, 13, true),
+        (later, 6, true),
+        (first, 14, false),
+    ] {
+        let (origin, kind) = (Some(account.build_origin()), Some(build_block(other.id(), !expected_is_blocked)));
+        let request = ShardRequest { reply_node_id: 0, request_id, origin, kind, fence };
+        let error_code = get_error_code(shard.shard.execute_request(request).unwrap().kind);
+        assert_eq!(error_code, (!is_applied).then_some(ErrorCode::Unavailable), "request {request_id}");
+        shard.write_checkpoint();
+        shard.restart();
+        expected_is_blocked ^= is_applied;
+        let blocked_ids = &shard.shard.load_account(account.id()).unwrap().unwrap().blocked_account_ids;
+        assert_eq!(blocked_ids.contains(&other.id()), expected_is_blocked, "request {request_id}");
     }
 }
 

@@ -78,8 +78,12 @@ pub struct RawDevice {
 impl RawDevice {
     /// Connects to the first node and receives its challenge.
     pub fn connect(cluster: &LocalCluster) -> Self {
-        let (socket, _) =
-            tungstenite::client("wss://relay/v1", connect_tls(cluster, get_device_address(cluster))).unwrap();
+        Self::connect_to_node(cluster, 0)
+    }
+
+    pub fn connect_to_node(cluster: &LocalCluster, node_index: usize) -> Self {
+        let address = &cluster.cluster_map().nodes[node_index].device_address;
+        let (socket, _) = tungstenite::client("wss://relay/v1", connect_tls(cluster, address)).unwrap();
         let (challenge, welcome, messages) = Default::default();
         let mut device = Self { socket, challenge, welcome, account_id: AccountId([0; 16]), messages, sent_count: 0 };
         let Some(ServerKind::Challenge(challenge)) = device.receive() else { panic!("expected Challenge") };

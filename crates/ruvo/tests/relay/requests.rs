@@ -1,4 +1,4 @@
-//! A request needs a key that is still valid, and costs the relay a bounded amount.
+//! A request needs a key that is still valid, never reverts a later one, and costs the relay a bounded amount.
 
 use prost::Message as _;
 use ruvo_cluster::LocalCluster;
@@ -8,7 +8,7 @@ use ruvo_protocol::wire::server_message::Kind as ServerKind;
 use ruvo_protocol::wire::{self, DeviceListChange, ErrorCode, request, response};
 use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
 
-use crate::raw_device::{Bystanders, RawDevice, build_cluster_options, start_cluster, wait_until};
+use crate::raw_device::{Bystanders, RawDevice, TIMEOUT, build_cluster_options, start_cluster, wait_until};
 
 const GET_RECORD: request::Kind = request::Kind::GetRecoveryRecord(wire::GetRecoveryRecord {});
 
@@ -43,6 +43,82 @@ fn log_in_with_recovery_key(cluster: &LocalCluster, account: &TestAccount) -> Ra
     device.send(ClientKind::Login(device.build_login(&account.build_recovery_identity())));
     assert!(matches!(device.receive(), Some(ServerKind::Welcome(_))));
     device
+}
+
+fn log_in_at_node(cluster: &LocalCluster, account: &TestAccount, node_index: usize) -> RawDevice {
+    wait_until(|| {
+        let mut device = RawDevice::connect_to_node(cluster, node_index);
+        device.send(ClientKind::Login(device.build_login(&account.build_identity(FIRST_DEVICE_INDEX))));
+        matches!(device.receive(), Some(ServerKind::Welcome(_))).then_some(device)
+    })
+}
+
+/// Repeats the request, each time with a new login, until its answer is final.
+fn complete_request_at_node(
+    cluster: &LocalCluster,
+    account: &TestAccount,
+    node_index: usize,
+    kind: &request::Kind,
+) -> Option<response::Kind> {
+    wait_until(|| {
+        let mut device = log_in_at_node(cluster, account, node_index);
+        send_requests(&mut device, kind, 1);
+        match device.receive() {
+            Some(ServerKind::Response(wire::Response { kind: Some(response::Kind::Error(error)), .. }))
+                if error.code().is_retryable() =>
+            {
+                None
+            }
+            Some(ServerKind::Response(response)) => Some(response.kind),
+            _ => None,
+        }
+    })
+}
+
+#[test]
+fn paused_node_does_not_revert_later_changes() {
+    let cluster = start_cluster(build_cluster_options());
+    let build_block =
+        |is_blocked| request::Kind::SetBlocked(wire::SetBlocked { account_id: vec![1; 16].into(), is_blocked });
+    let build_record =
+        |record: &'static str| request::Kind::PutRecoveryRecord(wire::PutRecoveryRecord { record: record.into() });
+    let old_changes = [build_block(false), build_record("old")];
+    let new_changes = [build_block(true), build_record("new")];
+    let list = request::Kind::ListBlockedAccounts(wire::ListBlockedAccounts {});
+
+    // The account's shard has the paused node as a follower in some of the rounds.
+    for (paused_index, node) in cluster.nodes().iter().enumerate() {
+        cluster.wait_until_ready(TIMEOUT).unwrap();
+        let account = TestAccount::new(1);
+        drop(RawDevice::sign_up(&cluster, 1));
+        let mut old_connection = log_in_at_node(&cluster, &account, paused_index);
+        node.pause().unwrap();
+        old_changes.iter().for_each(|change| send_requests(&mut old_connection, change, 1));
+
+        // Without an answer, the device repeats its requests on another node, and then makes further ones.
+        let complete =
+            |kind: &request::Kind| complete_request_at_node(&cluster, &account, (paused_index + 1) % 3, kind);
+        old_changes.iter().chain(&new_changes).for_each(|change| assert_eq!(complete(change), None));
+        node.resume().unwrap();
+        // Either both requests are answered, or the connection is closed.
+        old_changes.iter().for_each(|_| drop(old_connection.receive()));
+
+        let blocked = response::Kind::BlockedAccounts(wire::BlockedAccounts { account_ids: vec![vec![1; 16].into()] });
+        assert_eq!(complete(&list), Some(blocked), "node {paused_index}");
+        assert_eq!(complete(&GET_RECORD), Some(response::Kind::Record("new".into())));
+    }
+}
+
+#[test]
+fn connection_logs_in_again_after_a_change_through_an_earlier_one() {
+    let cluster = start_cluster(build_cluster_options());
+    let (account, mut old_connection) = (TestAccount::new(1), RawDevice::sign_up(&cluster, 1));
+    let mut new_connection = log_in_at_node(&cluster, &account, 1);
+    let set_token = request::Kind::SetPushToken(wire::SetPushToken { token: "token".to_owned() });
+    assert_eq!(complete_request(&mut old_connection, &set_token), Ok(None));
+    send_requests(&mut new_connection, &set_token, 1);
+    assert_eq!(new_connection.receive_fatal_error(), ErrorCode::Unavailable);
+    assert_eq!(complete_request(&mut log_in_at_node(&cluster, &account, 1), &set_token), Ok(None));
 }
 
 #[test]
