@@ -70,7 +70,7 @@ pub struct Reporter {
     /// When the next report goes out, if one is needed.
     due_at: Option<Instant>,
     retry_delay: Duration,
-    /// The version that the controller had when it first answered.
+    /// The lowest version that the controller had when it answered. A higher one may never have been committed.
     confirmed_version: Option<u64>,
 }
 
@@ -104,7 +104,7 @@ impl Reporter {
 
     /// Handles [`Message::ReportReceived`].
     pub fn handle_receipt(&mut self, sequence: u64, map_version: u64) {
-        self.confirmed_version.get_or_insert(map_version);
+        self.confirmed_version = Some(self.confirmed_version.map_or(map_version, |version| version.min(map_version)));
         if sequence == self.sequence {
             (self.due_at, self.retry_delay) = (None, MIN_RETRY_DELAY);
         }

@@ -52,6 +52,16 @@ fn report_of_the_parent_completes_both_rows_even_if_the_controller_lost_them() {
 }
 
 #[test]
+fn map_is_confirmed_although_the_first_leader_never_committed_its_version() {
+    let (map, mut reporter) = (ClusterMap { version: 8, ..build_map(3, 3, 1) }, Reporter::new(NodeId(0)));
+    reporter.handle_receipt(1, 10);
+    assert!(!reporter.is_map_confirmed(&map));
+    reporter.handle_receipt(2, 8);
+    reporter.handle_receipt(3, 9);
+    assert!(reporter.is_map_confirmed(&map));
+}
+
+#[test]
 fn split_that_cannot_happen_gets_a_new_id() {
     let (mut map, last_hash) = plan_split();
     report_parent(&mut map, 2, last_hash, Vec::new());
