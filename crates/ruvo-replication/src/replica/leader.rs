@@ -193,6 +193,7 @@ impl Replica {
         self.replicated_index = self.raft.prs().iter().map(|(_, progress)| progress.matched).min().unwrap_or(0);
         self.raft.tick();
         self.collect_raft_output(context);
+        self.notify_deferred_followers(context);
         self.tick_outgoing_snapshots(context);
         self.transfer_leadership_if_needed(context);
     }
@@ -268,13 +269,10 @@ impl Replica {
         let Some(mut leadership) = self.leadership.take() else { return };
         for (&node, follower) in leadership.followers.iter_mut().filter(|(_, follower)| follower.is_responsive()) {
             let progress = self.get_progress(node);
-            let (log, commit_index) = (self.log(), self.commit_index().min(progress.next_idx - 1));
             if follower.needs_commit_notification
-                && progress.state == ProgressState::Replicate
-                && commit_index > follower.sent_commit_index.max(log.base().index)
+                && let Some(notification) = self.build_commit_notification(follower, progress)
             {
-                follower.sent_commit_index = commit_index;
-                self.send_now(node, Body::CommitNotification(log.get_position(commit_index)), context);
+                self.send_now(node, notification, context);
             }
             if self.needs_wal_read(progress)
                 && !progress.is_paused()
@@ -315,6 +313,27 @@ impl Replica {
 
     pub(super) fn get_progress(&self, node: NodeId) -> &raft::Progress {
         self.raft.prs().get(to_raft_id(node)).expect("every member has a progress")
+    }
+
+    /// A heartbeat commits only acknowledged entries, so deferred ones would otherwise wait for a second heartbeat.
+    fn notify_deferred_followers(&mut self, context: &mut Context) {
+        let Some(mut leadership) = self.leadership.take() else { return };
+        for (&node, follower) in leadership.followers.iter_mut().filter(|(_, follower)| follower.is_deferred) {
+            if let Some(notification) = self.build_commit_notification(follower, self.get_progress(node)) {
+                context.peers.defer_message(node, self.build_message(notification));
+            }
+        }
+        self.leadership = Some(leadership);
+    }
+
+    /// Returns the commit that `follower` has not been sent, if there is one, and records it as sent.
+    fn build_commit_notification(&self, follower: &mut Follower, progress: &raft::Progress) -> Option<Body> {
+        let (log, commit_index) = (self.log(), self.commit_index().min(progress.next_idx - 1));
+        let is_unsent = commit_index > follower.sent_commit_index.max(log.base().index);
+        (progress.state == ProgressState::Replicate && is_unsent).then(|| {
+            follower.sent_commit_index = commit_index;
+            Body::CommitNotification(log.get_position(commit_index))
+        })
     }
 
     fn needs_wal_read(&self, progress: &raft::Progress) -> bool {
