@@ -188,6 +188,16 @@ impl Cluster {
         self.network.cut_links.extend((0..self.machines.len()).flat_map(|peer| [(node, peer), (peer, node)]));
     }
 
+    /// Cuts both directions between each of `nodes` and each of `peers`, and discards the messages in flight there.
+    pub fn partition_nodes(&mut self, nodes: &[usize], peers: &[usize]) {
+        let pairs = nodes.iter().flat_map(|&node| peers.iter().map(move |&peer| (node, peer)));
+        let links = BTreeSet::from_iter(pairs.flat_map(|(node, peer)| [(node, peer), (peer, node)]));
+        self.inputs.retain(
+            |_, (to, input)| !matches!(input, Input::Message(from, _) if links.contains(&(from.0 as usize, *to))),
+        );
+        self.network.cut_links.extend(links);
+    }
+
     /// Tells the other nodes that their connection to `node` has opened or closed.
     pub fn notify_peers(&mut self, node: usize, is_connected: bool) {
         for peer in (0..self.machines.len()).filter(|&peer| peer != node) {
@@ -279,6 +289,16 @@ impl Cluster {
             self.run_for(5);
         }
         self.time_ms - start_ms
+    }
+
+    /// Like [`Self::run_until`], but stops in the millisecond in which `condition` begins to hold.
+    #[track_caller]
+    pub fn step_until(&mut self, timeout_ms: u64, condition: impl Fn(&Self) -> bool) {
+        let start_ms = self.time_ms;
+        while !condition(self) {
+            assert!(self.time_ms - start_ms < timeout_ms, "timeout after {timeout_ms} ms:\n{}", self.format_replicas());
+            self.run_for(1);
+        }
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {

@@ -137,12 +137,105 @@ fn a_rebooted_voter_of_five_waits_for_a_dead_one_until_that_is_removed() {
 fn a_change_is_reverted_if_the_new_voter_dies_in_the_joint_configuration() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     set_target(&mut cluster, SHARD, &[3, 1, 2]);
-    while !list_voters(&cluster, 0).contains(&3) {
-        cluster.run_for(1);
-        assert!(cluster.time_ms < 5000, "node 3 never became a voter");
-    }
+    cluster.step_until(4000, |cluster| list_voters(cluster, 0).contains(&3));
     cluster.stop_node(3, true);
     cluster.run_until(5000, |cluster| (0..3).all(|node| list_voters(cluster, node) == [0, 1, 2]));
+}
+
+#[test]
+fn a_recovery_awaits_a_learner_that_alone_has_its_promotion() {
+    let start_move = || {
+        let mut cluster = start_sparse_cluster(1, Options::default());
+        set_target(&mut cluster, SHARD, &[0, 1, 3]);
+        cluster
+    };
+    let get_status = |cluster: &Cluster, node| cluster.get_status(node, SHARD).unwrap();
+    let mut cluster = start_move();
+    cluster.step_until(4000, |cluster| list_voters(cluster, 0).contains(&3));
+    let joint_index = get_status(&cluster, 0).commit_index;
+
+    // In a second run, the leader sends that entry only to node 3, and crashes before its own sync.
+    let mut cluster = start_move();
+    cluster.step_until(4000, |cluster| get_status(cluster, 0).last_index == joint_index);
+    cluster.partition_nodes(&[0], &[1, 2]);
+    cluster.stop_node(0, false);
+    cluster.run_for(10);
+    cluster.partition_nodes(&[3], &[0, 1, 2]);
+    cluster.start_node_without_map(0);
+    assert_eq!(
+        [0, 1, 2, 3].map(|node| get_status(&cluster, node).last_index == joint_index),
+        [false, false, false, true]
+    );
+
+    // Node 3 can campaign, so it may hold a vote that node 1 has forgotten.
+    cluster.network.cut_links.retain(|&link| ![(0, 1), (1, 0)].contains(&link));
+    cut_power(&mut cluster, &[1]);
+    cluster.run_for(3000);
+    assert_eq!(get_status(&cluster, 1).waiting_for, Some(NodeId(3)));
+    cluster.network.cut_links.clear();
+    cluster.run_until(10_000, |cluster| cluster.is_converged());
+}
+
+#[test]
+fn a_leader_reverts_no_change_that_its_predecessor_may_have_completed() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut cluster, SHARD, &[3, 4, 5]);
+    cluster.step_until(4000, |cluster| list_voters(cluster, 0).contains(&3) && cluster.list_leaders(SHARD) == [3]);
+    let first_index = cluster.get_status(3, SHARD).unwrap().last_index;
+    // Only node 3 gets the entry that keeps the next voters.
+    cluster.step_until(1000, |cluster| cluster.get_status(3, SHARD).unwrap().last_index > first_index);
+    cluster.partition_nodes(&[3], &[0, 1, 2, 4, 5]);
+
+    // A previous voter wins. Nodes 4 and 5 answer its heartbeats, but sync none of its entries.
+    cluster.partition_nodes(&[4], &[5]);
+    cluster.step_until(5000, |cluster| cluster.list_leaders(SHARD).iter().any(|&leader| leader < 3));
+    [4, 5].into_iter().for_each(|node| cluster.machines[node].max_job_ms = u32::MAX.into());
+    run_load(&mut cluster, 200);
+    assert!(cluster.list_leaders(SHARD).iter().any(|&leader| leader < 3));
+    assert_eq!(count_committed(&cluster), 20);
+
+    // Node 3 can still win, and commit with the next voters alone.
+    cluster.network.cut_links.clear();
+    cluster.partition_nodes(&[0, 1, 2], &[3, 4, 5]);
+    for node in [4, 5] {
+        cluster.stop_node(node, true);
+        cluster.machines[node].max_job_ms = 2;
+        cluster.start_node_without_map(node);
+    }
+    run_load(&mut cluster, 300);
+    assert!(count_committed(&cluster) > 20);
+    cluster.network.cut_links.clear();
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+}
+
+#[test]
+fn a_survey_discards_the_answers_from_before_a_change_of_voters() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut cluster, SHARD, &[0, 1, 2, 3, 4]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    cluster.run_for(500);
+    // Nodes 0, 2 and 4 commit an entry, which node 2 then loses. Nodes 1 and 3 answer its survey without that entry.
+    let image = cluster.machines[2].disk.save_image();
+    cluster.partition_nodes(&[0, 4], &[1, 3]);
+    cluster.propose(SHARD, 0);
+    cluster.run_until(500, |cluster| count_committed(cluster) == 21);
+    [0, 2].into_iter().for_each(|node| cluster.stop_node(node, false));
+    cluster.machines[2].disk.restore_image(&image);
+    cluster.start_node_without_map(2);
+    cluster.run_for(500);
+    assert_eq!(cluster.get_status(2, SHARD).unwrap().waiting_for, Some(NodeId(0)));
+
+    // They become the only other voters, which node 2 learns from the map.
+    cluster.network.cut_links.clear();
+    cluster.partition_nodes(&[2], &[1, 3, 4]);
+    set_target(&mut cluster, SHARD, &[1, 2, 3]);
+    cluster.run_until(10_000, |cluster| list_voters(cluster, 1) == [1, 2, 3]);
+    synchronize_maps(&mut cluster);
+    cluster.run_for(500);
+    assert_eq!(list_voters(&cluster, 2), [1, 2, 3]);
+    assert_eq!(cluster.get_status(2, SHARD).unwrap().condition, ReplicaCondition::Lost);
+    cluster.network.cut_links.clear();
+    cluster.run_until(5000, |cluster| cluster.is_converged());
 }
 
 #[test]
@@ -206,10 +299,7 @@ fn a_learner_does_not_lead_the_old_group_that_its_snapshot_names() {
     cluster.run_until(5000, |cluster| cluster.is_converged() && list_replica_nodes(cluster) == [1]);
     set_target(&mut cluster, SHARD, &[0]);
     // The checkpoint is still the first one, in which node 0 is the only voter.
-    while cluster.get_status(0, SHARD).is_none_or(|status| status.checkpoint_index == 0) {
-        cluster.run_for(1);
-        assert!(cluster.time_ms < 5000, "node 0 never installed a snapshot");
-    }
+    cluster.step_until(4000, |cluster| cluster.get_status(0, SHARD).is_some_and(|status| status.checkpoint_index > 0));
     cluster.isolate_node(0);
     cut_power(&mut cluster, &[0]);
     cluster.run_for(3000);
@@ -222,10 +312,7 @@ fn losing_a_majority_of_the_next_voters_starts_a_new_epoch() {
     cluster.checker.permits_epoch_change = true;
     set_target(&mut cluster, SHARD, &[0, 1, 3]);
     // Nodes 1 and 2 stay in the joint configuration, while nodes 0 and 3 leave it and commit without them.
-    while !list_voters(&cluster, 0).contains(&3) {
-        cluster.run_for(1);
-        assert!(cluster.time_ms < 5000, "node 3 never became a voter");
-    }
+    cluster.step_until(4000, |cluster| list_voters(cluster, 0).contains(&3));
     [1, 2].into_iter().for_each(|node| cluster.stop_node(node, false));
     let stale_map = cluster.map.clone();
     run_load(&mut cluster, 5);
