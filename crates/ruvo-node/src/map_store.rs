@@ -11,7 +11,7 @@ use crate::node::Node;
 
 /// The key of the changes since bootstrap. The keys of replication start with other bytes.
 const MAP_KEY: &[u8] = b"map";
-/// Exists unless the disk has lost data, or may have in a reboot, since the controller last confirmed the map.
+/// Exists once the controller has confirmed the map, until the disk loses data or may have in a reboot.
 const CONFIRMED_KEY: &[u8] = b"map-confirmed";
 /// Each write has the whole map, so a large map is written less often.
 const WRITE_INTERVAL_PER_SHARD: Duration = Duration::from_millis(2);

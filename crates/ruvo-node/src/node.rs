@@ -124,8 +124,7 @@ impl Node {
         }
         let groups = cluster_map.list_node_groups(node_id);
         let groups = groups.filter_map(|group| Some((group.shard_id, build_configuration(cluster_map, group)?)));
-        Replication::bootstrap(storage, cluster_map.cluster_id, node_id, groups)?;
-        Ok(set_map_confirmed(&*storage.store, true)?)
+        Ok(Replication::bootstrap(storage, cluster_map.cluster_id, node_id, groups)?)
     }
 
     /// Opens the node's replicas. `seed` must be secret and differ between starts: login challenges derive from it.

@@ -61,9 +61,8 @@ pub fn check_config(config: &RelayConfig) -> Result<(), RelayError> {
 
 /// Writes the initial state of a new cluster's node to its disk.
 ///
-/// Call it once for each node, before the cluster first serves. A node that has lost its disk must instead start with
-/// an empty one and catch up: after a second bootstrap it would vote without the entries that it had confirmed. So this
-/// function fails if `data_directory` or `runtime_directory` has any contents.
+/// Call it once for each node, before the cluster first serves. It fails if `data_directory` or `runtime_directory` has
+/// any contents.
 pub fn bootstrap_node(config: &RelayConfig) -> Result<(), RelayError> {
     let node_config =
         NodeConfig { node_id: config.node_id, cluster_map: config.read_cluster_map()?, options: config.node.clone() };

@@ -14,6 +14,9 @@ const MAX_INDEX: u64 = 1 << 62;
 /// Terms, versions and the indexes in messages stay far from overflowing.
 pub(crate) const MAX_NUMBER: u64 = u64::MAX - (1 << 40);
 
+/// After the empty position, so that an empty disk is distinguishable from a shard that has no entries yet.
+pub(crate) const BOOTSTRAP_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
+
 /// Identifies a log entry. The order is Raft's: the greater last position is the more up-to-date log.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message, serde::Serialize, serde::Deserialize)]
 pub struct LogPosition {

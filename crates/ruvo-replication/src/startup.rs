@@ -8,13 +8,11 @@ use ruvo_storage::{DiskCondition, Storage, StorageError, WalPosition, WriteBatch
 
 use crate::log::Log;
 use crate::message::LogEntry;
+use crate::position::BOOTSTRAP_POSITION;
 use crate::record::{self, Checkpoint, ReplicaRecord};
 use crate::state::{StateId, StateRegion};
 use crate::wal_record::{EntryCursor, RecordHeader, ReplicaUpdate};
-use crate::{Configuration, LogPosition, OpenError, ReplicaCondition};
-
-/// After the empty position, so that an empty disk is distinguishable from a shard that has no entries yet.
-const BOOTSTRAP_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
+use crate::{Configuration, OpenError, ReplicaCondition};
 
 /// What a node finds on its disk.
 pub(crate) struct StoredNode {
@@ -45,7 +43,8 @@ pub(crate) fn claim_disk(storage: &Storage, cluster_id: ClusterId) -> Result<(),
     }
 }
 
-/// Creates an intact replica with an empty state for each of `groups`.
+/// Creates a replica with an empty state for each of `groups`. It starts as after a reboot, because a node that is
+/// bootstrapped a second time has in effect an old disk.
 pub(crate) fn bootstrap_replicas(
     storage: &Storage,
     cluster_id: ClusterId,
@@ -62,7 +61,7 @@ pub(crate) fn bootstrap_replicas(
         let checkpoint = Checkpoint { state_id, position: BOOTSTRAP_POSITION, ..Checkpoint::default() };
         let mut replica = StoredReplica::new(shard, ReplicaRecord::new(0, checkpoint, configuration));
         replica.record.write(shard, &mut batch);
-        replica.hard_state.set_condition(ReplicaCondition::Intact);
+        replica.hard_state.set_condition(ReplicaCondition::Recovering);
         header.updates.push(replica.hard_state);
     }
     if storage.condition() != DiskCondition::Empty {

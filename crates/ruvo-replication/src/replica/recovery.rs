@@ -17,7 +17,7 @@ use ruvo_protocol::{NodeId, ShardId};
 use super::Replica;
 use crate::context::Context;
 use crate::message::{Body, RecoveryResponse};
-use crate::position::start_generation;
+use crate::position::{BOOTSTRAP_POSITION, start_generation};
 use crate::wal_record::Fences;
 use crate::{Configuration, ForceRecoveryError, LogPosition, RecoveryObstacle, RecoveryPlan, ReplicaCondition};
 
@@ -30,6 +30,8 @@ pub(super) struct Recovery {
     target: Option<LogPosition>,
     survey: Option<Survey>,
     leaderless_ticks: u32,
+    /// Whether a report has shown this unused replica that the shard has had a leader.
+    has_seen_entries: bool,
     pub fences: Fences,
 }
 
@@ -65,7 +67,7 @@ struct SurveyResult {
 
 impl Recovery {
     pub fn new(condition: ReplicaCondition, fences: Fences) -> Self {
-        Self { condition, target: None, survey: None, leaderless_ticks: 0, fences }
+        Self { condition, target: None, survey: None, leaderless_ticks: 0, has_seen_entries: false, fences }
     }
 
     /// Returns the condition in which the child of the split at `position` starts.
@@ -95,6 +97,12 @@ impl Report {
     /// Whether the log that ends at `best_position` has every committed entry that this replica acknowledged.
     fn is_covered_by(&self, best_position: LogPosition) -> bool {
         self.condition == ReplicaCondition::Intact || self.target.is_some_and(|target| target <= best_position)
+    }
+
+    /// Whether the replica has completed no survey since its bootstrap.
+    fn is_unused(&self) -> bool {
+        self.condition != ReplicaCondition::Intact
+            && (self.term, self.last_position) == (BOOTSTRAP_POSITION.term, BOOTSTRAP_POSITION)
     }
 }
 
@@ -236,10 +244,13 @@ impl Replica {
         if term > self.raft.term && (self.is_leader() || self.leader().is_none()) {
             // Several replicas may recover at once, so the next fence can interrupt that election.
             let was_leader = self.is_leader() || self.raft.state == raft::StateRole::Candidate;
+            let was_pre_candidate = self.raft.state == raft::StateRole::PreCandidate;
             self.raft.become_follower(term, raft::INVALID_ID);
             self.collect_raft_output(context);
             if was_leader {
                 self.campaign(raft::CAMPAIGN_TRANSFER, context);
+            } else if was_pre_candidate {
+                self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
             }
         }
     }
@@ -276,6 +287,18 @@ impl Replica {
         if is_covered(&result.reports[&self.node_id()]) {
             self.recovery.survey = None;
             return;
+        }
+        // No leader is elected while a majority is unused, so those replicas were bootstrapped a second time.
+        if self.recovery.condition == ReplicaCondition::Recovering
+            && best_position > BOOTSTRAP_POSITION
+            && result.reports[&self.node_id()].is_unused()
+            && result.could_commit_alone(Report::is_unused)
+        {
+            // The first time, their reports may precede that election.
+            if std::mem::replace(&mut self.recovery.has_seen_entries, true) {
+                self.recovery.condition = ReplicaCondition::Lost;
+            }
+            return self.restart_survey(context);
         }
         let may_have_lost_entries = is_voter
             && result.could_commit_alone(|report| !is_covered(report))
@@ -328,9 +351,7 @@ impl Replica {
         for node in self.list_other_members().collect::<Vec<_>>() {
             self.send_when_durable(node, Body::TermFence(()), context);
         }
-        if self.is_only_voter() {
-            self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
-        }
+        self.campaign_if_first_candidate(None, context);
     }
 
     fn collect_reports(&self) -> Option<SurveyResult> {

@@ -42,7 +42,8 @@ pub struct Replication {
 }
 
 impl Replication {
-    /// Prepares an empty disk as part of a new cluster. Every replica of each group must be bootstrapped.
+    /// Prepares an empty disk as part of a new cluster. A group starts once all of its voters have been bootstrapped
+    /// and have answered each other.
     pub fn bootstrap(
         storage: &Storage,
         cluster_id: ClusterId,

@@ -92,7 +92,9 @@ fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
     let fault_probability = *[0.005, 0.02, 0.08].choose(&mut random).unwrap();
     let change_probability = if changes_shards { *[0.003, 0.01, 0.05].choose(&mut random).unwrap() } else { 0.0 };
     let (maps, images) = (vec![cluster.map.clone()], vec![Vec::new(); node_count]);
-    let mut run = Run { cluster, random, replica_count, changes_shards, maps, images, damages: BTreeMap::new() };
+    // A bootstrapped replica starts as after a reboot.
+    let damages = (0..node_count).map(|node| (node, (Damage::Reboot, 0))).collect();
+    let mut run = Run { cluster, random, replica_count, changes_shards, maps, images, damages };
     while run.cluster.time_ms < FAULT_PHASE_MS {
         run.generate_load();
         run.update_damages();

@@ -2,12 +2,13 @@
 
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{
-    BackupError, ForceRecoveryError, Options, ProposeError, ReplicaCondition, restore_backup, write_backup,
+    BackupError, ForceRecoveryError, Options, ProposeError, RecoveryObstacle, ReplicaCondition, Replication,
+    restore_backup, write_backup,
 };
 use ruvo_storage::{SimulatedDisk, WalPosition};
 
 use crate::checker::{build_initial_range, sum_counts};
-use crate::cluster::Cluster;
+use crate::cluster::{CLUSTER_ID, Cluster, Network};
 
 pub const SHARD: ShardId = ShardId(0);
 
@@ -59,6 +60,12 @@ fn restart_and_converge(cluster: &mut Cluster) -> (u64, usize) {
 pub fn wipe_node(cluster: &mut Cluster, node: usize) {
     cluster.stop_node(node, true);
     cluster.machines[node].disk.wipe();
+}
+
+fn bootstrap_node_again(cluster: &mut Cluster, node: usize) {
+    wipe_node(cluster, node);
+    let storage = cluster.machines[node].disk.open().unwrap();
+    Replication::bootstrap(&storage, CLUSTER_ID, NodeId(node as u32), cluster.list_groups(node)).unwrap();
 }
 
 #[test]
@@ -161,12 +168,16 @@ fn a_slow_follower_delays_one_entry_by_a_short_timeout() {
 
 #[test]
 fn only_a_follower_that_asks_is_notified_of_commits() {
-    let mut cluster = start_cluster(1, Options { max_deferring_requests_per_tick: 0, ..Options::default() });
-    cluster.update_node(1, |process, _| process.replication.set_commit_notification(SHARD, true));
-    cluster.run_for(310 - cluster.time_ms % 100);
-    run_load(&mut cluster, 2);
-    let applied_counts = [0, 1, 2].map(|node| cluster.get_process(node).shards[&SHARD].history.values.len());
-    assert_eq!(applied_counts, [22, 22, 21]);
+    // By default, node 2 receives the entries only if the quorum is late.
+    let without_deferral = Options { max_deferring_requests_per_tick: 0, ..Options::default() };
+    for (options, expected_counts) in [(Options::default(), 20..=21), (without_deferral, 21..=21)] {
+        let mut cluster = start_cluster(1, options);
+        cluster.update_node(1, |process, _| process.replication.set_commit_notification(SHARD, true));
+        cluster.run_for(310 - cluster.time_ms % 100);
+        run_load(&mut cluster, 2);
+        let applied_counts = [0, 1, 2].map(|node| cluster.get_process(node).shards[&SHARD].history.values.len());
+        assert!(applied_counts[..2] == [22, 22] && expected_counts.contains(&applied_counts[2]), "{applied_counts:?}");
+    }
 }
 
 #[test]
@@ -244,6 +255,29 @@ fn a_snapshot_that_outlasts_the_retention_limit_completes() {
 }
 
 #[test]
+fn appends_that_arrive_while_a_snapshot_is_installed_are_not_acknowledged() {
+    let mut cluster = start_cluster(1, Options { max_retained_entry_count: 4, ..Options::default() });
+    let last_index = cluster.get_status(2, SHARD).unwrap().last_index;
+    cluster.partition_nodes(&[2], &[0, 1]);
+    cluster.recorded_messages = Some(Vec::new());
+    run_load(&mut cluster, 20);
+    write_checkpoints(&mut cluster);
+    run_load(&mut cluster, 2);
+    cluster.run_for(300);
+    let delayed_messages = cluster.recorded_messages.take().unwrap();
+
+    // The snapshot's only chunk is never written, and the delayed appends continue the log that it replaces.
+    cluster.machines[2].is_store_stalled = true;
+    cluster.network.cut_links.clear();
+    cluster.run_until(2000, |cluster| cluster.get_status(2, SHARD).unwrap().is_receiving_snapshot);
+    cluster.run_for(50);
+    for (from, _, message) in delayed_messages.into_iter().filter(|&(_, to, _)| to == 2) {
+        cluster.update_node(2, |process, now| process.replication.handle_peer_message(from, message, now).unwrap());
+    }
+    assert_eq!(cluster.get_status(2, SHARD).unwrap().last_index, last_index);
+}
+
+#[test]
 fn a_vote_counts_only_when_it_is_durable() {
     let mut cluster = start_cluster(1, Options::default());
     cluster.machines[2].max_job_ms = u32::MAX.into();
@@ -275,6 +309,55 @@ fn an_empty_replica_does_not_help_a_stale_one_to_lead() {
     assert_eq!((status.condition, status.waiting_for), (ReplicaCondition::Lost, Some(NodeId(0))));
     assert!(cluster.list_leaders(SHARD).is_empty());
     assert_eq!(restart_and_converge(&mut cluster), (0, 25));
+}
+
+#[test]
+fn a_replica_that_is_bootstrapped_again_does_not_help_a_stale_one_to_lead() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 5);
+    cluster.stop_node(0, true);
+    bootstrap_node_again(&mut cluster, 1);
+    [1, 2].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(10_000);
+    assert!(cluster.list_leaders(SHARD).is_empty());
+    assert_eq!(restart_and_converge(&mut cluster), (0, 25));
+}
+
+#[test]
+fn a_majority_that_is_bootstrapped_again_starts_a_new_epoch() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 5);
+    [0, 1].into_iter().for_each(|node| bootstrap_node_again(&mut cluster, node));
+    assert!(matches!(restart_and_converge(&mut cluster), (1.., 20)));
+}
+
+#[test]
+fn a_new_cluster_keeps_its_first_epoch_whatever_messages_are_lost() {
+    for seed in 0..300 {
+        let mut cluster = Cluster::new(seed, 3, 3, 3, Options::default());
+        (cluster.network.loss_probability, cluster.network.max_jitter_ms) = (0.5, 80);
+        cluster.run_for(3000);
+        cluster.network = Network::default();
+        assert_eq!(restart_and_converge(&mut cluster), (0, 0));
+    }
+}
+
+#[test]
+fn a_new_epoch_waits_until_the_map_is_confirmed() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    [0, 1].into_iter().for_each(|node| wipe_node(&mut cluster, node));
+    for node in [0, 1] {
+        cluster.start_node(node);
+        cluster.update_node(node, |process, _| process.replication.set_map_confirmed(false));
+    }
+    cluster.run_for(5000);
+    assert_eq!(cluster.get_status(0, SHARD).unwrap().recovery_obstacle, Some(RecoveryObstacle::UnconfirmedMap));
+    (0..2).for_each(|node| _ = cluster.update_node(node, |process, _| process.replication.set_map_confirmed(true)));
+    assert!(matches!(restart_and_converge(&mut cluster), (1.., 20)));
 }
 
 #[test]

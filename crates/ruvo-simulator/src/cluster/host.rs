@@ -100,7 +100,8 @@ impl Host {
             may_fail: false,
             has_hidden_damage: false,
             has_lost_data: false,
-            has_rebooted: false,
+            // A bootstrapped replica starts as after a reboot.
+            has_rebooted: membership == Membership::Member,
         }
     }
 
