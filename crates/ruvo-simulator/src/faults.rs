@@ -43,6 +43,7 @@ pub enum Fault {
     FullDisk,
     /// A later write or sync fails.
     FailedWrite,
+    /// The operator may then bootstrap the node again.
     WipeDisk,
     /// Restores an earlier image of the disk, with or without a reboot that hides it.
     RollBackDisk,
@@ -303,6 +304,9 @@ impl FaultInjector {
         } else if !host.has_rebooted && scheduler.random.draw_bool(0.5) {
             host.disk.reboot();
             host.has_rebooted = true;
+            if fault == Fault::WipeDisk && host.bootstrap_disk() {
+                scheduler.add_count("repeated_bootstraps", 1);
+            }
         }
     }
 

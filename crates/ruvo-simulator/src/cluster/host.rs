@@ -83,11 +83,7 @@ impl Host {
     pub fn new(config: NodeConfig, disk: SimulatedDisk, disk_latency: Duration) -> Self {
         let membership =
             if config.cluster_map.has_member(config.node_id) { Membership::Member } else { Membership::Spare };
-        if membership == Membership::Member {
-            let storage = disk.open().expect("a new disk opens");
-            Node::bootstrap(&config, &storage).expect("a new disk can be bootstrapped");
-        }
-        Self {
+        let mut host = Self {
             membership,
             work: Work::default(),
             config,
@@ -100,9 +96,22 @@ impl Host {
             may_fail: false,
             has_hidden_damage: false,
             has_lost_data: false,
-            // A bootstrapped replica starts as after a reboot.
-            has_rebooted: membership == Membership::Member,
+            has_rebooted: false,
+        };
+        // A bootstrapped replica starts as after a reboot.
+        host.has_rebooted = host.bootstrap_disk();
+        host
+    }
+
+    /// Bootstraps the empty disk if the node is in the cluster's first map, and returns whether it is.
+    pub fn bootstrap_disk(&mut self) -> bool {
+        let NodeConfig { node_id, cluster_map, .. } = &self.config;
+        let is_initial_member = cluster_map.version == 0 && cluster_map.has_member(*node_id);
+        if is_initial_member {
+            let storage = self.disk.open().expect("an empty disk opens");
+            Node::bootstrap(&self.config, &storage).expect("an empty disk can be bootstrapped");
         }
+        is_initial_member
     }
 
     pub fn node_id(&self) -> NodeId {
