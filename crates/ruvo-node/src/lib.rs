@@ -33,6 +33,7 @@ mod read_checks;
 mod reconciliation;
 mod replicas;
 mod requests;
+mod retention;
 mod router;
 mod routing;
 mod sends;

@@ -69,6 +69,8 @@ pub struct Node {
     pub(crate) is_apply_paused: bool,
     /// The nodes whose disks are not at the normal level: this one and its replication peers.
     pub(crate) disk_levels: BTreeMap<NodeId, DiskLevel>,
+    /// The retention that each replication peer last reported.
+    pub(crate) peer_retentions: BTreeMap<NodeId, Duration>,
     pub(crate) router: Router,
     pub(crate) paths: Paths,
     /// The first hash of each row of the map, shared by the replicas' outboxes.
@@ -161,6 +163,7 @@ impl Node {
             shard_events: Vec::new(),
             is_apply_paused: false,
             disk_levels: BTreeMap::new(),
+            peer_retentions: BTreeMap::new(),
             router: Router::default(),
             paths: Paths::new(node_id),
             first_hashes: Arc::new([0]),

@@ -18,7 +18,9 @@ impl Node {
         self.replication.handle_peer_connected(node_id, now);
         self.paths.handle_link_up(node_id);
         self.router.record_activity(node_id);
-        if self.replication.list_peers().any(|peer| peer == node_id) {
+        let is_replication_peer = self.replication.list_peers().any(|peer| peer == node_id);
+        self.exchange_retention(node_id, is_replication_peer);
+        if is_replication_peer {
             self.announce_map_version(node_id);
         }
     }
@@ -76,6 +78,7 @@ impl Node {
             Kind::Relayed(relayed) => self.handle_relayed(source, relayed),
             Kind::Unreachable(unreachable) => self.handle_unreachable(source, NodeId(unreachable.node_id)),
             Kind::Probe(_) => {}
+            Kind::Retention(retention) => self.handle_retention(source, retention),
             Kind::DiskLevel(level) => self.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),
         }
     }

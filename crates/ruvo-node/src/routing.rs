@@ -124,6 +124,11 @@ impl Node {
 pub fn is_routed(kind: &Kind) -> bool {
     !matches!(
         kind,
-        Kind::Replication(_) | Kind::DiskLevel(_) | Kind::Relayed(_) | Kind::Unreachable(_) | Kind::Probe(_)
+        Kind::Replication(_)
+            | Kind::DiskLevel(_)
+            | Kind::Retention(_)
+            | Kind::Relayed(_)
+            | Kind::Unreachable(_)
+            | Kind::Probe(_)
     )
 }

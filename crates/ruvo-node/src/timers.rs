@@ -1,10 +1,8 @@
-//! Periodic work: timeouts, and the time entries that drive retention.
+//! The node's periodic work, and the timeouts of connections.
 
 use std::time::Duration;
 
-use prost::Message;
 use ruvo_protocol::wire::{Error, ErrorCode};
-use ruvo_shard::format::{AdvanceTime, Command, LogEntry, command};
 
 use crate::connection::ConnectionState;
 use crate::node::Node;
@@ -20,11 +18,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 pub const ELECTION_TIMEOUT: Duration = Duration::from_millis(400);
 /// All devices are redirected from a replica that has been unavailable for this long. An election takes less.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// The time entries per retention period. An envelope expires up to two of their intervals late.
-const TIME_ENTRY_COUNT: u32 = 100;
-const MIN_TIME_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Added to the start of an envelope's age, since the peers' clocks are known with some delay.
-const CLOCK_MARGIN_MS: u64 = 500;
 
 impl Node {
     pub(crate) fn run_tick(&mut self) {
@@ -64,32 +57,6 @@ impl Node {
         });
         for shard_id in unavailable.map(|(&shard_id, _)| shard_id).collect::<Vec<_>>() {
             self.redirect_shard_connections(shard_id);
-        }
-    }
-
-    fn submit_time_entries(&mut self) {
-        let (now, retention) = (self.now, self.cluster_map.retention);
-        for (&shard_id, replica) in &mut self.replicas {
-            if !replica.is_forwarding() || now.instant < replica.next_time_entry_at {
-                continue;
-            }
-            let read_clock = |&node_id| match node_id == self.node_id {
-                true => Some(now.wall_time_ms),
-                false => self.replication.peer_wall_time_ms(node_id, now),
-            };
-            let mut clocks_ms: Vec<u64> = replica.nodes.iter().filter_map(read_clock).collect();
-            let retention_ms = retention.as_millis().try_into().unwrap_or(u64::MAX);
-            if let Some(mut time) = AdvanceTime::from_clocks(&mut clocks_ms, replica.nodes.len(), retention_ms) {
-                // Delayed frames make the peers' clocks look behind. If the own clock is ahead, expiry is only late.
-                time.latest_ms = time.latest_ms.max(now.wall_time_ms).saturating_add(CLOCK_MARGIN_MS);
-                // Never through the submission queue, which may pass it to a later leader. It would then date
-                // envelopes that are younger than its time, and they would expire early.
-                let entry = LogEntry { commands: vec![Command { kind: Some(command::Kind::AdvanceTime(time)) }] };
-                if self.replication.propose(shard_id, entry.encode_to_vec().into()).is_ok() {
-                    replica.next_time_entry_at =
-                        now.instant + MIN_TIME_ENTRY_INTERVAL.max(retention / TIME_ENTRY_COUNT);
-                }
-            }
         }
     }
 

@@ -1,13 +1,16 @@
 //! P1 and P7: acknowledged operations survive crashes and reboots of all nodes, and lost, old and corrupt disks.
 
+use std::fs;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use ruvo_cluster::{ClusterError, LocalNode};
+use ruvo_controller::ClusterMap;
 use ruvo_protocol::AccountId;
+use ruvo_relay::RelayConfig;
 
 use crate::device::Device;
-use crate::fixture::TestCluster;
+use crate::fixture::{TestCluster, wait_until};
 
 type Fault = fn(&LocalNode) -> Result<(), ClusterError>;
 
@@ -170,4 +173,30 @@ async fn device_returns_to_a_restarted_leader() {
     conversation.sender.run_until(is_on_leader).await;
     conversation.send_messages(10).await;
     conversation.assert_delivered().await;
+}
+
+/// As when a machine is rebuilt from a copy of its directory that predates a longer retention.
+#[tokio::test]
+async fn one_node_with_a_shorter_retention_expires_nothing() {
+    const SHORT_RETENTION: Duration = Duration::from_secs(1);
+    const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(5);
+    let cluster = TestCluster::start();
+    let shard_id = cluster.list_shard_ids()[0];
+    let node = &cluster.nodes()[cluster.list_replicas(shard_id)[0]];
+    let mut recipient = cluster.create_device(shard_id).await;
+    let mut sender = cluster.create_device(shard_id).await;
+    recipient.disconnect().await;
+    sender.send_messages(&[recipient.account_id()], 0..3).await;
+
+    let mut config = RelayConfig::read(&node.config_path()).unwrap();
+    let old_map = ClusterMap { retention: SHORT_RETENTION, ..cluster.cluster_map().clone() };
+    config.cluster_map = cluster.directory().join("old-cluster.toml");
+    node.stop().unwrap();
+    fs::write(&config.cluster_map, toml::to_string(&old_map).unwrap()).unwrap();
+    fs::write(node.config_path(), toml::to_string(&config).unwrap()).unwrap();
+    cluster.start_stopped_nodes();
+    wait_until("the preferred leader", || cluster.find_leader(shard_id).index() == node.index());
+    tokio::time::sleep(SHORT_RETENTION + MAX_EXPIRY_DELAY).await;
+    recipient.assert_received(sender.account_id(), 0..3).await;
+    assert!(fs::read_to_string(node.log_path()).unwrap().contains("another retention"));
 }

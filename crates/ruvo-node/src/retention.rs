@@ -1,0 +1,90 @@
+//! The time entries with which a leader lets its shard's envelopes expire.
+//!
+//! Each node has its own clock, and reads the retention from its own file. An entry needs both from a majority of the
+//! replicas, so that one wrong clock or one outdated file expires nothing early.
+
+use std::time::Duration;
+
+use prost::Message;
+use ruvo_protocol::NodeId;
+use ruvo_shard::format::{AdvanceTime, Command, LogEntry, command};
+
+use crate::node::Node;
+use crate::peer_wire::{Retention, peer_message};
+
+/// The time entries per retention period. An envelope expires up to two of their intervals late.
+const TIME_ENTRY_COUNT: u32 = 100;
+const MIN_TIME_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Added to the start of an envelope's age, since the peers' clocks are known with some delay.
+const CLOCK_MARGIN_MS: u64 = 500;
+
+impl Node {
+    /// Call it for each new connection to `node_id`, since either node may have restarted with another file.
+    pub(crate) fn exchange_retention(&mut self, node_id: NodeId, is_replication_peer: bool) {
+        if is_replication_peer {
+            self.send_retention(node_id, false);
+        } else {
+            self.peer_retentions.remove(&node_id);
+        }
+    }
+
+    pub(crate) fn handle_retention(&mut self, source: NodeId, message: Retention) {
+        if message.needs_answer {
+            self.send_retention(source, false);
+        }
+        let (retention, own_retention) = (Duration::from_millis(message.retention_ms), self.cluster_map.retention);
+        let previous_retention = self.peer_retentions.insert(source, retention);
+        if previous_retention != Some(retention) && message.retention_ms != convert_to_ms(own_retention) {
+            tracing::warn!(
+                peer = source.0,
+                ?retention,
+                ?own_retention,
+                "a peer has another retention; the longer applies"
+            );
+        }
+        if previous_retention.is_some_and(|previous| previous != retention) {
+            self.replicas.values_mut().for_each(|replica| replica.next_time_entry_at = self.now.instant);
+        }
+    }
+
+    pub(crate) fn submit_time_entries(&mut self) {
+        let (now, mut unknown_nodes) = (self.now, Vec::new());
+        for (&shard_id, replica) in &mut self.replicas {
+            if !replica.is_forwarding() || now.instant < replica.next_time_entry_at {
+                continue;
+            }
+            let (mut clocks_ms, mut retention) = (Vec::new(), self.cluster_map.retention);
+            for &node_id in &replica.nodes {
+                match (self.peer_retentions.get(&node_id), self.replication.peer_wall_time_ms(node_id, now)) {
+                    _ if node_id == self.node_id => clocks_ms.push(now.wall_time_ms),
+                    (Some(&peer_retention), clock_ms) => {
+                        retention = retention.max(peer_retention);
+                        clocks_ms.extend(clock_ms);
+                    }
+                    (None, Some(_)) if !unknown_nodes.contains(&node_id) => unknown_nodes.push(node_id),
+                    (None, _) => {}
+                }
+            }
+            let time = AdvanceTime::from_clocks(&mut clocks_ms, replica.nodes.len(), convert_to_ms(retention));
+            let Some(mut time) = time else { continue };
+            // Delayed frames make the peers' clocks look behind. If the own clock is ahead, expiry is only late.
+            time.latest_ms = time.latest_ms.max(now.wall_time_ms).saturating_add(CLOCK_MARGIN_MS);
+            // Never through the submission queue, which may pass it to a later leader. It would then date envelopes that
+            // are younger than its time, and they would expire early.
+            let entry = LogEntry { commands: vec![Command { kind: Some(command::Kind::AdvanceTime(time)) }] };
+            if self.replication.propose(shard_id, entry.encode_to_vec().into()).is_ok() {
+                replica.next_time_entry_at = now.instant + MIN_TIME_ENTRY_INTERVAL.max(retention / TIME_ENTRY_COUNT);
+            }
+        }
+        unknown_nodes.into_iter().for_each(|node_id| self.send_retention(node_id, true));
+    }
+
+    fn send_retention(&mut self, node_id: NodeId, needs_answer: bool) {
+        let message = Retention { retention_ms: convert_to_ms(self.cluster_map.retention), needs_answer };
+        self.output.send_to_peer(node_id, peer_message::Kind::Retention(message));
+    }
+}
+
+fn convert_to_ms(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
