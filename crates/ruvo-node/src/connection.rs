@@ -1,6 +1,6 @@
 //! Device connections: their state, the dispatch of their messages, and how they end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, Redirect, server_message};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, PROTOCOL_VERSION, ShardId};
+use ruvo_shard::Device;
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_storage::{StorageError, prefetch};
 
@@ -17,6 +18,7 @@ use crate::delivery::Delivery;
 use crate::effect::{ConnectionId, Effect};
 use crate::login::PendingLogin;
 use crate::node::Node;
+use crate::replicas::Replica;
 use crate::router::RouteKey;
 use crate::sends::SendTracker;
 use crate::timers::LOGIN_TIMEOUT;
@@ -86,6 +88,17 @@ impl From<StorageError> for MessageError {
 }
 
 impl Session {
+    /// A replica's connections are closed or handed over before it is removed, so it exists.
+    pub fn get_replica<'a>(&self, replicas: &'a mut BTreeMap<ShardId, Replica>) -> &'a mut Replica {
+        replicas.get_mut(&self.shard_id).expect("a session's shard is local")
+    }
+
+    /// Returns the shard's state of the device. A revocation closes the session unless [`Self::is_requests_only`].
+    pub fn load_device<'a>(&self, replicas: &'a mut BTreeMap<ShardId, Replica>) -> Result<&'a Device, StorageError> {
+        let account = self.get_replica(replicas).shard.load_account(self.device.account_id)?;
+        Ok(account.and_then(|it| it.find_device(self.device.device_index)).expect("a connected device is active"))
+    }
+
     pub fn build_origin(&self) -> Origin {
         build_origin(self.device, self.incarnation)
     }
@@ -363,7 +376,7 @@ impl Node {
     fn remove_connection(&mut self, connection_id: ConnectionId) -> Option<Box<Connection>> {
         let mut connection = self.connections.by_id.remove(&connection_id)?;
         if let ConnectionState::LoggedIn(session) = &mut connection.state {
-            let replica = self.replicas.get_mut(&session.shard_id).expect("a session's shard is local");
+            let replica = session.get_replica(&mut self.replicas);
             session.sends.release_through(u64::MAX, &mut replica.send_load);
             if let Some(devices) = replica.devices.get_mut(&session.device.account_id) {
                 devices.retain(|&mut (_, id)| id != connection_id);

@@ -93,7 +93,7 @@ impl Node {
 
     pub(crate) fn complete_mailbox_check(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
         let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
-        let shard = &mut self.replicas.get_mut(&session.shard_id).expect("a session's shard is local").shard;
+        let shard = &mut session.get_replica(&mut self.replicas).shard;
         let delivery = &mut session.delivery;
         let (check, next_check_id) = (delivery.running_check.take(), delivery.next_check_id.take());
         if let Some(MailboxCheck::Requested { check_id }) = check {
@@ -112,11 +112,8 @@ impl Node {
                     }
                 }
             }
-            let device = shard
-                .load_account(session.device.account_id)?
-                .and_then(|it| it.find_device(session.device.device_index));
-            let device = device.expect("a connected device is active");
-            delivery.caught_up = Some(CaughtUp { sequence: device.mailbox.last_sequence(), check_id });
+            let device = session.load_device(&mut self.replicas)?;
+            session.delivery.caught_up = Some(CaughtUp { sequence: device.mailbox.last_sequence(), check_id });
             if device.push_token.is_some() {
                 self.output.effects.push_back(Effect::CancelWakeUp { device: session.device });
             }
@@ -152,10 +149,8 @@ impl Node {
     /// Submits the connection's acknowledged sequence, unless the shard has applied it.
     pub(crate) fn resubmit_trim(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
         let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
-        let shard = &mut self.replicas.get_mut(&session.shard_id).expect("a session's shard is local").shard;
-        let device =
-            shard.load_account(session.device.account_id)?.and_then(|it| it.find_device(session.device.device_index));
-        if device.is_some_and(|device| device.mailbox.trimmed_sequence() < session.delivery.acknowledged_sequence) {
+        if session.load_device(&mut self.replicas)?.mailbox.trimmed_sequence() < session.delivery.acknowledged_sequence
+        {
             self.submit_trim(connection_id, TRIM_DELAY);
         }
         Ok(())
@@ -200,11 +195,10 @@ impl Node {
     }
 
     fn write_envelopes(&mut self, connection_id: ConnectionId, page: Option<Page>) -> Result<(), StorageError> {
-        let Some(Session { shard_id, delivery, .. }) = self.connections.get_session(connection_id) else {
-            return Ok(());
-        };
+        let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
+        let shard = &mut session.get_replica(&mut self.replicas).shard;
+        let delivery = &mut session.delivery;
         let Subscription::Active(reader) = &mut delivery.subscription else { return Ok(()) };
-        let shard = &mut self.replicas.get_mut(shard_id).expect("a session's shard is local").shard;
         // A page is written whole, so that none of it is read twice.
         let max_bytes = self.options.page_bytes + page.as_ref().map_or(0, Page::size_bytes);
         let mut written_bytes = 0;
@@ -247,14 +241,10 @@ impl Node {
 
     fn submit_trim(&mut self, connection_id: ConnectionId, delay: Duration) {
         let Some(session) = self.connections.get_session(connection_id) else { return };
-        let epoch = self.replicas[&session.shard_id].shard.epoch();
-        let trim =
-            Trim { origin: Some(session.build_origin()), epoch, sequence: session.delivery.acknowledged_sequence };
-        self.submissions.submit(
-            self.replicas[&session.shard_id].get_route_key(),
-            command::Kind::Trim(trim),
-            self.now.instant + delay,
-        );
+        let replica = session.get_replica(&mut self.replicas);
+        let (epoch, sequence) = (replica.shard.epoch(), session.delivery.acknowledged_sequence);
+        let trim = Trim { origin: Some(session.build_origin()), epoch, sequence };
+        self.submissions.submit(replica.get_route_key(), command::Kind::Trim(trim), self.now.instant + delay);
     }
 }
 

@@ -57,7 +57,8 @@ impl Router {
 
     /// Returns the shard's leader if one is known, and its other replicas.
     pub fn list_replicas(&self, key: RouteKey, map: &ClusterMap) -> (Option<NodeId>, Vec<NodeId>) {
-        let leader = self.routes.get(&key).map_or_else(|| self.guess_leader(key, map), |route| route.leader);
+        let leader =
+            self.routes.get(&key).map_or_else(|| guess_leader(key, map, &self.failed_nodes), |route| route.leader);
         (leader, map.find_shard(key.0).list_nodes().filter(|&node_id| Some(node_id) != leader).collect())
     }
 
@@ -104,13 +105,11 @@ impl Router {
     /// Forgets the leaders on a node that cannot be reached. Where it was only a guess, the next replica is tried.
     pub fn forget_node(&mut self, node_id: NodeId, map: &ClusterMap, now: Instant) {
         self.failed_nodes.insert(node_id, now);
-        let mut routes = std::mem::take(&mut self.routes);
-        for (&key, route) in routes.iter_mut().filter(|(_, route)| route.leader == Some(node_id)) {
-            route.leader = self.guess_leader(key, map).filter(|_| route.term == 0);
+        for (&key, route) in self.routes.iter_mut().filter(|(_, route)| route.leader == Some(node_id)) {
+            route.leader = guess_leader(key, map, &self.failed_nodes).filter(|_| route.term == 0);
             (route.next_search_at, route.search_count) = (now, 0);
             self.changed_shards.extend(route.leader.map(|_| key));
         }
-        self.routes = routes;
     }
 
     /// Records that `node_id` has not answered in time. It keeps its routes, since it may only be slow.
@@ -142,34 +141,29 @@ impl Router {
     /// Drops the routes that are neither in use nor local.
     pub fn remove_expired(&mut self, map: &ClusterMap, now: Instant, is_local: impl Fn(RouteKey) -> bool) {
         self.failed_nodes.retain(|_, &mut failed_at| now < failed_at + EXCEPTION_LIFETIME);
-        let mut routes = std::mem::take(&mut self.routes);
-        routes.retain(|&key, route| {
+        self.routes.retain(|&key, route| {
             now < route.used_at + PREFERRED_ROUTE_LIFETIME
                 || is_local(key)
                 || (now < route.used_at + EXCEPTION_LIFETIME
-                    && route.leader.is_some_and(|leader| Some(leader) != self.guess_leader(key, map)))
+                    && route.leader.is_some_and(|leader| Some(leader) != guess_leader(key, map, &self.failed_nodes)))
         });
-        self.routes = routes;
     }
 
     fn ensure_route(&mut self, key: RouteKey, map: &ClusterMap, now: Instant) -> &mut Route {
-        if !self.routes.contains_key(&key) {
-            let leader = self.guess_leader(key, map);
-            let route =
-                Route { leader, term: 0, confirmed_at: now, used_at: now, next_search_at: now, search_count: 0 };
-            self.routes.insert(key, route);
-        }
-        let route = self.routes.get_mut(&key).expect("the route was just inserted");
+        let route = self.routes.entry(key).or_insert_with(|| {
+            let leader = guess_leader(key, map, &self.failed_nodes);
+            Route { leader, term: 0, confirmed_at: now, used_at: now, next_search_at: now, search_count: 0 }
+        });
         route.used_at = now;
         route
     }
+}
 
-    /// Returns the most preferred replica that is not known to have failed. That one campaigns first.
-    fn guess_leader(&self, key: RouteKey, map: &ClusterMap) -> Option<NodeId> {
-        map.find_shard(key.0).list_nodes().find(|node_id| {
-            !self.failed_nodes.contains_key(node_id) && map.find_node(*node_id).is_some_and(|node| !node.is_dead)
-        })
-    }
+/// Returns the most preferred replica that is not known to have failed. That one campaigns first.
+fn guess_leader(key: RouteKey, map: &ClusterMap, failed_nodes: &BTreeMap<NodeId, Instant>) -> Option<NodeId> {
+    map.find_shard(key.0).list_nodes().find(|node_id| {
+        !failed_nodes.contains_key(node_id) && map.find_node(*node_id).is_some_and(|node| !node.is_dead)
+    })
 }
 
 impl Node {

@@ -113,26 +113,22 @@ impl Node {
             self.admit_send(shard_id, Recipients::new(&command.recipients), unaccepted_count).and_then(|()| {
                 self.charge_account(device.account_id, Usage::build_send(recipient_count, size, command.body.len()))
             });
-        let tracker = &mut self.connections.get_session(connection_id).expect("the session was found above").sends;
+        let session = self.connections.get_session(connection_id).expect("the session was found above");
+        let (replica, tracker) = (session.get_replica(&mut self.replicas), &mut session.sends);
         if let Err(refusal) = admission {
             let message = tracker.request_retransmission(Some(refusal));
             self.connections.queue_message(connection_id, message);
             self.counters.refused_send_count += 1;
             return Ok(());
         }
-        let load = &mut self.replicas.get_mut(&shard_id).expect("a session's shard is local").send_load;
-        load.unaccepted_count += 1;
-        load.unaccepted_bytes += size;
+        replica.send_load.unaccepted_count += 1;
+        replica.send_load.unaccepted_bytes += size;
         tracker.unaccepted_sizes.push_back(size as u32);
         tracker.awaits_retransmission = false;
         if unaccepted_count == 0 && tracker.progressed_at.replace(self.now.instant).is_none() {
             self.sending_connections.push(connection_id);
         }
-        self.submissions.submit(
-            self.replicas[&shard_id].get_route_key(),
-            command::Kind::AcceptSend(command),
-            self.now.instant,
-        );
+        self.submissions.submit(replica.get_route_key(), command::Kind::AcceptSend(command), self.now.instant);
         Ok(())
     }
 
@@ -170,14 +166,9 @@ impl Node {
         if !std::mem::take(&mut session.sends.needs_ack) {
             return Ok(());
         }
-        let shard = &mut self.replicas.get_mut(&session.shard_id).expect("a session's shard is local").shard;
-        let account = shard.load_account(session.device.account_id)?;
-        let device = account.and_then(|account| account.find_device(session.device.device_index));
+        let device = session.load_device(&mut self.replicas)?;
         let result_sequences = std::mem::take(&mut session.sends.unreported_result_sequences);
-        let ack = device
-            .expect("a connected device is active")
-            .sends
-            .build_ack(|sequence| result_sequences.contains(&sequence));
+        let ack = device.sends.build_ack(|sequence| result_sequences.contains(&sequence));
         self.output.write_device_message(connection_id, server_message::Kind::SendAck(ack));
         Ok(())
     }
@@ -186,7 +177,7 @@ impl Node {
     pub(crate) fn abandon_unaccepted_sends(&mut self, connection_id: ConnectionId, refusal: Option<Error>) {
         let Some(session) = self.connections.get_session(connection_id) else { return };
         if !session.sends.unaccepted_sizes.is_empty() {
-            let replica = self.replicas.get_mut(&session.shard_id).expect("a session's shard is local");
+            let replica = session.get_replica(&mut self.replicas);
             session.sends.release_through(u64::MAX, &mut replica.send_load);
             let message = session.sends.request_retransmission(refusal);
             self.connections.queue_message(connection_id, message);

@@ -149,9 +149,7 @@ impl Node {
         let controller =
             self.control.replica.as_ref().map(|replica| describe_group(CONTROLLER_SHARD_ID, replica.epoch));
         let shards: Vec<ShardStatus> = shards.chain(controller).collect();
-        let is_ready = |shard: &ShardStatus| {
-            shard.replica.is_current && shard.replica.leader.is_some() && shard.voters.contains(&self.node_id)
-        };
+        let is_ready = |shard: &ShardStatus| shard.is_available() && shard.voters.contains(&self.node_id);
         let has_group = |group: &ShardInfo| match group.parent_version {
             Some(_) => self.find_local_shard(group.first_hash).is_some(),
             None => shards.iter().any(|shard| shard.shard_id == group.shard_id),

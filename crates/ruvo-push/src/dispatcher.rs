@@ -61,7 +61,7 @@ impl Dispatcher {
         self.shared.submission.notify_one();
     }
 
-    /// Discards the waiting wake-up of a device that has connected or was revoked. One in flight may still arrive.
+    /// Discards the waiting wake-up of a device that has connected. One in flight may still arrive.
     pub fn cancel(&self, device: DeviceAddress) {
         self.shared.queue.lock().cancel(device);
     }
