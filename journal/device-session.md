@@ -58,3 +58,30 @@ idle device can return that much later, and 2 envelopes of that run were still u
 
 Turning off Linux's quick acknowledgements on both ends cut a login and logout from 17 to 19 packets to 15 to 17, counted
 on loopback. I had expected 12.
+
+## Resuming after an outage
+
+After an outage of 27 s, waiting sends completed 2 to 16 s after the cluster was healthy (`new-user-trial.md`). There were
+four causes:
+
+1. The SDK passes operations to its session only after a login, so the session considered itself idle and used the long delay.
+2. The full backoff of 2 to 4 s came before each address of a round, even after a redirect to the leader.
+3. A device that sleeps for 2 to 4 s per round still misses the end of the outage by that much.
+4. Each connect timeout doubled the next, up to 32 s. With silent replicas, a device spent nearly all of its time on them.
+
+For the third, a lower `max_backoff` was rejected on paper: each attempt at a surviving replica costs it a handshake, and
+10,000 waiting devices at one attempt a second would need three cores. Instead the replica holds the login for the length
+of the backoff and answers when it has a leader. That costs at most one handshake per 2 to 4 s and device. When no replica
+is up, attempts fail at once and cost no relay anything, so the delay is 1/32 of the outage. A slow failure or a timeout
+still gets the full backoff, and idle devices keep their long delay, which is what ended the collapse above.
+
+12 `ruvo device send` processes, started during an outage of 27 s of a local cluster of 3 nodes. The figures are the median and
+the last completion, in seconds after `ruvo cluster start` returned or the node was resumed. Each cell is one run.
+
+| Build | Two nodes killed | All three killed | Two paused, one of them resumed |
+|---|---|---|---|
+| Before | 6.3, 16.3 | 6.6, 21.7 | 18, 97 |
+| Without causes 1 and 2 | 0.5, 1.9 | 1.9, 2.9 | 4.1, 11.6 |
+| Without all four | 0.0, 0.3 | 0.3, 0.6 | 0.1, 3.9 |
+
+The 3.9 s are one connect timeout and one backoff of a device that was trying the node that stayed paused.

@@ -16,6 +16,7 @@ use ruvo_storage::{StorageError, prefetch};
 
 use crate::delivery::Delivery;
 use crate::effect::{ConnectionId, Effect};
+use crate::held_logins::HeldLogin;
 use crate::login::PendingLogin;
 use crate::node::Node;
 use crate::replicas::Replica;
@@ -52,6 +53,7 @@ pub struct Connection {
 #[expect(clippy::large_enum_variant, reason = "nearly every connection is logged in")]
 pub enum ConnectionState {
     Challenged { nonce: [u8; 32] },
+    Held(HeldLogin),
     LoggingIn(Box<PendingLogin>),
     LoggedIn(Session),
 }
@@ -117,7 +119,7 @@ impl Connection {
     /// Returns the hash of the account that is logging in or logged in.
     pub fn get_shard_hash(&self) -> Option<u64> {
         match &self.state {
-            ConnectionState::Challenged { .. } => None,
+            ConnectionState::Challenged { .. } | ConnectionState::Held(_) => None,
             ConnectionState::LoggingIn(login) => Some(login.device.account_id.shard_hash()),
             ConnectionState::LoggedIn(session) => Some(session.device.account_id.shard_hash()),
         }
@@ -125,7 +127,7 @@ impl Connection {
 
     pub fn get_shard_id(&self) -> Option<ShardId> {
         match &self.state {
-            ConnectionState::Challenged { .. } => None,
+            ConnectionState::Challenged { .. } | ConnectionState::Held(_) => None,
             ConnectionState::LoggingIn(login) => Some(login.shard_id),
             ConnectionState::LoggedIn(session) => Some(session.shard_id),
         }

@@ -18,6 +18,7 @@ mod disk;
 mod effect;
 mod forwarding;
 mod grid;
+mod held_logins;
 mod login;
 mod map_store;
 mod migration;

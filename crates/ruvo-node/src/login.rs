@@ -66,6 +66,9 @@ impl Node {
         }
         let account_id = AccountId::try_from(&login.account_id[..])?;
         let has_room = !self.is_shutting_down && connection_count <= self.options.max_connection_count;
+        if has_room && self.hold_login(connection_id, nonce, &login, account_id.shard_hash()) {
+            return Ok(());
+        }
         let can_serve = |shard_id: &ShardId| {
             let replica = &self.replicas[shard_id];
             // The other replicas wait for the same election, so a redirect would only cost another handshake.

@@ -85,6 +85,8 @@ pub struct Node {
     pub(crate) login_deadlines: VecDeque<(Instant, ConnectionId)>,
     /// Logins whose read-index check is complete.
     pub(crate) checked_logins: VecDeque<ConnectionId>,
+    /// The connections whose logins wait for a leader.
+    pub(crate) held_logins: Vec<ConnectionId>,
     /// Connections that have had unaccepted sends since the last tick.
     pub(crate) sending_connections: Vec<ConnectionId>,
     pub(crate) catch_up: CatchUpQueue,
@@ -174,6 +176,7 @@ impl Node {
             connections: Connections::default(),
             login_deadlines: VecDeque::new(),
             checked_logins: VecDeque::new(),
+            held_logins: Vec::new(),
             sending_connections: Vec::new(),
             catch_up: CatchUpQueue::new(now.instant),
             next_idle_sweep_at: now.instant + IDLE_SWEEP_INTERVAL,

@@ -127,7 +127,7 @@ impl Node {
         for connection_id in connection_ids {
             let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { continue };
             match &mut connection.state {
-                ConnectionState::Challenged { .. } => {}
+                ConnectionState::Challenged { .. } | ConnectionState::Held(_) => {}
                 ConnectionState::LoggingIn(login) => login.shard_id = shard_id,
                 ConnectionState::LoggedIn(session) => {
                     session.shard_id = shard_id;

@@ -33,6 +33,7 @@ impl Node {
         self.check_requests();
         self.query_usage = Default::default();
         self.redirect_from_unavailable_replicas();
+        self.release_held_logins();
         self.advance_migrations();
         self.submit_time_entries();
         self.close_expired_connections();

@@ -4,7 +4,7 @@ mod connection;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -74,6 +74,8 @@ enum State {
     AwaitingChallenge(Timer),
     /// `login_frame` is present until it is transmitted.
     AwaitingWelcome {
+        /// How long the relay may hold the login.
+        leader_wait: Duration,
         timer: Timer,
         login_frame: Option<Bytes>,
     },

@@ -8,6 +8,9 @@ use rand::rngs::Xoshiro256PlusPlus;
 use crate::SessionOptions;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
+/// A waiting device whose connections fail at once resumes within this fraction of the outage.
+const OUTAGE_DIVISOR: u32 = 32;
+const MIN_UNREACHABLE_LIMIT: Duration = Duration::from_millis(400);
 /// Bounds the delay that a relay can ask for.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
 /// A failure timeout is at least this multiple of the latency estimate.
@@ -28,6 +31,18 @@ impl Backoff {
         let exponential = FIRST_BACKOFF.saturating_mul(1 << retry_count.min(20)).min(self.max_delay / 2);
         let minimum = exponential.max(Duration::from_millis(retry_after_ms.into()).min(MAX_RETRY_AFTER));
         minimum.mul_f64(self.rng.random_range(1.0..2.0))
+    }
+
+    /// Like [`Self::draw_delay`], after a connection that failed in `attempt_duration` without reaching a relay. A quick
+    /// failure is no sign of overload and costs the relay nothing, so the delay only follows the length of `outage`.
+    pub fn draw_unreachable_delay(
+        &mut self,
+        retry_count: u32,
+        attempt_duration: Duration,
+        outage: Duration,
+    ) -> Duration {
+        let limit = (outage / OUTAGE_DIVISOR).max(attempt_duration * LATENCY_MULTIPLIER).max(MIN_UNREACHABLE_LIMIT);
+        self.draw_delay(retry_count, 0).min(limit.mul_f64(self.rng.random_range(0.5..1.0)))
     }
 
     /// Returns a random delay between half of `outage` and all of it.

@@ -20,6 +20,8 @@ const STABLE_CONNECTION_DURATION: Duration = Duration::from_secs(2);
 const EXPECTED_FAILURE_COUNT: u32 = 2;
 /// Bounds the backoff between a node that did not answer and the next replica of the same round, to 200 to 400 ms.
 const MAX_ROUND_RETRY_COUNT: u32 = 3;
+/// Added to the retry count of a login's `leader_wait_ms`, which thus starts at 0.8 to 1.6 s and outlasts an election.
+const LEADER_WAIT_RETRY_COUNT: u32 = 5;
 
 impl Session {
     /// Handles one binary WebSocket message of the current connection.
@@ -44,7 +46,13 @@ impl Session {
         if let Some(Timer { timeout, .. }) = self.find_failure_timer().filter(|timer| timer.deadline() <= now) {
             // A stall says nothing about latency, since the node has answered pings.
             let pong_timeout = self.detector.scale_timeout(self.config.options.pong_timeout);
-            self.detector.record_timeout(if self.is_established() { pong_timeout } else { timeout });
+            match self.state {
+                State::Established { .. } => self.detector.record_timeout(pong_timeout),
+                // A replica has just answered that it lacks the others, so their silence is not a slow link.
+                State::AwaitingChallenge(_) if self.leaderless_attempt_count > 0 => {}
+                State::AwaitingWelcome { leader_wait, .. } => self.detector.record_timeout(timeout - leader_wait),
+                _ => self.detector.record_timeout(timeout),
+            }
             self.handle_failure(Failure::Reconnect(DisconnectReason::Timeout { timeout }), now);
         }
     }
@@ -198,23 +206,44 @@ impl Session {
             self.failure_count = 0;
         }
         let retry_count = self.failure_count.saturating_sub(EXPECTED_FAILURE_COUNT);
-        match reason {
-            DisconnectReason::Refused(error) => self.backoff.draw_delay(retry_count, error.retry_after_ms),
-            DisconnectReason::Redirected | DisconnectReason::NoLeader | DisconnectReason::Timeout { .. }
+        match (reason, &self.state) {
+            (DisconnectReason::Refused(error), _) => self.backoff.draw_delay(retry_count, error.retry_after_ms),
+            (DisconnectReason::Redirected | DisconnectReason::NoLeader | DisconnectReason::Timeout { .. }, _)
                 if self.failure_count < EXPECTED_FAILURE_COUNT =>
             {
                 Duration::ZERO
             }
-            DisconnectReason::Redirected if self.is_following_redirect && !self.is_established() => {
+            (DisconnectReason::Redirected, _) if self.is_following_redirect && !self.is_established() => {
                 self.backoff.draw_delay(0, 0)
             }
-            DisconnectReason::Transport(_) | DisconnectReason::Timeout { .. }
-                if matches!(self.state, State::AwaitingChallenge(_))
-                    && self.addresses.find_untried_replica().is_some() =>
+            // The time for which the relay held the login was the backoff.
+            (DisconnectReason::NoLeader, &State::AwaitingWelcome { timer, leader_wait, .. })
+                if !leader_wait.is_zero() && now >= timer.start + leader_wait =>
+            {
+                self.backoff.draw_delay(0, 0)
+            }
+            (DisconnectReason::Transport(_) | DisconnectReason::Timeout { .. }, State::AwaitingChallenge(_))
+                if self.addresses.find_untried_replica().is_some() =>
             {
                 self.backoff.draw_delay(retry_count.min(MAX_ROUND_RETRY_COUNT), 0)
             }
+            (DisconnectReason::Transport(_), State::AwaitingChallenge(timer)) => {
+                let [attempt, outage] = [timer.start, self.outage_start].map(|at| now.saturating_duration_since(at));
+                self.backoff.draw_unreachable_delay(retry_count, attempt, outage)
+            }
             _ => self.backoff.draw_delay(retry_count, 0),
+        }
+    }
+
+    /// Returns how long a replica without a leader may hold the next login. The first replicas that a device tries hold
+    /// none, because one that is cut off from the others would keep it from those.
+    fn draw_leader_wait(&mut self) -> Duration {
+        match self.failure_count.checked_sub(EXPECTED_FAILURE_COUNT) {
+            Some(retry_count) => {
+                let wait = self.backoff.draw_delay(retry_count.saturating_add(LEADER_WAIT_RETRY_COUNT), 0);
+                Duration::from_millis(wait.as_millis() as u64)
+            }
+            None => Duration::ZERO,
         }
     }
 
@@ -289,6 +318,7 @@ impl Session {
             return Err(StopReason::UnsupportedVersion { min_version, max_version }.into());
         }
         self.relay_time = Some((challenge.relay_time_ms, now));
+        let leader_wait = self.draw_leader_wait();
         let Some(login) = &self.login else {
             self.enter_established_state(0, now);
             return Ok(());
@@ -305,11 +335,13 @@ impl Session {
             replaced_incarnation: login.replaced_incarnation,
             redirect_count: self.redirect_count,
             is_peek_only: login.is_peek_only,
+            leader_wait_ms: leader_wait.as_millis().try_into().unwrap_or(u32::MAX),
             sign_up: login.sign_up.as_deref().cloned(),
             subscribe: self.inbox.start_subscription(&self.config.options),
         }));
-        let timer = Timer { start: now, timeout: self.detector.scale_timeout(self.config.options.login_timeout) };
-        self.state = State::AwaitingWelcome { timer, login_frame: frame.finish() };
+        let timeout = leader_wait + self.detector.scale_timeout(self.config.options.login_timeout);
+        let timer = Timer { start: now, timeout };
+        self.state = State::AwaitingWelcome { leader_wait, timer, login_frame: frame.finish() };
         Ok(())
     }
 

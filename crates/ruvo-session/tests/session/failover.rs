@@ -138,6 +138,8 @@ fn waiting_device_backs_off_once_per_round_of_unreachable_nodes() {
     fixture.send_operation();
     let attempts: Vec<_> = (0..30)
         .map(|_| {
+            // A failure that takes this long may come from an overloaded machine.
+            fixture.now += Duration::from_secs(2);
             fixture.lose_connection();
             fixture.wait_for_connect()
         })
@@ -151,6 +153,45 @@ fn waiting_device_backs_off_once_per_round_of_unreachable_nodes() {
         fixture.wait_for_connect().1.as_millis()
     });
     assert!(delays[0] <= 50 && delays[1] >= 2_000 && delays[2] >= 2_000, "delays are {delays:?}");
+}
+
+#[test]
+fn delay_after_refused_connections_follows_the_outage() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.send_operation();
+    let start = fixture.now;
+    for (outage_s, expected_range_ms) in [(30, 450..=1_100), (600, 2_000..=4_000)] {
+        let mut round_delay = Duration::ZERO;
+        while fixture.now < start + Duration::from_secs(outage_s) {
+            fixture.lose_connection();
+            let (address, delay) = fixture.wait_for_connect();
+            round_delay = if address == "a" { delay } else { round_delay };
+        }
+        assert!(expected_range_ms.contains(&round_delay.as_millis()), "{round_delay:?} after {outage_s} s");
+    }
+}
+
+#[test]
+fn device_waits_at_the_surviving_replica_without_frequent_logins_or_growing_timeouts() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.send_operation();
+    fixture.receive(build_redirect(&["b", "c", "a"], true));
+    let (start, mut login_count) = (fixture.now, 0);
+    while fixture.now < start + Duration::from_secs(120) {
+        // The other replicas are silent, so their attempts time out.
+        let (address, delay) = fixture.wait_for_connect();
+        assert!(delay <= Duration::from_millis(7_000), "the attempt before {address} and its backoff took {delay:?}");
+        if address == "a" {
+            let leader_wait_ms = fixture.answer_challenge().leader_wait_ms;
+            assert!((2_000..=4_000).contains(&leader_wait_ms) || login_count == 0, "{leader_wait_ms}");
+            fixture.now += Duration::from_millis(leader_wait_ms.into());
+            fixture.session.handle_timeout(fixture.now);
+            fixture.receive(build_redirect(&["b", "c", "a"], true));
+            assert!(fixture.session.poll_timeout().unwrap() <= fixture.now + Duration::from_millis(50));
+            login_count += 1;
+        }
+    }
+    assert!((5..=30).contains(&login_count), "login_count is {login_count}");
 }
 
 #[test]
