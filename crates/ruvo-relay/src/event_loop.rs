@@ -64,6 +64,7 @@ impl EventLoop {
             let handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
             let is_drained = self.node.is_drained() && self.count_proxied_connections() == 0;
             if is_drained || handover_deadline.is_some_and(|deadline| deadline <= now.instant) {
+                self.transport.devices.wait_for_writes();
                 return Ok(());
             }
             let node_deadline = self.node.poll_timeout();

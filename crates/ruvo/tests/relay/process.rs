@@ -4,9 +4,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use ruvo_cluster::{LocalCluster, LocalNode};
+use ruvo_protocol::wire::server_message::Kind as ServerKind;
 use ruvo_relay::RelayConfig;
 
-use crate::raw_device::{build_cluster_options, start_cluster};
+use crate::raw_device::{RawDevice, TIMEOUT, build_cluster_options, start_cluster};
 
 /// Runs `ruvo relay` with the configuration of `node`, and returns standard error if it fails.
 fn run_relay(node: &LocalNode, arguments: &[&str]) -> Result<(), String> {
@@ -70,6 +71,20 @@ fn second_process_is_refused_and_sigterm_stops_the_first() {
     assert!(run_relay(node, &[]).unwrap_err().contains(node.data_directory().file_name().unwrap().to_str().unwrap()));
     node.stop().unwrap();
     assert!(std::fs::read_to_string(node.log_path()).unwrap().ends_with("node 0 is stopped\n"));
+}
+
+#[test]
+fn sigterm_redirects_every_device_before_the_exit() {
+    let mut options = build_cluster_options();
+    options.spec.transport.io_thread_count = Some(1);
+    let cluster = start_cluster(options);
+    for _ in 0..3 {
+        let mut devices: Vec<_> = (0..40).map(|seed| RawDevice::sign_up(&cluster, seed)).collect();
+        cluster.nodes()[0].stop().unwrap();
+        devices.iter_mut().for_each(|device| assert!(matches!(device.receive(), Some(ServerKind::Redirect(_)))));
+        cluster.start().unwrap();
+        cluster.wait_until_ready(TIMEOUT).unwrap();
+    }
 }
 
 #[test]

@@ -90,11 +90,16 @@ impl IoThread {
         if self.batch.size_bytes == 0 {
             return;
         }
-        while self.queue_sizes.command_bytes.load(Ordering::Relaxed) > MAX_QUEUED_COMMAND_BYTES {
-            std::thread::sleep(FULL_QUEUE_RETRY_DELAY);
-        }
+        self.wait_for_commands(MAX_QUEUED_COMMAND_BYTES);
         self.queue_sizes.command_bytes.fetch_add(self.batch.size_bytes, Ordering::Relaxed);
         self.command_sender.send(std::mem::take(&mut self.batch));
+    }
+
+    /// Blocks until the thread has applied and written all flushed commands but at most `max_queued_bytes`.
+    pub fn wait_for_commands(&self, max_queued_bytes: usize) {
+        while self.queue_sizes.command_bytes.load(Ordering::Relaxed) > max_queued_bytes {
+            std::thread::sleep(FULL_QUEUE_RETRY_DELAY);
+        }
     }
 
     /// Appends the thread's events to `events`.

@@ -194,4 +194,11 @@ impl Devices {
             Servers::Threads { threads, .. } => threads.iter_mut().for_each(IoThread::flush),
         }
     }
+
+    /// Blocks until the output of every [`Self::flush`] has been offered to its socket.
+    pub fn wait_for_writes(&self) {
+        if let Servers::Threads { threads, .. } = &self.servers {
+            threads.iter().for_each(|thread| thread.wait_for_commands(0));
+        }
+    }
 }
