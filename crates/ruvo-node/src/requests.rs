@@ -67,6 +67,12 @@ impl Requests {
         self.last_id += 1;
         self.last_id
     }
+
+    fn remove(&mut self, request_id: u64) -> Option<PendingRequest> {
+        let pending = self.pending.remove(&request_id)?;
+        self.pending_bytes -= pending.request.encoded_len() + REQUEST_OVERHEAD_BYTES;
+        Some(pending)
+    }
 }
 
 impl Node {
@@ -136,8 +142,7 @@ impl Node {
     }
 
     pub(crate) fn handle_shard_response(&mut self, response: Response) {
-        let Some(pending) = self.requests.pending.remove(&response.request_id) else { return };
-        self.requests.pending_bytes -= pending.request.encoded_len() + REQUEST_OVERHEAD_BYTES;
+        let Some(pending) = self.requests.remove(response.request_id) else { return };
         match response.kind {
             // The fence may be out of date, and only a login reads the current one.
             Some(response::Kind::Error(error))
@@ -172,11 +177,14 @@ impl Node {
                     ErrorCode::Unavailable,
                     format!("shard {} did not answer", self.cluster_map.find_shard(hash).shard_id),
                 );
-                timed_out.push(Response { request_id, kind: Some(response::Kind::Error(error)) });
+                timed_out.push((request_id, error));
             }
         }
         stalled_keys.into_iter().for_each(|(key, silence)| self.search_silent_leader(key, silence));
-        timed_out.into_iter().for_each(|response| self.handle_shard_response(response));
+        for (request_id, error) in timed_out {
+            let pending = self.requests.remove(request_id).expect("it was found above");
+            self.answer_requester(pending.connection_id, pending.requester, Some(response::Kind::Error(error)));
+        }
     }
 
     fn transmit_request(&mut self, request: ShardRequest) {
