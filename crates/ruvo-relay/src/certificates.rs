@@ -131,3 +131,25 @@ fn create_file(path: &Path, text: &str, mode: u32) -> Result<(), CertificateErro
 pub(crate) fn build_admin_name(server_name: &str) -> String {
     format!("admin.{server_name}")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{SERVER_NAME, TestCluster};
+    use crate::tls_config::TlsIdentity;
+
+    #[test]
+    fn node_certificate_needs_server_and_client_authentication() {
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        let cluster = TestCluster::new(1);
+        let verify_usages = |usages| {
+            let credential = cluster.authority.issue_credential(vec![SERVER_NAME.to_owned()], usages).unwrap();
+            TlsIdentity::read(&cluster.write_tls_files(&credential)).unwrap().verify_own_chain(SERVER_NAME)
+        };
+        verify_usages(vec![ServerAuth, ClientAuth]).unwrap();
+        for (usage, expected_text) in [(ServerAuth, "client authentication"), (ClientAuth, "server authentication")] {
+            let message = crate::format_error_chain(&verify_usages(vec![usage]).unwrap_err());
+            assert!(message.contains(expected_text), "{message}");
+        }
+    }
+}

@@ -53,6 +53,8 @@ pub enum TlsConfigError {
     Invalid(#[from] rustls::Error),
     #[error("tls.certificate is not valid now, or no authority in tls.ca_certificate signed it")]
     Untrusted(#[source] rustls::Error),
+    #[error("peers would refuse tls.certificate when this node connects to them")]
+    NotForClients(#[source] rustls::Error),
     #[error("tls.ca_certificate is invalid")]
     Authority(#[from] VerifierBuilderError),
     #[error("{name:?} is not a DNS name")]
@@ -84,13 +86,17 @@ impl TlsIdentity {
         verify_name(self.chain.first(), name)
     }
 
-    /// Checks that a client with the same authorities would accept the own certificate for `server_name` now.
+    /// Checks that a client with the same authorities would accept the own certificate for `server_name` now, and so
+    /// would a server.
     pub fn verify_own_chain(&self, server_name: &str) -> Result<(), TlsConfigError> {
         let verifier =
             WebPkiServerVerifier::builder_with_provider(self.roots.clone(), self.provider.clone()).build()?;
         let name = parse_name(server_name)?;
         let result = verifier.verify_server_cert(&self.chain[0], &self.chain[1..], &name, &[], UnixTime::now());
-        result.map(drop).map_err(TlsConfigError::Untrusted)
+        result.map_err(TlsConfigError::Untrusted)?;
+        let result =
+            self.build_client_verifier()?.verify_client_cert(&self.chain[0], &self.chain[1..], UnixTime::now());
+        result.map(drop).map_err(TlsConfigError::NotForClients)
     }
 
     pub fn describe_certificate(&self) -> Result<CertificateStatus, TlsConfigError> {
