@@ -1,7 +1,7 @@
 # Tests that were changed after they failed
 
 Such a test must stay as strict, and someone other than the change's author checks that. These verdicts come from reading
-the changes. Only the tests of `ruvo-history` were also run.
+the changes. Only the tests of `ruvo-history` and the replacement of the authority were also run.
 
 | Test | Change | As strict |
 |---|---|---|
@@ -12,6 +12,9 @@ the changes. Only the tests of `ruvo-history` were also run.
 | Node with a certificate of another authority | 573d16d | Yes |
 | Proxying behind HAProxy | 2b281a4 | Yes |
 | Peer bound at 3,000 nodes | Before 1fce9c4 | **No** |
+| Replacement of the authority | Before 573d16d | No. Now stricter |
+| Error for an invalid host | 064ba09 | Yes |
+| Fault budget after a bootstrap | 5d4cf99 | Yes, for the changed rule |
 
 ## Mutual removal
 
@@ -65,3 +68,28 @@ To do: assert that rule for each move, or keep 10 for the sizes that meet it.
 
 Both open items were then changed as proposed: the lost-link test runs with and without the catch-up, and the peer bound is
 10 up to 300 nodes.
+
+## Replacement of the authority
+
+Neither the version that failed nor its failure is recorded. So the committed test was run with three faults injected into
+the reload, on nodes that kept their peer connections as they did then. It missed two.
+
+| Fault | Committed test | Now |
+|---|---|---|
+| The device listener keeps its certificate | Fails | Fails |
+| The peer and admin listeners keep trusting the old authority | **Passes** | Fails |
+| A node keeps dialing with its old certificate | **Passes** | Fails |
+
+It now also asserts that all three nodes refuse the old operator certificate and accept the new one, and that the cluster is
+healthy before any node restarts.
+
+## Invalid host
+
+d46ea81 reworded the error, and the test still quoted the old text. It has the same input, still demands a failure, and
+quotes more of the new text than it did of the old.
+
+## Fault budget after a bootstrap
+
+A bootstrapped replica now starts as after a reboot, so both simulations count it as rebooted until it first recovers. No
+assertion changed. A wiped disk in that interval counts as a fault of the majority, which may start an epoch, as it does
+after any reboot. That is a real change of the product, not only of the test, but it is confined to a cluster's first moments.

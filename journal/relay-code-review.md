@@ -84,14 +84,14 @@ The uses of tokio, in the ingress, monitoring and push threads, were read but no
 
 ## Structure
 
-`Session::get_replica` and `load_device` replace nine copies of a lookup. The router no longer moves its routes out of
+`Session::get_replica` and `load_device` replace seven copies of a lookup. The router no longer moves its routes out of
 itself to borrow them. Time entries have their own file. `duplicates` reports no repeated logic in the four crates.
 
 ## Left alone
 
 | Subject | Reason |
 |---|---|
-| `Node` is one structure with methods in about 25 files | Each file has one job, but any may reach any field. Dividing it would rewrite the hot path |
+| `Node` is one structure with methods in 30 files | Each file has one job, but any may reach any field. Dividing it would rewrite the hot path |
 | The monitoring port listens on all interfaces without authentication | It has only counts, and load balancers need it |
 | 32 connections without a certificate can occupy the admin port, and logins have no rate limit | It costs time only. The manual restricts that port, and asks for a limit per address in front of the nodes |
 | A gateway that answers 400 for one bad token loses the batch's other wake-ups. A waiting wake-up outlives a revocation | A wake-up has no content, and the envelope stays in its mailbox |
