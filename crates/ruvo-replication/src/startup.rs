@@ -192,3 +192,26 @@ impl StoredReplica {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LogPosition;
+
+    #[test]
+    fn hole_after_the_checkpoint_is_a_loss_unless_the_disk_is_current() {
+        let reconcile = |disk_condition| {
+            let checkpoint = Checkpoint { position: LogPosition { term: 2, index: 5 }, ..Checkpoint::default() };
+            let record = ReplicaRecord::new(0, checkpoint, Configuration::new(None, &[NodeId(0)]));
+            let mut replica = StoredReplica::new(ShardId(0), record);
+            replica.log = Log::new(LogPosition { term: 2, index: 8 });
+            replica.hard_state.set_condition(ReplicaCondition::Intact);
+            replica.reconcile_with_checkpoint(disk_condition)?;
+            Ok((replica.hard_state.condition(), replica.log.last_index()))
+        };
+        for disk_condition in [DiskCondition::Rebooted, DiskCondition::Behind] {
+            assert_eq!(reconcile(disk_condition).unwrap(), (ReplicaCondition::Lost, 5));
+        }
+        assert!(matches!(reconcile(DiskCondition::Current), Err(StorageError::Corrupt { .. })));
+    }
+}

@@ -17,8 +17,7 @@ use crate::cluster::{Cluster, Network};
 use crate::controller::ShardMap;
 
 const DEFAULT_SEEDS: Range<u64> = 0..64;
-/// The first three lose appends while the next entry is only in the WAL. The others lose the end of a WAL,
-/// which has rewritten entries whose first copy was released.
+/// Seeds that once failed. A change to the protocol changes what they do, so each of their bugs also has its own test.
 const REGRESSION_SEEDS: [u64; 6] = [148, 274, 569, 6665, 13607, 29455];
 /// Two single voters that recover from different losses reach the same term.
 const RECONFIGURATION_REGRESSION_SEEDS: [u64; 1] = [30153];

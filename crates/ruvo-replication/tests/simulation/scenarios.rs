@@ -278,6 +278,21 @@ fn appends_that_arrive_while_a_snapshot_is_installed_are_not_acknowledged() {
 }
 
 #[test]
+fn a_follower_catches_up_from_the_wal_although_its_appends_are_lost() {
+    let mut cluster = start_cluster(1, Options { max_cached_bytes: 0, max_append_bytes: 1, ..Options::default() });
+    let last_index = cluster.get_status(2, SHARD).unwrap().last_index;
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 50);
+    cluster.start_node(2);
+    cluster.step_until(2000, |cluster| cluster.get_status(2, SHARD).unwrap().last_index >= last_index + 10);
+    // The acknowledgements still arrive, so the leader sends until its window is full of lost appends.
+    cluster.network.cut_links.insert((0, 2));
+    cluster.run_for(50);
+    cluster.network.cut_links.clear();
+    assert_eq!(restart_and_converge(&mut cluster), (0, 70));
+}
+
+#[test]
 fn a_vote_counts_only_when_it_is_durable() {
     let mut cluster = start_cluster(1, Options::default());
     cluster.machines[2].max_job_ms = u32::MAX.into();
