@@ -29,7 +29,7 @@ simulator was not optimized further.
 | 23,143 | A sign-up never completed | A peer missed the single message that a full disk had space again | Every level is repeated each second. With the bug restored, 8 of the regression test's 150 seeds fail |
 | 23,143 | That login timed out after 1.5 s seven times in a row | Each fast handshake undid the growth of the session's timeout | A timeout doubles the next one; a session test covers it |
 | 202,031 and 3 more of 30,000 | An epoch changed, although only one disk had been lost | A node was ready one WAL append before its recovery was durable. A power loss just then made it lost again while the others rebooted | A replica is current only once its condition is durable. With the bug restored, 3 of the regression test's 200 seeds fail |
-| 17,024, the only failure of the first 100,000 | Envelopes expired 0.6 s early, with every clock right | Delayed frames make peers' clocks look behind, and the median of the clocks dated the envelopes | The date is at least the leader's own clock. A leader whose clock is ahead thus expires late, until another leader corrects it. The seed is a test. A leader whose clock is behind and whose peers' frames are delayed can still expire early by that delay |
+| 17,024, the only failure of the first 100,000 | Envelopes expired 0.6 s early, with every clock right | Delayed frames make peers' clocks look behind, and the median of the clocks dated the envelopes | The date is at least the leader's own clock. A leader whose clock is ahead thus expires late, until another leader corrects it. A unit test of the estimate checks it, since the seed soon stopped reaching the bug. A leader whose clock is behind and whose peers' frames are delayed can still expire early by that delay |
 | 23,926 | A map had one shard ID twice, and a node refused to start | A refused proposal restarted the controller in its term. It planned from the committed map, while its earlier delta was still in the log | A controller starts only once the whole log is applied |
 | 23,389 | An epoch changed, although only one disk had been lost | A node that rebooted with an old disk was ready, because its old map lacked the replicas that it had lost | After a reboot, a node is ready only once the controller has confirmed its map |
 | 18,872 and 32,209 | A node never got the map again | Its upstream in the tree had been removed, got no more maps, and still answered | The proper upstream contacts it. The first fix missed the top nodes, whose upstream is a replica of the controller |

@@ -65,10 +65,8 @@ impl Node {
                     (None, _) => {}
                 }
             }
-            let time = AdvanceTime::from_clocks(&mut clocks_ms, replica.nodes.len(), convert_to_ms(retention));
-            let Some(mut time) = time else { continue };
-            // Delayed frames make the peers' clocks look behind. If the own clock is ahead, expiry is only late.
-            time.latest_ms = time.latest_ms.max(now.wall_time_ms).saturating_add(CLOCK_MARGIN_MS);
+            let time = estimate_time(now.wall_time_ms, &mut clocks_ms, replica.nodes.len(), retention);
+            let Some(time) = time else { continue };
             // Never through the submission queue, which may pass it to a later leader. It would then date envelopes that
             // are younger than its time, and they would expire early.
             let entry = LogEntry { commands: vec![Command { kind: Some(command::Kind::AdvanceTime(time)) }] };
@@ -85,6 +83,29 @@ impl Node {
     }
 }
 
+/// Returns the bounds of the time, if `clocks_ms`, which include `own_clock_ms`, are a majority of `replica_count`.
+fn estimate_time(
+    own_clock_ms: u64,
+    clocks_ms: &mut [u64],
+    replica_count: usize,
+    retention: Duration,
+) -> Option<AdvanceTime> {
+    let time = AdvanceTime::from_clocks(clocks_ms, replica_count, convert_to_ms(retention))?;
+    // Delayed frames make the peers' clocks look behind. If the own clock is ahead, expiry is only late.
+    Some(AdvanceTime { latest_ms: time.latest_ms.max(own_clock_ms).saturating_add(CLOCK_MARGIN_MS), ..time })
+}
+
 fn convert_to_ms(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delayed_clock_readings_do_not_backdate_envelopes() {
+        let time = estimate_time(10_000, &mut [10_000, 8_900, 7_000], 3, Duration::from_secs(1)).unwrap();
+        assert_eq!((time.earliest_ms, time.latest_ms), (8_900, 10_000 + CLOCK_MARGIN_MS));
+    }
 }

@@ -50,9 +50,3 @@ fn node_is_ready_only_once_its_recovery_is_durable() {
         scenario.fault_points = &[FaultPoint::AfterRecovery];
     });
 }
-
-/// It needs two delayed frames just before one time entry, which no narrower scenario makes likely.
-#[test]
-fn delayed_clock_readings_expire_nothing() {
-    assert_eq!(crate::run_seed(17_024).failures, []);
-}
