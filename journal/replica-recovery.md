@@ -71,9 +71,9 @@ Each fault was injected by itself, and run on 2,000 seeds and the scripted scena
 | Compact beyond the checkpoint | 1,740 | Yes |
 | Install a snapshot that the log covers | 0, then 7 with a check that the commit index never decreases | |
 | Complete a read one entry early | 1,057 | |
-| Accept appends while a snapshot is being installed | **0** | **No** |
+| Accept appends while a snapshot is being installed | 0 | Yes, one that was added for it |
 
-The last needs a delayed append that matches the old log during one store commit. That guard rests on reasoning alone.
+The last needs a delayed append that matches the old log during one store commit.
 
 ## What the simulation found
 
