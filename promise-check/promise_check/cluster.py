@@ -136,6 +136,9 @@ class LocalCluster:
     def wipe_disk(self, node: int) -> None:
         shutil.rmtree(self._get_data_directory(node), ignore_errors=True)
 
+    async def bootstrap_node(self, node: int) -> None:
+        await self._run_json_command("relay", "--config", self._get_node_directory(node) / "relay.toml", "--bootstrap")
+
     def save_disk(self, node: int) -> None:
         shutil.rmtree(self._get_saved_disk_directory(node), ignore_errors=True)
         shutil.copytree(self._get_data_directory(node), self._get_saved_disk_directory(node))

@@ -107,6 +107,15 @@ class FaultInjector:
         self._cluster.restore_disk(node)
         await self._restart([node])
 
+    async def bootstrap_beside_lagging_follower(self) -> None:
+        """An operator bootstraps a node again that has lost its disk, while the only current node is paused."""
+        node = self._choose_leader()
+        follower = self._choose_other(node)
+        await self._pause([follower], self._rng.uniform(1.5, 3), lambda: self._crash([node], is_reboot=True))
+        self._cluster.wipe_disk(node)
+        await self._cluster.bootstrap_node(node)
+        await self._start_beside(node, follower)
+
     async def lose_disk_beside_lagging_follower(self) -> None:
         """Lets a node with an old or empty disk meet a follower that lags, while the only current node is paused."""
         node = await self._choose_node_with_saved_disk()
@@ -114,8 +123,7 @@ class FaultInjector:
         is_reboot = self._rng.random() < 0.5
         await self._pause([follower], self._rng.uniform(1.5, 3), lambda: self._crash([node], is_reboot=is_reboot))
         self._rng.choice([self._cluster.wipe_disk, self._cluster.restore_disk])(node)
-        others = [other for other in self._cluster.nodes if other not in (node, follower)]
-        await asyncio.gather(self._pause(others, 4), self._cluster.start_node(node))
+        await self._start_beside(node, follower)
 
     async def corrupt_disk(self) -> None:
         node = self._choose_leader()
@@ -229,6 +237,10 @@ class FaultInjector:
             await self._cluster.stop_node(node)
             await self._cluster.start_node(node)
 
+    async def _start_beside(self, node: int, follower: int) -> None:
+        others = [other for other in self._cluster.nodes if other not in (node, follower)]
+        await asyncio.gather(self._pause(others, 4), self._cluster.start_node(node))
+
     async def _add_node(self) -> None:
         self._recorder.record_note("adding a node")
         await self._cluster.add_node()
@@ -339,6 +351,7 @@ DISK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.restore_old_disk,
     FaultInjector.lose_disk_beside_lagging_follower,
     FaultInjector.corrupt_disk,
+    FaultInjector.bootstrap_beside_lagging_follower,
 )
 MAJORITY_DISK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.lose_disk_and_reboot_all,

@@ -138,9 +138,8 @@ class Script:
             claimed = relay.ClaimedPrekeys(prekeys=[relay.ClaimedPrekey(device_index=2, prekey=key)])
             self.add_exchange(f"claim {number}", 1, claim, relay.Response(claimed_prekeys=claimed))
         for record in (b"old", b"new"):
-            self.add_exchange(
-                "put", 1, relay.Request(put_recovery_record=relay.PutRecoveryRecord(record=record)), relay.Response()
-            )
+            request = relay.Request(put_recovery_record=relay.PutRecoveryRecord(record=record))
+            self.add_exchange(f"{record.decode()} put", 1, request, relay.Response())
         self.add_exchange(
             "get", 1, relay.Request(get_recovery_record=relay.GetRecoveryRecord()), relay.Response(record=b"new")
         )

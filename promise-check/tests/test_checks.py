@@ -354,3 +354,12 @@ def test_record_is_wrong(script: Script, record: bytes, kind: str) -> None:
 def test_record_is_absent(script: Script) -> None:
     script.get_received("get").response.error.code = relay.ERROR_CODE_NOT_FOUND
     assert script.find_kinds() == {"stale_read"}
+
+
+@pytest.mark.parametrize(("successor", "kinds"), [("old put request", {"stale_read"}), ("get request", set())])
+def test_unanswered_write_takes_effect_only_if_not_overtaken(script: Script, successor: str, kinds: set[str]) -> None:
+    request = relay.Request(request_id=1000, put_recovery_record=relay.PutRecoveryRecord(record=b"late"))
+    script.add_step("late put", 1, relay.ClientMessage(request=request))
+    script.move_before(successor, "late put")
+    script.get_received("get").response.record = b"late"
+    assert script.find_kinds() == kinds

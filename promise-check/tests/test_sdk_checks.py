@@ -164,6 +164,27 @@ def test_read_marker_does_not_reach_the_other_device(script: Script) -> None:
     assert script.find_kinds() == {"wrong_read_state"}
 
 
+def test_private_gap_excuses_only_the_read_markers_of_other_devices(script: Script) -> None:
+    script.steps["relay"] = build_view("tablet", EDITED, DELETED, UNREAD)
+    script.change_snapshot("relay", has_private_gap=True)
+    script.change_snapshot("tablet view", has_private_gap=True)
+    assert script.find_kinds() == set()
+    script.steps["store"] = build_view("phone", EDITED, DELETED, UNREAD)
+    script.change_snapshot("store", has_private_gap=True)
+    script.change_snapshot("tablet view", messages=(UNREAD_EDITED, DELETED), unread_count=1)
+    assert script.find_kinds() == {"wrong_read_state", "lost"}
+
+
+def test_private_gap_stays_only_if_no_copy_may_be_left(script: Script) -> None:
+    script.change_snapshot("tablet final", has_private_gap=True)
+    assert script.find_kinds(SHORT_RETENTION) == {"gap_not_closed"}
+    script.insert_steps("send 1", record.BackupSaved("tablet"), record.BackupRestored("tablet"))
+    assert script.find_kinds() == {"gap_not_closed"}
+    assert script.find_kinds(SHORT_RETENTION) == set()
+    script.insert_steps("send 1", record.BackupSaved("phone"), record.BackupRestored("phone"))
+    assert script.find_kinds() == set()
+
+
 def test_digests_differ(script: Script) -> None:
     script.change_snapshot("tablet final", digest="other")
     assert script.find_kinds() == {"diverged"}

@@ -8,7 +8,7 @@ from .common import Expectations, Violation
 from .completeness import MailboxAudit, check_drained
 from .delivery import check_envelopes, check_order, check_streams
 from .logins import check_epochs, check_errors, check_welcomes
-from .requests import check_device_lists, check_prekeys, check_records, check_request_errors
+from .requests import check_device_lists, check_overtaken_records, check_prekeys, check_records, check_request_errors
 from .sends import check_acceptance, check_outages, check_results, check_send_states
 
 __all__ = ["Expectations", "Violation", "find_violations"]
@@ -27,6 +27,7 @@ def find_violations(history: History, expectations: Expectations) -> Iterator[Vi
     yield from check_device_lists(history)
     yield from check_prekeys(history)
     yield from check_records(history)
+    yield from check_overtaken_records(history)
     yield from check_drained(history)
 
     operations_by_account: dict[bytes, list[Operation]] = defaultdict(list)

@@ -110,6 +110,34 @@ def check_records(history: History) -> Iterator[Violation]:
             yield Violation("stale_read", f"{kind} (event {index}) misses the confirmed write of event {start}")
 
 
+def check_overtaken_records(history: History) -> Iterator[Violation]:
+    """Once a device's PutRecoveryRecord has succeeded, none that it transmitted earlier takes effect."""
+    writes_by_value: dict[bytes, list[Exchange]] = defaultdict(list)
+    successes: dict[DeviceAddress, list[Exchange]] = defaultdict(list)
+    for exchange in history.exchanges:
+        if exchange.request.HasField("put_recovery_record"):
+            writes_by_value[exchange.request.put_recovery_record.record].append(exchange)
+            if exchange.is_successful:
+                successes[exchange.login.address].append(exchange)
+
+    def is_overtaken(write: Exchange, read: Exchange) -> bool:
+        # The overlapping connections of two clones have no order.
+        return any(
+            write.request_index < later.request_index
+            and later.response_index < read.request_index
+            and (write.login is later.login or write.login.welcome_index < later.login.index)
+            for later in successes[write.login.address]
+        )
+
+    for read in _list_successful(history, "get_recovery_record"):
+        writes = [write for write in writes_by_value[read.response.record] if write.request_index < read.response_index]
+        has_new_epoch = len(history.epochs[read.login.address.account_id]) > 1
+        if writes and not has_new_epoch and all(is_overtaken(write, read) for write in writes):
+            yield Violation(
+                "stale_read", f"event {read.response_index} has the overtaken write of event {writes[-1].request_index}"
+            )
+
+
 def _list_successful(history: History, kind: str) -> Iterator[Exchange]:
     return (
         exchange

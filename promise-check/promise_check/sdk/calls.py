@@ -146,7 +146,8 @@ def read_snapshot(conversation_id: str) -> Snapshot:
         messages = _client.read_messages(conversation_id, ruvo.Direction.FORWARD, None, MAX_MESSAGE_COUNT)
         if conversation == _client.get_conversation(conversation_id):
             shown = tuple(map(_convert_message, messages))
-            return Snapshot(shown, conversation.unread_count, conversation.has_gap, conversation.digest)
+            unread_count, digest = conversation.unread_count, conversation.digest
+            return Snapshot(shown, unread_count, conversation.has_gap, digest, conversation.has_private_gap)
 
 
 def take_notable_events() -> list[tuple[str, str]]:

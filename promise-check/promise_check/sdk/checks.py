@@ -69,8 +69,10 @@ def count_events(model: Model) -> Counter[str]:
         counts[observation.action.name if isinstance(observation, Submitted) else type(observation).__name__] += 1
         if isinstance(observation, Reported):
             counts[observation.kind] += 1
-        elif isinstance(observation, Viewed) and observation.snapshot and observation.snapshot.has_gap:
-            counts["final_gaps" if observation.is_final else "gaps"] += 1
+        elif isinstance(observation, Viewed) and observation.snapshot:
+            prefix = "final_" if observation.is_final else ""
+            counts[f"{prefix}gaps"] += observation.snapshot.has_gap
+            counts[f"{prefix}private_gaps"] += observation.snapshot.has_private_gap
     counts["links"] = sum(device.is_linked for device in model.devices.values())
     names = {
         "SEND": "messages",
@@ -84,7 +86,7 @@ def count_events(model: Model) -> Counter[str]:
         "Revoked": "revocations",
         "ResyncRequired": "resyncs",
         "InvalidEnvelope": "invalid_envelopes",
-    } | {name: name for name in ("links", "gaps", "final_gaps")}
+    } | {name: name for name in ("links", "gaps", "final_gaps", "private_gaps", "final_private_gaps")}
     return Counter({f"sdk_{label}": counts[name] for name, label in names.items()})
 
 
@@ -190,7 +192,8 @@ class _ViewAudit:
                 continue
             message = self._messages.get(submitted.subject)
             if submitted.action == Action.MARK_READ:
-                read_ids |= operation.marked_ids
+                if is_own or not self._snapshot.has_private_gap:
+                    read_ids |= operation.marked_ids
             elif submitted.action == Action.SEND and not message:
                 yield "lost", f"lacks {operation}"
             elif submitted.action == Action.EDIT and message and self._is_older(message, submitted.text):
@@ -235,6 +238,9 @@ def _check_final_views(model: Model, expectations: Expectations, views: list[Vie
     forgetful_devices = [*model.revocation_indexes, *(name for name, count in model.restore_counts.items() if count)]
     has_expiry = model.events[-1].time_s > expectations.retention_s
     excused_ids = {model.devices[device].account_id for device in forgetful_devices if has_expiry}
+    # Without expiry, a read marker is lost only if the device that wrote it and another that stored it were restored.
+    restored_ids = Counter(model.devices[name].account_id for name, count in model.restore_counts.items() if count)
+    private_excused_ids = excused_ids | {account_id for account_id, count in restored_ids.items() if count > 1}
     # The relay withholds the sync messages of a blocked account too, so no gap closes between it and its blocker.
     if has_expiry or expectations.allows_data_loss:
         excused_ids |= {account_id for account_id, blocker_ids in model.blocker_ids.items() if blocker_ids}
@@ -242,6 +248,8 @@ def _check_final_views(model: Model, expectations: Expectations, views: list[Vie
     for view in views:
         conversation, snapshot = model.conversations[view.conversation_id], view.snapshot
         account_id, location = model.devices[view.device].account_id, f"{view.device} in {view.conversation_id}"
+        if snapshot and snapshot.has_private_gap and account_id not in private_excused_ids:
+            yield Violation("gap_not_closed", f"{location} has a private gap after five rounds of sync")
         if snapshot is None or snapshot.has_gap:
             if snapshot is None or not conversation.member_ids & excused_ids:
                 yield Violation("gap_not_closed", f"{location} has a gap after five rounds of sync")
@@ -250,7 +258,7 @@ def _check_final_views(model: Model, expectations: Expectations, views: list[Vie
             yield Violation("no_progress", f"{location} has a pending message after a sync")
             continue
         for other_id, (other_device, other) in references[view.conversation_id].items():
-            first, second = snapshot, other
+            first, second = (replace(each, has_private_gap=False) for each in (snapshot, other))
             if other_id != account_id:
                 first, second = (
                     _select_shared(model, view.conversation_id, each, {account_id, other_id})

@@ -38,6 +38,7 @@ class Snapshot:
     unread_count: int
     has_gap: bool
     digest: str
+    has_private_gap: bool = False
 
 
 class Action(Enum):
