@@ -39,7 +39,6 @@ impl Device {
         };
         let mut session = Session::new(build_session_config(&self.config), credentials, now, rand::random());
         self.requeue_sends(&mut session)?;
-        self.hold_outbox()?;
         self.resume_transfers()?;
         session.prefer_addresses(self.progress.replica_addresses.clone());
         session.connect(now);
@@ -79,6 +78,7 @@ impl Device {
         self.session_state.one_time_key_count = welcome.one_time_key_count as usize;
         self.session_state.requests.must_check_prekeys = true;
         self.session_state.inbox.restart_catch_up();
+        self.hold_outbox()?;
         self.session_state.backlog = self.progress.stored_sequence()..welcome.mailbox_sequence;
         self.events.push(Event::Connected);
         self.handle_own_list_version(welcome.device_list_version)

@@ -57,7 +57,7 @@ pub struct Refusals(BTreeMap<i64, wire::Error>);
 /// Keeps the group operations that were created offline until the mailbox is applied, which may remove a recipient.
 #[derive(Default)]
 pub struct OutboxHold {
-    /// The outbox's last position when the device was last known to be offline.
+    /// The outbox's last position at the last login.
     last_position: i64,
     /// Whether the last step left such an operation in the outbox.
     pub is_active: bool,

@@ -161,10 +161,7 @@ impl Device {
                 }
             }
             SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
-            SessionEvent::Disconnected(reason) => {
-                self.events.push(Event::Disconnected(reason));
-                self.hold_outbox()?;
-            }
+            SessionEvent::Disconnected(reason) => self.events.push(Event::Disconnected(reason)),
             SessionEvent::Stopped(reason) => {
                 self.confirm_sends(session)?;
                 return Ok(Some(self.handle_stop(reason)?.map_or(SessionEnd::Restart, SessionEnd::Failure)));

@@ -10,9 +10,9 @@ use ruvo_history::testing::TestDevice;
 use ruvo_history::{Change, Content, ConversationId, Direction, Draft};
 use ruvo_protocol::limits::SEND_WINDOW;
 use ruvo_protocol::wire::{
-    Challenge, ClientFrame, Deliver, DeviceListChange, DeviceListChanged, Envelope, ErrorCode, RecipientResult,
-    Request, Response, Send, SendAck, SendResult, ServerFrame, ServerMessage, Welcome, client_message, request,
-    server_message,
+    CaughtUp, Challenge, ClientFrame, Deliver, DeviceListChange, DeviceListChanged, Envelope, ErrorCode,
+    RecipientResult, Request, Response, Send, SendAck, SendResult, ServerFrame, ServerMessage, Welcome, client_message,
+    request, server_message,
 };
 use ruvo_protocol::{ClusterId, DeviceIndex, Now, PROTOCOL_VERSION};
 use ruvo_session::{Action, Session};
@@ -37,6 +37,7 @@ pub struct ScriptedDevice {
     pub conversation_id: ConversationId,
     now: Instant,
     wall_time_ms: u64,
+    is_subscribed: bool,
     /// The transmitted requests without an answer.
     requests: Vec<Request>,
     /// The greatest sequence that the device has acknowledged.
@@ -83,6 +84,7 @@ impl ScriptedDevice {
             conversation_id,
             now,
             wall_time_ms: 0,
+            is_subscribed: false,
             requests: Vec::new(),
             acknowledged_sequence: 0,
             directory,
@@ -98,6 +100,10 @@ impl ScriptedDevice {
     /// Starts a new session in which the relay has accepted nothing, and returns the sends that it transmits.
     pub fn log_in(&mut self) -> Vec<Send> {
         self.session = self.device.start_session(self.now).unwrap();
+        self.complete_login()
+    }
+
+    fn complete_login(&mut self) -> Vec<Send> {
         self.session.subscribe();
         self.run_step();
         self.receive(server_message::Kind::Challenge(Challenge {
@@ -140,7 +146,7 @@ impl ScriptedDevice {
     /// Returns whether the session continues.
     fn step_device(&mut self, input: StepInput) -> bool {
         let clocks = Now { instant: self.now, wall_time_ms: self.wall_time_ms };
-        self.device.step(&mut self.session, input, clocks).unwrap()
+        self.device.step(&mut self.session, StepInput { is_subscribed: self.is_subscribed, ..input }, clocks).unwrap()
     }
 
     /// Answers each request without a result, and returns the accounts whose device list was requested.
@@ -219,6 +225,16 @@ fn refused_message_is_undone_and_a_no_op_fills_its_dot() {
     assert_eq!(messages.iter().map(Message::text).collect::<Vec<_>>(), [Some("accepted")]);
     assert_eq!(device.device.count_pending_operations().unwrap(), 0);
     assert!(!device.device.get_conversation(device.conversation_id).unwrap().has_gap);
+}
+
+#[test]
+fn group_operation_from_before_the_login_waits_for_the_mailbox() {
+    let mut device = ScriptedDevice::new();
+    device.is_subscribed = true;
+    // The session has started, and has reported no failed attempt.
+    device.device.submit([Draft::CreateGroup { members: Vec::new() }], 0).unwrap();
+    assert_eq!(device.complete_login().len(), 1, "only the direct conversation's operation is sent");
+    assert_eq!(device.receive(server_message::Kind::CaughtUp(CaughtUp::default())).len(), 1);
 }
 
 #[test]
