@@ -52,7 +52,6 @@ pub struct Progress {
     pub cursor: Option<StoredCursor>,
     /// The last envelope whose Olm messages are processed. It runs ahead of `cursor` while bodies are decrypted.
     pub olm_sequence: u64,
-    #[serde(default)]
     pub pending_advances: PendingAdvances,
     /// The replicas of the home shard, which save a redirect at the next login.
     pub replica_addresses: Vec<String>,
@@ -62,7 +61,6 @@ pub struct Progress {
     pub audited_at: Option<u64>,
     pub own_gap: OwnGap,
     /// Whether a lost or restored device may have written read markers or account state that no device has.
-    #[serde(default)]
     pub has_lost_private_operations: bool,
     /// Whether the recovery record must be read, and extended with new correspondents.
     pub is_recovery_record_stale: bool,

@@ -70,7 +70,7 @@ pub struct Device {
     events: Vec<Event>,
     /// Whether the files may still contain erased text.
     has_erasures: bool,
-    refusals: outbox::Refusals,
+
     registration: registration::Registration,
 }
 
@@ -115,7 +115,7 @@ impl Device {
             counters: Counters::default(),
             transaction: None,
             events: Vec::new(),
-            refusals: outbox::Refusals::default(),
+
             registration: registration::Registration::default(),
         };
         // The history must stay readable on a full disk.

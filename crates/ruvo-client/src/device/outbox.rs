@@ -1,9 +1,10 @@
 //! The durable outbox: own operations, from their creation to their acknowledgement.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use prost::Message;
 use ruvo_history::{
     ConversationId, Draft, Lane, MAX_OPERATION_BYTES, OperationHandle, OperationId, Recipients, Sealed, SyncFilter,
     SyncRequest, VersionVector,
@@ -13,12 +14,11 @@ use ruvo_session::Session;
 
 use super::Device;
 use super::key_distribution::PreparedAudience;
+use crate::store::decode_message;
 use crate::{Error, Event, Result};
 
 /// The operations that one step encrypts, which bounds how long other callers wait for the device.
 const MAX_STEP_OPERATION_COUNT: usize = 256;
-/// The refusals that stay in memory for [`Device::is_acknowledged`].
-const MAX_REFUSAL_COUNT: usize = 1_024;
 
 /// Identifies what one call added to the outbox.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -49,10 +49,6 @@ impl Receipt {
         Self { positions, ..self }
     }
 }
-
-/// The latest permanent refusals, by outbox position.
-#[derive(Default)]
-pub struct Refusals(BTreeMap<i64, wire::Error>);
 
 /// Keeps the group operations that were created offline until the mailbox is applied, which may remove a recipient.
 #[derive(Default)]
@@ -91,15 +87,17 @@ impl Device {
 
     /// Whether the relay has acknowledged all operations of `receipt`. Fails if it refused one.
     pub fn is_acknowledged(&self, receipt: &Receipt) -> Result<bool> {
-        if let Some((_, error)) = self.refusals.0.range(receipt.positions.clone()).next() {
-            return Err(Error::Refused(error.clone()));
+        let bounds = [receipt.positions.start, receipt.positions.end];
+        let sql = "SELECT error FROM refusals WHERE position >= ? AND position < ? ORDER BY position";
+        if let Some(error) = self.store.query_optional(sql, bounds, |row| row.get(0))? {
+            return Err(Error::Refused(decode_message("refusal", error)?));
         }
         if receipt.is_empty() {
             let sql = "SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE position < ? AND conversation_id = ?)";
             return self.store.query_value(sql, (receipt.positions.end, receipt.conversation_id.0));
         }
         let sql = "SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE position >= ? AND position < ?)";
-        self.store.query_value(sql, [receipt.positions.start, receipt.positions.end])
+        self.store.query_value(sql, bounds)
     }
 
     /// Returns the number of own operations that are not acknowledged.
@@ -283,10 +281,8 @@ impl Device {
         };
         self.store.execute(sql, [entry.position])?;
         let Some(error) = refusal else { return Ok(()) };
-        if self.refusals.0.len() == MAX_REFUSAL_COUNT {
-            self.refusals.0.pop_first();
-        }
-        self.refusals.0.insert(entry.position, error.clone());
+        self.store
+            .execute("INSERT INTO refusals (position, error) VALUES (?, ?)", (entry.position, error.encode_to_vec()))?;
         self.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
         Ok(())
     }

@@ -225,6 +225,9 @@ fn refused_message_is_undone_and_a_no_op_fills_its_dot() {
     assert_eq!(messages.iter().map(Message::text).collect::<Vec<_>>(), [Some("accepted")]);
     assert_eq!(device.device.count_pending_operations().unwrap(), 0);
     assert!(!device.device.get_conversation(device.conversation_id).unwrap().has_gap);
+
+    let reopened = ScriptedDevice::open(device.device.store, device.directory);
+    assert!(matches!(reopened.device.is_acknowledged(&refused), Err(Error::Refused(_))));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 -- The device's tables, apart from the history's. Times are the relay's, in Unix milliseconds.
 
--- JSON values: the profile, the identity, the progress and the requesters of incomplete sync answers.
+-- JSON values: the profile, the identity and the progress.
 CREATE TABLE state (name TEXT PRIMARY KEY, value BLOB NOT NULL);
 
 -- The files beside the database that hold the operations' headers and contents.
@@ -74,6 +74,9 @@ CREATE TABLE outbox (
 );
 CREATE INDEX outbox_by_send_sequence ON outbox (send_sequence);
 
+-- The relay's permanent refusals, by outbox position. A receipt outlives the process.
+CREATE TABLE refusals (position INTEGER PRIMARY KEY, error BLOB NOT NULL);
+
 -- Encrypted sends that are not complete. A retry uses the same bytes.
 CREATE TABLE sends (
     send_sequence INTEGER PRIMARY KEY,
@@ -141,6 +144,13 @@ CREATE TABLE sync_peers (
     reported_gaps BLOB NOT NULL DEFAULT x'',
     PRIMARY KEY (account_id, device_index)
 );
+
+-- The devices that this device answered while it had a gap.
+CREATE TABLE incomplete_answers (
+    account_id BLOB NOT NULL,
+    device_index INTEGER NOT NULL,
+    PRIMARY KEY (account_id, device_index)
+) WITHOUT ROWID;
 
 -- The authors of holes in the history, and when they were last asked.
 CREATE TABLE hole_requests (

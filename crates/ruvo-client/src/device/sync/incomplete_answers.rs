@@ -3,15 +3,11 @@
 //! Such an answer omits the operations that wait for a missing membership operation, which may have no other copy. The
 //! requester would ask again only after a day, so this device starts an exchange once it can supply them.
 
-use std::collections::BTreeSet;
-
 use ruvo_protocol::DeviceAddress;
 
 use crate::Result;
 use crate::device::Device;
-
-/// The row of `state` that holds the devices. A store without it has none.
-const STATE_NAME: &str = "incomplete_answers";
+use crate::store::{bind_address, read_address};
 
 impl Device {
     /// Records `peer` if the answer that is being planned for it may be incomplete.
@@ -22,19 +18,14 @@ impl Device {
         if is_exempt || !self.has_any_gap()? {
             return Ok(());
         }
-        let mut requesters = self.load_requesters()?;
-        if requesters.insert(peer) { self.store.save_state(STATE_NAME, &requesters) } else { Ok(()) }
+        let sql = "REPLACE INTO incomplete_answers (account_id, device_index) VALUES (?, ?)";
+        self.store.execute(sql, bind_address(peer)).map(drop)
     }
 
     /// Starts one exchange with each recorded device, whose reply is a new request.
     pub(super) fn repeat_incomplete_answers(&mut self) -> Result<()> {
-        for peer in self.load_requesters()? {
-            self.schedule_exchange(peer)?;
-        }
-        self.store.execute("DELETE FROM state WHERE name = ?", [STATE_NAME]).map(drop)
-    }
-
-    fn load_requesters(&self) -> Result<BTreeSet<DeviceAddress>> {
-        Ok(self.store.load_state(STATE_NAME)?.unwrap_or_default())
+        let sql = "DELETE FROM incomplete_answers RETURNING account_id, device_index";
+        let requesters: Vec<_> = self.store.query_all(sql, (), read_address)?;
+        requesters.into_iter().try_for_each(|peer| self.schedule_exchange(peer).map(drop))
     }
 }
