@@ -22,7 +22,11 @@ impl Client {
     /// and from the sender afterwards.
     pub fn set_blocked(&self, account_id: AccountId, is_blocked: bool, timeout: Duration) -> Result<()> {
         let request = request::Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked });
-        self.send_request(request, Deadline::start(timeout)).map(drop)
+        self.send_request(request, Deadline::start(timeout))?;
+        self.change_device(|device| {
+            device.invalidate_blocked_accounts();
+            Ok(())
+        })
     }
 
     /// Returns the accounts that this account blocks, ascending.

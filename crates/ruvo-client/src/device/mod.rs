@@ -28,6 +28,7 @@ mod transaction;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 pub use decryption::{DecryptedBatch, THREAD_POOL};
 pub use delivery_receipts::Delivery;
 use download::Inbox;
@@ -204,4 +205,9 @@ impl Device {
         self.events.extend(changes.conflicts.into_iter().map(Event::Conflict));
         Ok(())
     }
+}
+
+/// Returns the valid IDs of a repeated field.
+fn parse_ids<'a, T: for<'b> TryFrom<&'b [u8]>>(ids: impl IntoIterator<Item = &'a Bytes>) -> impl Iterator<Item = T> {
+    ids.into_iter().filter_map(|bytes| T::try_from(bytes).ok())
 }

@@ -1,17 +1,19 @@
-//! The requests that the device makes by itself: device lists, prekeys and the recovery record.
+//! The requests that the device makes by itself: device lists, prekeys, the recovery record and the blocked accounts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_protocol::limits::MAX_RECOVERY_RECORD_BYTES;
-use ruvo_protocol::wire::{self, ClaimPrekeys, ClaimedPrekey, GetRecoveryRecord, PutRecoveryRecord, request, response};
+use ruvo_protocol::wire::{
+    self, ClaimPrekeys, ClaimedPrekey, GetRecoveryRecord, ListBlockedAccounts, PutRecoveryRecord, request, response,
+};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_session::Session;
 
-use super::Device;
-use crate::Result;
+use super::{Device, parse_ids};
 use crate::crypto::sealing::{seal_message, unseal_message};
 use crate::directory::ListRequest;
 use crate::wire::RecoveryRecord;
+use crate::{Error, Result};
 
 /// An account ID takes 18 bytes in the record, and sealing adds 40.
 const MAX_RECORDED_CORRESPONDENT_COUNT: usize = (MAX_RECOVERY_RECORD_BYTES - 40) / 18;
@@ -35,9 +37,14 @@ enum Purpose {
     Publication { one_time_key_count: usize },
     ReadRecord,
     WriteRecord,
+    BlockedAccounts,
 }
 
 impl Requests {
+    pub fn fetch_blocked_accounts(&mut self, session: &mut Session) {
+        self.send(session, request::Kind::ListBlockedAccounts(ListBlockedAccounts {}), Purpose::BlockedAccounts);
+    }
+
     fn send(&mut self, session: &mut Session, kind: request::Kind, purpose: Purpose) {
         self.purposes.insert(session.send_request(kind), purpose);
     }
@@ -130,6 +137,11 @@ impl Device {
                 self.finish_record_update();
                 Ok(())
             }
+            (Purpose::BlockedAccounts, Some(response::Kind::BlockedAccounts(blocked))) => {
+                self.handle_blocked_accounts(parse_ids(&blocked.account_ids).collect());
+                Ok(())
+            }
+            (Purpose::BlockedAccounts, _) => Err(Error::InvalidResponse { name: "list of blocked accounts" }),
         }
     }
 
@@ -158,8 +170,7 @@ impl Device {
     fn update_recovery_record(&mut self, session: &mut Session, sealed_record: &[u8]) -> Result<()> {
         let key = self.membership.recovery_record_key;
         let record: RecoveryRecord = unseal_message(&key, sealed_record).unwrap_or_default();
-        let mut account_ids: BTreeSet<AccountId> =
-            record.correspondent_account_ids.iter().filter_map(|bytes| bytes[..].try_into().ok()).collect();
+        let mut account_ids: BTreeSet<AccountId> = parse_ids(&record.correspondent_account_ids).collect();
         self.open_correspondent_gaps(account_ids.iter().copied())?;
 
         self.session_state.requests.is_record_outdated = false;

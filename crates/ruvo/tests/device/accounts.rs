@@ -9,7 +9,10 @@ use ruvo_protocol::wire::ErrorCode;
 use serde_json::{Value, json};
 
 use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
-use crate::sdk_device::{SdkDevice, assert_converged, create_directory_path, generate_texts, run_sync_rounds};
+use crate::sdk_device::{
+    SdkDevice, assert_converged, count_envelopes, create_directory_path, generate_texts, run_sync_rounds,
+    start_cluster_with_short_retention, wait_for_expiry,
+};
 
 /// Returns each step's event and its stage or state.
 fn trace_message(cluster: &TestCluster, message_id: OperationId) -> Value {
@@ -37,6 +40,30 @@ fn blocked_account_reaches_no_device_until_it_is_unblocked() {
     sender.send(conversation_id, "after");
     run_sync_rounds(&[&laptop, &phone, &sender]);
     assert_converged(&[&laptop, &phone], conversation_id, &["before", "blocked", "after"]);
+}
+
+#[test]
+fn blocked_account_gets_no_sync_request_until_it_is_unblocked() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, sender] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = sender.open_conversation(&laptop);
+    laptop.sync_once();
+    sender.send(conversation_id, "expired");
+    laptop.set_blocked(sender.account_id(), true, TIMEOUT).unwrap();
+    wait_for_expiry();
+
+    let envelope_count = count_envelopes(&cluster, &sender);
+    run_sync_rounds(&[&laptop, &sender]);
+    assert_eq!(count_envelopes(&cluster, &sender), envelope_count);
+    assert!(laptop.has_gap(conversation_id));
+
+    // The client stays connected, and the sender writes nothing more.
+    laptop.sync(TIMEOUT).unwrap();
+    laptop.set_blocked(sender.account_id(), false, TIMEOUT).unwrap();
+    laptop.sync(TIMEOUT).unwrap();
+    sender.sync_once();
+    laptop.sync_once();
+    assert_converged(&[&laptop], conversation_id, &["expired"]);
 }
 
 #[test]

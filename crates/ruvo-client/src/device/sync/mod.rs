@@ -4,10 +4,12 @@
 //! - `review` decides which devices to ask.
 //! - `requester` sends requests and takes their answers.
 //! - `responder` takes requests and sends the missing operations.
+//! - `blocked_accounts` withholds the requests to blocked accounts.
 //! - `delivered` records the operations that an answer may leave out.
 //! - `incomplete_answers` records the requesters to answer again when a gap closes.
 //! - `replaced_copy` decides when a restored device has recovered its own operations.
 
+mod blocked_accounts;
 mod delivered;
 mod gaps;
 mod incomplete_answers;
@@ -44,13 +46,14 @@ pub struct SyncState {
     pub next_review_at: Option<Instant>,
     /// The conversations that may have a new hole.
     pub changed_conversations: BTreeSet<ConversationId>,
-    /// False once the store is known to have no unsent request.
+    /// False once the store is known to have no unsent request, except to blocked accounts.
     has_due_requests: bool,
     /// False once the store is known to have no transfer.
     has_transfers: bool,
     /// The mailbox sequence of the last request. An answer must include everything that arrived before its request.
     last_request_sequence: u64,
     delivered_dots: delivered::DeliveredDots,
+    blocked_accounts: blocked_accounts::BlockedAccounts,
 }
 
 /// Whether a sync message can be sent to a device.

@@ -29,8 +29,14 @@ impl Device {
         if !self.session_state.sync.has_due_requests {
             return Ok(());
         }
-        let due_requests = peers::list_due_requests(&self.store)?;
+        let mut due_requests = peers::list_due_requests(&self.store)?;
+        // A reply follows a message of the peer, which the relay would have withheld.
+        due_requests
+            .retain(|&(peer, _, is_reply)| is_reply || self.check_block(session, peer.account_id) != Some(true));
         self.session_state.sync.has_due_requests = !due_requests.is_empty();
+        if due_requests.is_empty() {
+            self.discard_blocked_accounts();
+        }
         let mut sent_count = 0;
         for (peer, request_id, is_reply) in due_requests {
             if !self.session_state.send_window.has_room_for_sync(session) {
@@ -39,6 +45,9 @@ impl Device {
             if sent_count == MAX_STEP_REQUEST_COUNT {
                 self.session_state.has_more_work = true;
                 break;
+            }
+            if !is_reply && self.check_block(session, peer.account_id).is_none() {
+                continue;
             }
             match self.check_reachability(session, peer)? {
                 Reachability::Waiting => continue,

@@ -10,7 +10,7 @@ use super::list_suppliers;
 use super::peers::{Peers, RequestState, list_voided_peers, load_peers, schedule_request};
 use crate::Result;
 use crate::crypto::inbound_megolm;
-use crate::device::Device;
+use crate::device::{Device, parse_ids};
 use crate::directory::{has_revocation_after, mark_lists_caught_up};
 use crate::store::read_account_id;
 
@@ -156,7 +156,7 @@ impl Device {
         let correspondents = self.history.run(&self.store, |history| history.list_correspondents())?;
         let reported_accounts =
             gap.list_answers(peers, gap.account_id).flat_map(|peer| &peer.reported_gaps.account_ids);
-        self.open_correspondent_gaps(reported_accounts.filter_map(|bytes| bytes[..].try_into().ok()))?;
+        self.open_correspondent_gaps(parse_ids(reported_accounts))?;
         self.open_correspondent_gaps(correspondents)?;
 
         // Each device has what it wrote, unless it was restored or is gone. The recipients then have it.
