@@ -133,14 +133,15 @@ impl History<'_> {
         Ok(members.map(|(account_id, timestamp)| (account_id, timestamp >> Position::LOGICAL_BITS)).collect())
     }
 
-    /// Whether the local account is a recipient of every message that a group's members address to `account_id`.
+    /// Whether `recipient` receives every message that a group's members address to `account_id`, including its own.
     pub fn receives_all_messages_of(
         &mut self,
         conversation_id: ConversationId,
+        recipient: AccountId,
         account_id: AccountId,
     ) -> Result<bool, HistoryError> {
         let membership = self.load_membership(conversation_id)?;
-        Ok(membership.was_added(account_id) && membership.is_in_all_audiences_of(self.local_account_id(), account_id))
+        Ok(membership.was_added(account_id) && membership.is_in_all_audiences_of(recipient, account_id))
     }
 
     /// Returns the number of stored dots of this device's `incarnation`, outside the private lane.

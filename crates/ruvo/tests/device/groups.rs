@@ -181,6 +181,49 @@ fn later_member_does_not_close_the_gap_of_an_absent_author() {
 }
 
 #[test]
+fn member_that_cannot_supply_an_own_message_does_not_close_its_gap() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, member, absent_member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let small_id = phone.upload(phone.create_group(&[absent_member.account_id()])).conversation_id;
+    // Accounts that do not exist only make the group large.
+    let account_ids: Vec<_> = (1..=40).map(|seed| AccountId([seed; 16])).chain([member.account_id()]).collect();
+    let large_id = phone.upload(phone.create_group(&account_ids)).conversation_id;
+    run_sync_rounds(&[&phone, &laptop, &member]);
+    for conversation_id in [small_id, large_id] {
+        phone.send(conversation_id, "expired");
+    }
+    phone.publish(small_id, Change::AddMembers(vec![member.account_id()]));
+    member.sync_once();
+    member.open_conversation(&laptop);
+    wait_for_expiry();
+
+    // The member joined one group after the message, and is no admin of the other.
+    run_sync_rounds(&[&laptop, &member]);
+    let conversation_ids = [small_id, large_id];
+    assert_eq!(conversation_ids.map(|id| (laptop.read_texts(id).len(), laptop.has_gap(id))), [(0, true); 2]);
+    run_sync_rounds(&[&phone, &laptop, &member]);
+    for conversation_id in conversation_ids {
+        assert_converged(&[&laptop, &phone], conversation_id, &["expired"]);
+    }
+}
+
+#[test]
+fn lost_message_from_before_the_first_add_is_a_gap() {
+    let cluster = TestCluster::start();
+    let [laptop, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.upload(laptop.create_group(&[])).conversation_id;
+    laptop.open_conversation(&member);
+    let restored = laptop.copy(&cluster);
+    laptop.send(conversation_id, "lost");
+    laptop.publish(conversation_id, Change::AddMembers(vec![member.account_id()]));
+
+    run_sync_rounds(&[&restored, &member]);
+    assert_eq!(restored.list_members(conversation_id).unwrap().len(), 2);
+    assert!(restored.read_texts(conversation_id).is_empty() && restored.has_gap(conversation_id));
+}
+
+#[test]
 fn two_restored_members_recover_a_group_from_a_third() {
     let cluster = TestCluster::start();
     let [first, second, third] = [(); 3].map(|()| SdkDevice::create_account(&cluster));

@@ -1,21 +1,15 @@
 //! Gaps: the accounts whose operations this device may lack, and the rules by which answers close them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use ruvo_history::{ConversationId, History, HistoryError, SyncFilter};
 use ruvo_protocol::wire::ResyncRequired;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
-use super::peers::{Peer, Peers, load_peers};
-use super::select_filter;
-use crate::device::Device;
+use super::peers::{Peer, Peers};
+use crate::device::{Device, parse_ids};
 use crate::profile::{OwnGap, Progress};
 use crate::store::{Store, read_account_id};
-use crate::wire::ReportedGaps;
 use crate::{Event, Result};
-
-/// The accounts or groups that fit in one `SyncComplete`.
-const MAX_REPORTED_GAP_COUNT: usize = 6_000;
 
 /// A row of `gaps`.
 #[derive(Clone, Copy)]
@@ -51,6 +45,12 @@ impl Gap {
         self.list_complete_answers(peers, correspondent).next().is_some()
     }
 
+    /// Returns the other accounts for which [`Self::is_supplied_by`] holds.
+    pub fn list_supplying_accounts(self, peers: &Peers) -> BTreeSet<AccountId> {
+        let account_ids = peers.keys().map(|address| address.account_id);
+        account_ids.filter(|&id| id != self.account_id && self.is_supplied_by(peers, id)).collect()
+    }
+
     /// Returns those of [`Self::list_answers`] that report no gap in the operations of the gap's account.
     pub fn list_complete_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
         self.list_answers(peers, account_id).filter(move |peer| !peer.reported_gaps.includes(self.account_id))
@@ -61,54 +61,6 @@ impl Gap {
         let build_address = |index| DeviceAddress { account_id, device_index: DeviceIndex(index) };
         let devices = peers.range(build_address(0)..=build_address(u32::MAX));
         devices.map(|(_, peer)| peer).filter(move |peer| peer.answered_at > self.opened_at)
-    }
-}
-
-/// Decides which conversations the open gaps affect.
-pub struct GapView {
-    own_account_id: AccountId,
-    /// The result of [`Device::list_other_gap_accounts`].
-    gap_accounts: BTreeMap<AccountId, u64>,
-    /// The accounts that reported a group as complete, each with its `answered_at`.
-    complete_groups: BTreeMap<ConversationId, Vec<(AccountId, u64)>>,
-    /// If the own account has a gap, the correspondents that have supplied its operations.
-    own_gap_suppliers: Option<BTreeSet<AccountId>>,
-    unrecoverable_conversations: BTreeSet<ConversationId>,
-    /// Only devices of the own account have its private lane, so no correspondent's answer changes this.
-    pub has_private_gap: bool,
-}
-
-impl GapView {
-    pub fn affects_conversation(&self, history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {
-        if self.unrecoverable_conversations.contains(&id) {
-            return Ok(true);
-        }
-        let completed_at = self.find_completion_time(history, id)?;
-        for (&account_id, &opened_at) in &self.gap_accounts {
-            if opened_at >= completed_at && history.is_shared(id, account_id)? {
-                return Ok(true);
-            }
-        }
-        let Some(suppliers) = &self.own_gap_suppliers else { return Ok(false) };
-        Ok(!history.list_members(id)?.iter().any(|member| suppliers.contains(&member.account_id)))
-    }
-
-    /// Whether all operations of a conversation that the device does not know may be in a gap.
-    pub fn may_hide_conversation(&self, id: ConversationId) -> bool {
-        let may_be_member = |&account_id: &AccountId| {
-            id.is_group()
-                || account_id == self.own_account_id
-                || id == ConversationId::derive_direct(self.own_account_id, account_id)
-        };
-        self.own_gap_suppliers.is_some() || self.gap_accounts.keys().any(may_be_member)
-    }
-
-    /// Returns the time of the latest request that a member answered with the whole group `id`, or 0.
-    fn find_completion_time(&self, history: &mut History<'_>, id: ConversationId) -> Result<u64, HistoryError> {
-        let Some(answers) = self.complete_groups.get(&id).filter(|_| id.is_group()) else { return Ok(0) };
-        let members = history.list_members(id)?;
-        let is_member = |account_id| members.iter().any(|member| member.account_id == account_id);
-        Ok(answers.iter().filter(|answer| is_member(answer.0)).map(|answer| answer.1).max().unwrap_or(0))
     }
 }
 
@@ -143,7 +95,7 @@ impl Device {
         // A newly linked device would otherwise keep waiting for its account's devices.
         self.progress.own_gap.asks_correspondents |= self.progress.own_gap.is_unbounded;
         let opened_at = self.progress.advance_sync_clock(self.relay_time_ms);
-        self.open_gaps(resync.sender_account_ids.iter().filter_map(|bytes| bytes[..].try_into().ok()), opened_at)
+        self.open_gaps(parse_ids(&resync.sender_account_ids), opened_at)
     }
 
     /// Records that operations of any author may be missing, and with `is_restored` also this device's own.
@@ -167,95 +119,6 @@ impl Device {
         }
     }
 
-    pub(in crate::device) fn load_gap_view(&self) -> Result<GapView> {
-        let own_account_id = self.account_id();
-        let mut view = GapView {
-            own_account_id,
-            gap_accounts: self.list_other_gap_accounts()?,
-            complete_groups: BTreeMap::new(),
-            own_gap_suppliers: None,
-            has_private_gap: self.progress.has_lost_private_operations,
-            unrecoverable_conversations: self.store.query_all(
-                "SELECT conversation_id FROM unrecoverable_conversations",
-                (),
-                |row| row.get(0).map(ConversationId),
-            )?,
-        };
-        let own_gap = self.find_own_gap()?;
-        view.has_private_gap |= own_gap.is_some() || view.gap_accounts.contains_key(&own_account_id);
-        if own_gap.is_none() && view.gap_accounts.is_empty() {
-            return Ok(view);
-        }
-        let peers = load_peers(&self.store)?;
-        // An answer's operations by third accounts take effect only once their signatures are verified.
-        if !self.has_unverified_operations()? {
-            for (address, peer) in &peers {
-                for id in peer.reported_gaps.complete_group_ids.iter().filter_map(|bytes| bytes[..].try_into().ok()) {
-                    view.complete_groups.entry(id).or_default().push((address.account_id, peer.answered_at));
-                }
-            }
-        }
-        if let Some(gap) = own_gap {
-            let account_ids = peers.keys().map(|address| address.account_id);
-            view.own_gap_suppliers =
-                Some(account_ids.filter(|&id| id != own_account_id && gap.is_supplied_by(&peers, id)).collect());
-        }
-        Ok(view)
-    }
-
-    /// Returns what a device of `account_id` is told about this device's gaps.
-    pub(super) fn report_gaps(&mut self, account_id: AccountId) -> Result<ReportedGaps> {
-        let own_account_id = self.account_id();
-        // The own account's gap no longer concerns a correspondent that has supplied its part, however long others take.
-        let is_own_gap_relevant = match self.find_own_gap()? {
-            Some(gap) => account_id == own_account_id || !gap.is_supplied_by(&load_peers(&self.store)?, account_id),
-            None => false,
-        };
-        let mut account_ids: BTreeSet<_> = self.list_other_gap_accounts()?.into_keys().collect();
-        account_ids.extend(is_own_gap_relevant.then_some(own_account_id));
-        account_ids.retain(|id| account_id == own_account_id || [account_id, own_account_id].contains(id));
-        let OwnGap { is_unbounded, is_restored, .. } =
-            if is_own_gap_relevant { self.progress.own_gap } else { OwnGap::default() };
-        let is_truncated = account_ids.len() > MAX_REPORTED_GAP_COUNT;
-        let account_ids = account_ids.into_iter().take(MAX_REPORTED_GAP_COUNT).map(AccountId::to_bytes).collect();
-        let device_list_version = self.directory.load_list(&self.store, own_account_id)?.version();
-        let complete_group_ids =
-            self.list_complete_groups(account_id)?.into_iter().map(ConversationId::to_bytes).collect();
-        Ok(ReportedGaps {
-            account_ids,
-            is_unbounded: is_unbounded || is_truncated,
-            is_restored,
-            device_list_version,
-            complete_group_ids,
-            has_lost_private_operations: account_id == own_account_id && self.progress.has_lost_private_operations,
-            has_unrecoverable_conversations: account_id == own_account_id && self.has_unrecoverable_conversations()?,
-        })
-    }
-
-    /// Returns the groups in which an answer supplies everything that any author addressed to `requester`.
-    fn list_complete_groups(&mut self, requester: AccountId) -> Result<Vec<ConversationId>> {
-        let own_account_id = self.account_id();
-        if requester == own_account_id || self.find_own_gap()?.is_some() || self.has_unverified_operations()? {
-            return Ok(Vec::new());
-        }
-        let view = self.load_gap_view()?;
-        self.history.run(&self.store, |history| {
-            let mut group_ids = Vec::new();
-            for summary in history.list_conversations()? {
-                if group_ids.len() < MAX_REPORTED_GAP_COUNT
-                    && summary.id.is_group()
-                    && !summary.has_gap
-                    && history.receives_all_messages_of(summary.id, requester)?
-                    && select_filter(history, summary.id, requester, own_account_id)? == SyncFilter::All
-                    && !view.affects_conversation(history, summary.id)?
-                {
-                    group_ids.push(summary.id);
-                }
-            }
-            Ok(group_ids)
-        })
-    }
-
     pub(super) fn load_gaps(&self) -> Result<Vec<Gap>> {
         self.store.query_all("SELECT account_id, opened_at, caught_up_version FROM gaps", (), read_gap)
     }
@@ -273,42 +136,6 @@ impl Device {
         self.store.query_optional(sql, [self.account_id().0], read_gap)
     }
 
-    /// Records what stays missing when the own account's `gap` closes, because no correspondent has a copy of it.
-    pub(super) fn record_losses(&mut self, gap: Gap, peers: &Peers, may_have_lost_author: bool) -> Result<()> {
-        let complete_answers: Vec<_> = gap.list_complete_answers(peers, gap.account_id).collect();
-        // One complete answer without a loss has supplied everything. Otherwise this device shares any reported loss.
-        let is_reported = |get_flag: fn(&ReportedGaps) -> bool| match complete_answers.is_empty() {
-            true => gap.list_answers(peers, gap.account_id).any(|peer| get_flag(&peer.reported_gaps)),
-            false => complete_answers.iter().all(|peer| get_flag(&peer.reported_gaps)),
-        };
-        let has_lost_author = may_have_lost_author && complete_answers.is_empty();
-        self.progress.has_lost_private_operations = has_lost_author
-            || (self.progress.has_lost_private_operations && complete_answers.is_empty())
-            || is_reported(|gaps| gaps.has_lost_private_operations);
-        if has_lost_author
-            || (is_reported(|gaps| gaps.has_unrecoverable_conversations) && !self.has_unrecoverable_conversations()?)
-        {
-            self.mark_unrecoverable_conversations()?;
-        }
-        Ok(())
-    }
-
-    fn has_unrecoverable_conversations(&self) -> Result<bool> {
-        self.store.query_value("SELECT EXISTS (SELECT 1 FROM unrecoverable_conversations)", ())
-    }
-
-    /// Records that what a lost or restored device wrote in conversations without another member is gone.
-    fn mark_unrecoverable_conversations(&mut self) -> Result<()> {
-        for summary in self.history.run(&self.store, |history| history.list_conversations())? {
-            let members = self.history.run(&self.store, |history| history.list_members(summary.id))?;
-            if members.iter().all(|member| member.account_id == self.account_id()) {
-                self.store
-                    .execute("REPLACE INTO unrecoverable_conversations (conversation_id) VALUES (?)", [summary.id.0])?;
-            }
-        }
-        Ok(())
-    }
-
     pub(in crate::device) fn report_gap_change(&mut self) {
         if !matches!(self.events.last(), Some(Event::GapsChanged)) {
             self.events.push(Event::GapsChanged);
@@ -324,18 +151,6 @@ impl Device {
         self.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0])?;
         // An exchange after every gap would multiply the traffic by the number of accounts with a gap.
         if is_own || !self.has_any_gap()? { self.repeat_incomplete_answers() } else { Ok(()) }
-    }
-
-    /// Returns the other accounts with a gap, each with its `opened_at`. The senders of undecryptable messages have
-    /// the greatest time, because no third account's answer covers them.
-    fn list_other_gap_accounts(&self) -> Result<BTreeMap<AccountId, u64>> {
-        let sql = "SELECT account_id, opened_at FROM gaps WHERE account_id != ?";
-        let mut gap_accounts: BTreeMap<_, _> =
-            self.store.query_all(sql, [self.account_id().0], |row| Ok((read_account_id(row)?, row.get(1)?)))?;
-        let senders: Vec<_> =
-            self.store.query_all("SELECT DISTINCT account_id FROM undecryptable_messages", (), read_account_id)?;
-        gap_accounts.extend(senders.into_iter().map(|account_id| (account_id, u64::MAX)));
-        Ok(gap_accounts)
     }
 
     fn open_gaps(&mut self, account_ids: impl IntoIterator<Item = AccountId>, opened_at: u64) -> Result<()> {
@@ -356,6 +171,7 @@ fn read_gap(row: &rusqlite::Row<'_>) -> rusqlite::Result<Gap> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::ReportedGaps;
 
     const OWN: AccountId = AccountId([1; 16]);
     const AUTHOR: AccountId = AccountId([2; 16]);

@@ -1,6 +1,8 @@
 //! The sync exchange, which repairs every kind of gap. `docs/encryption.md` describes it.
 //!
 //! - `gaps` records whose operations may be missing, and decides when answers have supplied them.
+//! - `gap_view` decides which conversations they affect, for the app and for other devices.
+//! - `losses` records what no device could supply.
 //! - `review` decides which devices to ask.
 //! - `requester` sends requests and takes their answers.
 //! - `responder` takes requests and sends the missing operations.
@@ -11,8 +13,10 @@
 
 mod blocked_accounts;
 mod delivered;
+mod gap_view;
 mod gaps;
 mod incomplete_answers;
+mod losses;
 mod peers;
 mod replaced_copy;
 mod requester;
