@@ -56,8 +56,6 @@ pub struct LocalDevice {
 pub struct Changes {
     /// The received operations that were applied at once or left the causal buffer.
     pub applied_count: u64,
-    /// The received operations that were new, buffered or not, and those that gained their missing content.
-    pub new_operations: Vec<OperationHandle>,
     /// The conversations in which anything changed.
     pub conversations: BTreeSet<ConversationId>,
     /// The messages that appeared, changed or disappeared, possibly with repetitions.

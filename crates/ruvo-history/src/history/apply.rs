@@ -64,7 +64,6 @@ impl History<'_> {
             {
                 self.store.put_content(record.handle, content)?;
                 self.store.put_resolution(record.handle, Resolution { is_pruned: false, ..record.resolution })?;
-                self.changes.new_operations.push(record.handle);
                 self.resolve_subject(&subject)
             }
             (Some(record), None) if record.resolution.status == Status::AwaitsContent && operation.is_pruned => {
@@ -185,10 +184,8 @@ impl History<'_> {
             record.handle = self.store.insert_record(subject.key(), &record.header, record.resolution, content)?;
             self.update_totals(record, 1)?;
             is_display_changed |= is_visible(record);
-            if !record.header.is_pending() {
-                self.changes.new_operations.push(record.handle);
-                self.changes.applied_count += u64::from(!record.resolution.status.is_buffered());
-            }
+            self.changes.applied_count +=
+                u64::from(!record.header.is_pending() && !record.resolution.status.is_buffered());
             if winners.contested.contains(&record.header.payload.identity) {
                 self.changes.conflicts.push(Conflict::Identity(conversation_id, record.header.payload.identity));
             }
