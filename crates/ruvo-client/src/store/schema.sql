@@ -125,7 +125,9 @@ CREATE TABLE gaps (
     account_id BLOB PRIMARY KEY,
     opened_at INTEGER NOT NULL,
     -- The caught_up_version of the account's device list when the gap was opened.
-    caught_up_version INTEGER NOT NULL
+    caught_up_version INTEGER NOT NULL,
+    -- It extends to the members that answers reveal.
+    is_unbounded INTEGER NOT NULL
 );
 
 -- The conversations with a gap that no device can fill.

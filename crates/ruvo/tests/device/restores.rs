@@ -272,6 +272,26 @@ fn connected_sender_reaches_an_account_that_the_relay_lacked_at_its_first_send()
     assert_converged(&[&laptop, &friend], conversation_id, &["while the account was lost", "on the same connection"]);
 }
 
+#[test]
+fn gap_of_a_restored_relay_extends_to_a_member_whose_add_it_lost() {
+    let cluster = TestCluster::start();
+    let [laptop, admin, new_member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = admin.upload(admin.create_group(&[laptop.account_id()])).conversation_id;
+    laptop.sync_once();
+    back_up_relay(&cluster);
+    admin.publish(conversation_id, Change::AddMembers(vec![new_member.account_id()]));
+    new_member.sync_once();
+    new_member.send(conversation_id, "lost by the relay");
+    restore_relay(&cluster);
+
+    run_sync_rounds(&[&laptop, &admin]);
+    assert_eq!(laptop.list_members(conversation_id).unwrap().len(), 3);
+    assert!(laptop.has_gap(conversation_id));
+    let devices = [&laptop, &admin, &new_member];
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &["lost by the relay"]);
+}
+
 fn back_up_relay(cluster: &TestCluster) {
     cluster.run_admin(&["backup", "--output", cluster.directory().join("backup").to_str().unwrap()]);
 }

@@ -18,6 +18,8 @@ pub struct Gap {
     pub opened_at: u64,
     /// A device that was revoked after this version of the account's list may have written missing operations.
     pub caught_up_version: u32,
+    /// It was opened because operations of any author may be missing, including members that the device does not know.
+    pub is_unbounded: bool,
 }
 
 impl Gap {
@@ -73,16 +75,17 @@ pub fn open_enrollment_gap(
 ) -> Result<()> {
     progress.own_gap = OwnGap { is_unbounded: true, asks_correspondents, ..OwnGap::default() };
     progress.is_recovery_record_stale = true;
-    insert_gap(store, account_id, progress.advance_sync_clock(0)).map(drop)
+    insert_gap(store, account_id, progress.advance_sync_clock(0), true).map(drop)
 }
 
 /// Opens a gap, or extends an open one, and returns whether that changed it. Answers to earlier requests no longer count.
-fn insert_gap(store: &Store, account_id: AccountId, opened_at: u64) -> Result<bool> {
+fn insert_gap(store: &Store, account_id: AccountId, opened_at: u64, is_unbounded: bool) -> Result<bool> {
     let changed_count = store.execute(
-        "INSERT INTO gaps (account_id, opened_at, caught_up_version)
-         VALUES (?1, ?2, coalesce((SELECT caught_up_version FROM device_lists WHERE account_id = ?1), 0))
-         ON CONFLICT DO UPDATE SET opened_at = excluded.opened_at WHERE excluded.opened_at > opened_at",
-        (account_id.0, opened_at),
+        "INSERT INTO gaps (account_id, opened_at, is_unbounded, caught_up_version)
+         VALUES (?1, ?2, ?3, coalesce((SELECT caught_up_version FROM device_lists WHERE account_id = ?1), 0))
+         ON CONFLICT DO UPDATE SET opened_at = max(opened_at, ?2), is_unbounded = is_unbounded OR ?3
+         WHERE ?2 > opened_at OR ?3 > is_unbounded",
+        (account_id.0, opened_at, is_unbounded),
     )?;
     Ok(changed_count > 0)
 }
@@ -95,7 +98,7 @@ impl Device {
         // A newly linked device would otherwise keep waiting for its account's devices.
         self.progress.own_gap.asks_correspondents |= self.progress.own_gap.is_unbounded;
         let opened_at = self.progress.advance_sync_clock(self.relay_time_ms);
-        self.open_gaps(parse_ids(&resync.sender_account_ids), opened_at)
+        self.open_gaps(parse_ids(&resync.sender_account_ids), opened_at, false)
     }
 
     /// Records that operations of any author may be missing, and with `is_restored` also this device's own.
@@ -105,7 +108,7 @@ impl Device {
             OwnGap { is_unbounded: true, is_restored, asks_correspondents: true, ..self.progress.own_gap };
         self.invalidate_recovery_record();
         let opened_at = self.progress.advance_sync_clock(self.relay_time_ms);
-        self.open_gaps([self.account_id()], opened_at)
+        self.open_gaps([self.account_id()], opened_at, true)
     }
 
     /// Extends the own account's gap to `account_ids`, if it concerns other accounts.
@@ -114,13 +117,29 @@ impl Device {
         account_ids: impl IntoIterator<Item = AccountId>,
     ) -> Result<()> {
         match self.find_own_gap()? {
-            Some(gap) if self.progress.own_gap != OwnGap::default() => self.open_gaps(account_ids, gap.opened_at),
+            Some(gap) if self.progress.own_gap != OwnGap::default() => {
+                self.open_gaps(account_ids, gap.opened_at, gap.is_unbounded)
+            }
             _ => Ok(()),
         }
     }
 
+    /// Extends the answered unbounded gaps to all correspondents. An answer may have revealed a new member, whose
+    /// messages its sender lacks too.
+    pub(super) fn extend_unbounded_gaps(&mut self, peers: &Peers) -> Result<()> {
+        let own_account_id = self.account_id();
+        let is_answered = |gap: &Gap| {
+            gap.list_answers(peers, gap.account_id).next().is_some() || gap.has_complete_answer(peers, own_account_id)
+        };
+        let gaps = self.load_gaps()?.into_iter().filter(|gap| gap.is_unbounded && gap.account_id != own_account_id);
+        let Some(gap) = gaps.filter(is_answered).max_by_key(|gap| gap.opened_at) else { return Ok(()) };
+        let mut account_ids = self.history.run(&self.store, |history| history.list_correspondents())?;
+        account_ids.retain(|&account_id| !Gap { account_id, ..gap }.has_complete_answer(peers, own_account_id));
+        self.open_gaps(account_ids, gap.opened_at, true)
+    }
+
     pub(super) fn load_gaps(&self) -> Result<Vec<Gap>> {
-        self.store.query_all("SELECT account_id, opened_at, caught_up_version FROM gaps", (), read_gap)
+        self.store.query_all("SELECT account_id, opened_at, caught_up_version, is_unbounded FROM gaps", (), read_gap)
     }
 
     pub(super) fn has_gap(&self, account_id: AccountId) -> Result<bool> {
@@ -132,7 +151,7 @@ impl Device {
     }
 
     pub(super) fn find_own_gap(&self) -> Result<Option<Gap>> {
-        let sql = "SELECT account_id, opened_at, caught_up_version FROM gaps WHERE account_id = ?";
+        let sql = "SELECT account_id, opened_at, caught_up_version, is_unbounded FROM gaps WHERE account_id = ?";
         self.store.query_optional(sql, [self.account_id().0], read_gap)
     }
 
@@ -153,9 +172,14 @@ impl Device {
         if is_own || !self.has_any_gap()? { self.repeat_incomplete_answers() } else { Ok(()) }
     }
 
-    fn open_gaps(&mut self, account_ids: impl IntoIterator<Item = AccountId>, opened_at: u64) -> Result<()> {
+    fn open_gaps(
+        &mut self,
+        account_ids: impl IntoIterator<Item = AccountId>,
+        opened_at: u64,
+        is_unbounded: bool,
+    ) -> Result<()> {
         for account_id in account_ids {
-            if insert_gap(&self.store, account_id, opened_at)? {
+            if insert_gap(&self.store, account_id, opened_at, is_unbounded)? {
                 self.report_gap_change();
             }
         }
@@ -165,7 +189,12 @@ impl Device {
 }
 
 fn read_gap(row: &rusqlite::Row<'_>) -> rusqlite::Result<Gap> {
-    Ok(Gap { account_id: read_account_id(row)?, opened_at: row.get(1)?, caught_up_version: row.get(2)? })
+    Ok(Gap {
+        account_id: read_account_id(row)?,
+        opened_at: row.get(1)?,
+        caught_up_version: row.get(2)?,
+        is_unbounded: row.get(3)?,
+    })
 }
 
 #[cfg(test)]
@@ -176,7 +205,7 @@ mod tests {
     const OWN: AccountId = AccountId([1; 16]);
     const AUTHOR: AccountId = AccountId([2; 16]);
     const THIRD: AccountId = AccountId([3; 16]);
-    const GAP: Gap = Gap { account_id: AUTHOR, opened_at: 10, caught_up_version: 1 };
+    const GAP: Gap = Gap { account_id: AUTHOR, opened_at: 10, caught_up_version: 1, is_unbounded: false };
 
     fn build_peers(account_id: AccountId, answered_at: u64, reported_gaps: ReportedGaps) -> Peers {
         let address = DeviceAddress { account_id, device_index: DeviceIndex(1) };

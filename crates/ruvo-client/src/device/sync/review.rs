@@ -52,6 +52,7 @@ impl Device {
         let Some(own_devices) = self.resolve_peers(self.account_id())? else { return Ok(()) };
         let mut peers = load_peers(&self.store)?;
         self.review_own_gap(&mut peers, &own_devices)?;
+        self.extend_unbounded_gaps(&peers)?;
 
         let asks_other_accounts = !self.is_waiting_for_own_devices();
         for gap in self.load_gaps()? {
