@@ -4,6 +4,7 @@
 //! - `gap_view` decides which conversations they affect, for the app and for other devices.
 //! - `losses` records what no device could supply.
 //! - `review` decides which devices to ask.
+//! - `holes` asks for what the stored operations show to be missing.
 //! - `requester` sends requests and takes their answers.
 //! - `responder` takes requests and sends the missing operations.
 //! - `blocked_accounts` withholds the requests to blocked accounts.
@@ -15,6 +16,7 @@ mod blocked_accounts;
 mod delivered;
 mod gap_view;
 mod gaps;
+mod holes;
 mod incomplete_answers;
 mod losses;
 mod peers;

@@ -1,8 +1,8 @@
 //! Closes the gaps that answers have supplied, and decides which devices to ask about the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use ruvo_history::{ConversationId, Draft, History, HistoryError};
+use ruvo_history::{History, HistoryError};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gaps::Gap;
@@ -83,19 +83,6 @@ impl Device {
         Ok(())
     }
 
-    /// Asks about each new hole in a version vector, and each new missing dependency. The history itself shows them.
-    pub(super) fn review_holes(&mut self) -> Result<()> {
-        if self.is_waiting_for_own_devices() {
-            return Ok(());
-        }
-        for conversation_id in std::mem::take(&mut self.session_state.sync.changed_conversations) {
-            if !(self.review_membership(conversation_id)? && self.review_conversation(conversation_id)?) {
-                self.session_state.sync.changed_conversations.insert(conversation_id);
-            }
-        }
-        Ok(())
-    }
-
     /// Makes a request to `device` due, over a new Olm session in case the old ones are the cause of the gap.
     pub(super) fn schedule_exchange(&mut self, device: DeviceAddress) -> Result<u64> {
         let requested_at = self.progress.advance_sync_clock(self.relay_time_ms);
@@ -116,27 +103,6 @@ impl Device {
             self.start_outdated_exchanges(peers, &devices, opened_at)?;
         }
         Ok(())
-    }
-
-    /// Reveals concurrent membership operations to the members that they omitted. Those would otherwise keep sending
-    /// to the wrong accounts, without a gap on either side. Returns false if it must be called again when a device list
-    /// has arrived.
-    fn review_membership(&mut self, conversation_id: ConversationId) -> Result<bool> {
-        if self.history.run(&self.store, |history| history.must_merge_membership(conversation_id))? {
-            self.add_draft(Draft::MergeMembership { conversation_id }, self.relay_time_ms)?;
-            self.session_state.has_more_work = true;
-        }
-        let mut voided_members =
-            self.history.run(&self.store, |history| history.list_voided_members(conversation_id))?;
-        // A forged time in the future would start an exchange after every change of the conversation.
-        voided_members.retain(|&(_, voided_at)| voided_at <= self.relay_time_ms);
-        for (account_id, voided_at) in voided_members {
-            let Some(mut devices) = self.resolve_peers(account_id)? else { return Ok(false) };
-            let mut peers = load_peers(&self.store)?;
-            devices.retain(|device| peers.get(device).is_none_or(|peer| peer.requested_at <= voided_at));
-            devices.into_iter().try_for_each(|device| self.start_exchange(&mut peers, device))?;
-        }
-        Ok(true)
     }
 
     /// Closes the own account's gap, or widens the search for it to the correspondents.
@@ -218,40 +184,6 @@ impl Device {
         Ok(())
     }
 
-    /// Returns false if it must be called again when a device list has arrived.
-    fn review_conversation(&mut self, conversation_id: ConversationId) -> Result<bool> {
-        let authors = self.history.run(&self.store, |history| history.list_gap_accounts(conversation_id))?;
-        let sql = "SELECT account_id FROM hole_requests WHERE conversation_id = ?";
-        let asked_authors: BTreeSet<AccountId> = self.store.query_all(sql, [conversation_id.0], read_account_id)?;
-        for author in asked_authors.iter().filter(|author| !authors.contains(author)) {
-            let sql = "DELETE FROM hole_requests WHERE conversation_id = ? AND account_id = ?";
-            self.store.execute(sql, (conversation_id.0, author.0))?;
-        }
-        let new_authors: Vec<_> = authors.into_iter().filter(|author| !asked_authors.contains(author)).collect();
-        if new_authors.is_empty() {
-            return Ok(true);
-        }
-
-        let members = self.history.run(&self.store, |history| history.list_members(conversation_id))?;
-        let suppliers = members
-            .iter()
-            .filter(|member| member.is_admin || !conversation_id.is_group())
-            .map(|member| member.account_id);
-        let mut device_lists = Vec::new();
-        for account_id in
-            suppliers.chain(new_authors.iter().copied()).chain([self.account_id()]).collect::<BTreeSet<_>>()
-        {
-            device_lists.push(self.resolve_peers(account_id)?);
-        }
-        let Some(device_lists) = device_lists.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
-        self.start_idle_exchanges(&mut load_peers(&self.store)?, &device_lists.concat())?;
-        for author in new_authors {
-            let sql = "INSERT INTO hole_requests (conversation_id, account_id, requested_at) VALUES (?, ?, ?)";
-            self.store.execute(sql, (conversation_id.0, author.0, self.relay_time_ms))?;
-        }
-        Ok(true)
-    }
-
     /// Asks those of `devices` that were not asked recently and after `opened_at`.
     fn start_outdated_exchanges(&mut self, peers: &mut Peers, devices: &[DeviceAddress], opened_at: u64) -> Result<()> {
         let outdated_at = opened_at.max(self.compute_retry_time());
@@ -264,7 +196,7 @@ impl Device {
     }
 
     /// Asks those of `devices` whose answer to a recent request is not on its way.
-    fn start_idle_exchanges(&mut self, peers: &mut Peers, devices: &[DeviceAddress]) -> Result<()> {
+    pub(super) fn start_idle_exchanges(&mut self, peers: &mut Peers, devices: &[DeviceAddress]) -> Result<()> {
         for &device in devices {
             if peers
                 .get(&device)
@@ -276,18 +208,18 @@ impl Device {
         Ok(())
     }
 
-    fn start_exchange(&mut self, peers: &mut Peers, device: DeviceAddress) -> Result<()> {
+    pub(super) fn start_exchange(&mut self, peers: &mut Peers, device: DeviceAddress) -> Result<()> {
         peers.entry(device).or_default().requested_at = self.schedule_exchange(device)?;
         Ok(())
     }
 
     /// Returns the active devices of `account_id` other than this one, or `None` while its list is being fetched.
-    fn resolve_peers(&mut self, account_id: AccountId) -> Result<Option<Vec<DeviceAddress>>> {
+    pub(super) fn resolve_peers(&mut self, account_id: AccountId) -> Result<Option<Vec<DeviceAddress>>> {
         Ok(self.directory.resolve_list(&self.store, account_id, 1)?.map(|list| self.list_peers(&list)))
     }
 
     /// Whether this is a newly linked device that expects the whole history from its own account.
-    fn is_waiting_for_own_devices(&self) -> bool {
+    pub(super) fn is_waiting_for_own_devices(&self) -> bool {
         self.progress.own_gap.is_unbounded && !self.progress.own_gap.asks_correspondents
     }
 
