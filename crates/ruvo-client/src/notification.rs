@@ -6,7 +6,7 @@ use ruvo_history::{
     Action, AuthenticOperation, Content, ConversationId, Identity, LocalDevice, MembershipCache, Operation, Status,
 };
 use ruvo_protocol::wire::Envelope;
-use ruvo_protocol::{DeviceAddress, DeviceIndex};
+use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceIndex};
 use vodozemac::megolm::MegolmMessage;
 
 use crate::crypto::identity::PublicKeys;
@@ -14,7 +14,7 @@ use crate::crypto::inbound_megolm::{InboundSession, InboundSessionId};
 use crate::crypto::olm::OlmChannel;
 use crate::directory::Directory;
 use crate::history_store::SqliteHistoryStore;
-use crate::profile::{Enrollment, Profile, Progress};
+use crate::profile::{Enrollment, Membership, Profile, Progress};
 use crate::store::Store;
 use crate::wire::{Body, CipherSuite, OlmCiphertext, OperationBatch, body, device_message};
 use crate::{Error, Result, StoreOptions};
@@ -49,13 +49,18 @@ pub enum Notification {
 /// It only reads the store, so it works while another process has the device open, and that process later receives the
 /// same envelopes as usual.
 pub fn decrypt_notification(options: impl Into<StoreOptions>, envelopes: &[Envelope]) -> Result<Notification> {
-    let options = options.into();
-    let store = Store::open_snapshot(options.clone())?;
-    let Some(Enrollment::Complete(membership)) = Profile::load(&store)?.map(|profile| profile.enrollment) else {
-        return Err(Error::NoDevice { directory: options.directory });
-    };
+    let (store, _, membership) = open_device_snapshot(&options.into())?;
     let local_device = LocalDevice { address: membership.address, incarnation: Progress::load(&store)?.incarnation.id };
     Reader { store, local_device }.read_notification(envelopes)
+}
+
+/// Opens the last commit of a device that belongs to an account.
+pub(crate) fn open_device_snapshot(options: &StoreOptions) -> Result<(Store, ClientConfig, Membership)> {
+    let store = Store::open_snapshot(options.clone())?;
+    match Profile::load(&store)? {
+        Some(Profile { config, enrollment: Enrollment::Complete(membership) }) => Ok((store, config, membership)),
+        _ => Err(Error::NoDevice { directory: options.directory.clone() }),
+    }
 }
 
 struct Reader {

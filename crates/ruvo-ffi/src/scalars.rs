@@ -9,7 +9,6 @@ use ruvo_client::{
     AccountId, ClientConfig, ConversationId, DeviceId, LinkCode, OperationId, Position, RecoveryKey, StoreKey,
     StoreOptions,
 };
-use ruvo_history::{Dot, Stream};
 
 use crate::error::RuvoError;
 
@@ -54,23 +53,11 @@ uniffi::custom_type!(
     remote,
     try_lift: |text| {
         let build_error = || RuvoError::InvalidArgument(format!("position {text:?} is not the position of a message"));
-        Ok(decode_position(&text).ok_or_else(build_error)?)
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(&text).ok();
+        Ok(bytes.and_then(|bytes| Position::from_bytes(&bytes)).ok_or_else(build_error)?)
     },
-    lower: |position| encode_position(position),
+    lower: |position| BASE64_URL_SAFE_NO_PAD.encode(position.to_bytes()),
 });
-
-fn encode_position(Position { timestamp, dot }: Position) -> String {
-    let parts = [&timestamp.to_be_bytes()[..], &dot.counter.to_be_bytes(), &dot.stream.to_bytes()];
-    BASE64_URL_SAFE_NO_PAD.encode(parts.concat())
-}
-
-fn decode_position(text: &str) -> Option<Position> {
-    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-    let (timestamp, rest) = bytes.split_first_chunk()?;
-    let (counter, stream) = rest.split_first_chunk()?;
-    let dot = Dot { stream: Stream::from_bytes(stream)?, counter: u64::from_be_bytes(*counter) };
-    Some(Position { timestamp: u64::from_be_bytes(*timestamp), dot })
-}
 
 pub type OutboxHandle = ruvo_client::Receipt;
 

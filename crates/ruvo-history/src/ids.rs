@@ -141,6 +141,18 @@ pub struct Dot {
 impl Dot {
     /// The greatest valid counter.
     pub const MAX_COUNTER: u64 = (1 << 48) - 1;
+
+    /// Returns `prefix`, the counter and the stream in binary form.
+    pub(crate) fn encode_with_prefix(self, prefix: [u8; 8]) -> Vec<u8> {
+        [&prefix[..], &self.counter.to_be_bytes(), &self.stream.to_bytes()].concat()
+    }
+
+    /// Parses the result of [`Self::encode_with_prefix`].
+    pub(crate) fn decode_with_prefix(bytes: &[u8]) -> Option<([u8; 8], Self)> {
+        let (prefix, rest) = bytes.split_first_chunk()?;
+        let (counter, stream) = rest.split_first_chunk()?;
+        Some((*prefix, Self { stream: Stream::from_bytes(stream)?, counter: u64::from_be_bytes(*counter) }))
+    }
 }
 
 /// An operation's position in display order.
@@ -157,6 +169,16 @@ impl Position {
     pub const FIRST_PENDING_TIMESTAMP: u64 = 1 << 62;
     /// The size of a timestamp's logical part.
     pub const LOGICAL_BITS: u32 = 16;
+
+    /// Returns a binary form.
+    pub fn to_bytes(self) -> Vec<u8> {
+        self.dot.encode_with_prefix(self.timestamp.to_be_bytes())
+    }
+
+    /// Parses the result of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        Dot::decode_with_prefix(bytes).map(|(timestamp, dot)| Self { timestamp: u64::from_be_bytes(timestamp), dot })
+    }
 
     /// The relay's time at upload in Unix milliseconds, or `None` for a pending operation.
     pub fn time_ms(self) -> Option<u64> {

@@ -8,18 +8,14 @@ use ruvo_session::Credentials;
 use super::connection::Deadline;
 use super::single_request::send_single_request;
 use crate::crypto::identity::Identity;
-use crate::profile::{Enrollment, Profile};
-use crate::store::Store;
+use crate::notification::open_device_snapshot;
 use crate::{Error, Notification, Result, StoreOptions, decrypt_notification};
 
 /// Fetches and decrypts the envelope with the `sequence` of a push wake-up. It changes neither the store nor the
 /// mailbox, and works while another process has the device open and connected.
 pub fn fetch_notification(options: impl Into<StoreOptions>, sequence: u64, timeout: Duration) -> Result<Notification> {
     let (options, deadline) = (options.into(), Deadline::start(timeout));
-    let store = Store::open_snapshot(options.clone())?;
-    let Some(Profile { config, enrollment: Enrollment::Complete(membership) }) = Profile::load(&store)? else {
-        return Err(Error::NoDevice { directory: options.directory });
-    };
+    let (store, config, membership) = open_device_snapshot(&options)?;
     let login = Identity::load(&store)?.build_login(membership.address);
     // An open snapshot delays the app's erasures.
     drop(store);

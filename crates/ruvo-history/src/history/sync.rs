@@ -294,18 +294,14 @@ impl History<'_> {
 impl SyncCursor {
     /// Returns a binary form for the local store.
     pub fn encode(self) -> Bytes {
-        [&self.handle.0.to_be_bytes()[..], &self.dot.counter.to_be_bytes(), &self.dot.stream.to_bytes()].concat().into()
+        self.dot.encode_with_prefix(self.handle.0.to_be_bytes()).into()
     }
 
     /// Parses the result of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, OperationError> {
-        let parse = || {
-            let (handle, rest) = bytes.split_first_chunk()?;
-            let (counter, stream) = rest.split_first_chunk()?;
-            let dot = Dot { stream: Stream::from_bytes(stream)?, counter: u64::from_be_bytes(*counter) };
-            Some(Self { dot, handle: OperationHandle(i64::from_be_bytes(*handle)) })
-        };
-        parse().ok_or(OperationError::InvalidField { field: "cursor", expected: "a handle, a counter and a stream" })
+        let (handle, dot) = Dot::decode_with_prefix(bytes)
+            .ok_or(OperationError::InvalidField { field: "cursor", expected: "a handle, a counter and a stream" })?;
+        Ok(Self { dot, handle: OperationHandle(i64::from_be_bytes(handle)) })
     }
 }
 
