@@ -28,3 +28,15 @@ The same test now recovers once the backlog is trimmed. Our thread also sees why
 block gave only `Poisoned`, and telling it from an I/O error took a scan of the whole store.
 
 The cost is more use of fjall's hidden API, which is why its version is pinned.
+
+## One full disk among three
+
+The independent check noticed that full disks in one zone stop all sends, although every shard has a majority with space.
+A dead node costs less. We kept that, for these reasons; neither alternative was built.
+
+| Alternative | Why not |
+|---|---|
+| The full replica stops appending, like a dead one | Replicas have the same data, so equal disks fill together. The first would miss the trims that free the others, and then lack the space for a snapshot: the common case would no longer recover by itself |
+| The controller moves replicas off the node | It knows no free space, only a flag. A receiver can fill up in turn, and the balancer refills the emptied node. It needs placement by bytes first |
+
+On 4 local nodes with one low disk, stopping that node let every shard serve, and so did `drain-node`, after 4 s. The runbook names both.
