@@ -15,6 +15,7 @@ the changes. Only the tests of `ruvo-history` and the replacement of the authori
 | Replacement of the authority | Before 573d16d | No. Now stricter |
 | Error for an invalid host | 064ba09 | Yes |
 | Fault budget after a bootstrap | 5d4cf99 | Yes, for the changed rule |
+| Delayed clock readings | 8ba7c3d | Yes |
 
 ## Mutual removal
 
@@ -93,3 +94,9 @@ quotes more of the new text than it did of the old.
 A bootstrapped replica now starts as after a reboot, so both simulations count it as rebooted until it first recovers. No
 assertion changed. A wiped disk in that interval counts as a fault of the majority, which may start an epoch, as it does
 after any reboot. That is a real change of the product, not only of the test, but it is confined to a cluster's first moments.
+
+## Delayed clock readings
+
+This test had not failed: its author found that the seed passed even without the fix. The unit test that replaces it
+expects an upper bound of 10,500 ms, where the code without the fix gives 9,400. It does not cover the caller, which only the
+simulator's random seeds do.
