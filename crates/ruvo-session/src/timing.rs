@@ -16,6 +16,8 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(600);
 /// A failure timeout is at least this multiple of the latency estimate.
 const LATENCY_MULTIPLIER: u32 = 4;
 const MAX_LATENCY_ESTIMATE: Duration = Duration::from_secs(8);
+/// The age at which the latency estimate and a lower sample have equal weights.
+const ESTIMATE_HALF_WEIGHT_AGE: Duration = Duration::from_secs(5);
 /// The ping delay doubles with each pong that brings no progress, this many times at most.
 const MAX_PING_DOUBLING_COUNT: u32 = 3;
 
@@ -57,6 +59,7 @@ impl Backoff {
 /// timeouts before it causes reconnects, and a slow link eventually gets a timeout that is long enough.
 pub(crate) struct FailureDetector {
     latency_estimate: Duration,
+    estimated_at: Instant,
     /// The last frame from the relay, or the start of the wait for one.
     silent_since: Instant,
     /// The start of the wait for something other than a pong, if the relay owes the device an answer.
@@ -70,6 +73,7 @@ impl FailureDetector {
     pub fn new(now: Instant) -> Self {
         Self {
             latency_estimate: Duration::ZERO,
+            estimated_at: now,
             silent_since: now,
             stalled_since: None,
             is_waiting: false,
@@ -79,16 +83,26 @@ impl FailureDetector {
     }
 
     pub fn reset_connection(&mut self, now: Instant) {
-        *self = Self { latency_estimate: self.latency_estimate, ..Self::new(now) };
+        *self = Self { latency_estimate: self.latency_estimate, estimated_at: self.estimated_at, ..Self::new(now) };
     }
 
     pub fn scale_timeout(&self, minimum: Duration) -> Duration {
         minimum.max(self.latency_estimate * LATENCY_MULTIPLIER)
     }
 
-    /// The estimate rises at once and falls by a quarter of the difference.
-    pub fn record_latency(&mut self, sample: Duration) {
-        self.latency_estimate = sample.max((self.latency_estimate * 3 + sample) / 4).min(MAX_LATENCY_ESTIMATE);
+    /// Records a handshake. The backoff before it does not age the estimate, or login timeouts would never grow.
+    pub fn record_handshake(&mut self, start: Instant, now: Instant) {
+        self.estimated_at = now;
+        self.record_latency(now.saturating_duration_since(start), now);
+    }
+
+    /// The estimate rises at once and falls by a quarter of the difference, or by more if it is old: an idle device has
+    /// one sample a minute, and its login may have been slow.
+    fn record_latency(&mut self, sample: Duration, now: Instant) {
+        let age = now.saturating_duration_since(std::mem::replace(&mut self.estimated_at, now));
+        let weight = ESTIMATE_HALF_WEIGHT_AGE.div_duration_f64(ESTIMATE_HALF_WEIGHT_AGE + age).min(0.75);
+        let excess = self.latency_estimate.saturating_sub(sample).mul_f64(weight);
+        self.latency_estimate = (sample + excess).min(MAX_LATENCY_ESTIMATE);
     }
 
     /// Makes the next timeouts twice as long as `timeout`.
@@ -101,14 +115,14 @@ impl FailureDetector {
         if let Some(start) = self.ping_sent_at.or(self.is_waiting.then_some(self.silent_since)) {
             // Without a ping, the relay may have waited for another node, so the sample can only lower the estimate.
             let limit = if self.ping_sent_at.is_some() { MAX_LATENCY_ESTIMATE } else { self.latency_estimate };
-            self.record_latency(now.saturating_duration_since(start).min(limit));
+            self.record_latency(now.saturating_duration_since(start).min(limit), now);
         }
         self.reset_connection(now);
     }
 
     pub fn record_pong(&mut self, now: Instant) {
         if let Some(sent_at) = self.ping_sent_at.take() {
-            self.record_latency(now.saturating_duration_since(sent_at));
+            self.record_latency(now.saturating_duration_since(sent_at), now);
         }
         self.silent_since = now;
         self.fruitless_pong_count =

@@ -270,7 +270,7 @@ impl Session {
             }
             (Kind::Error(error), _) => Err(StopReason::Refused(error).into()),
             (Kind::Challenge(challenge), &State::AwaitingChallenge(timer)) => {
-                self.detector.record_latency(now.saturating_duration_since(timer.start));
+                self.detector.record_handshake(timer.start, now);
                 self.handle_challenge(&challenge, now)
             }
             (Kind::Welcome(welcome), State::AwaitingWelcome { .. }) => self.handle_welcome(welcome, now),

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
-use ruvo_protocol::wire::{Error, ErrorCode, Pong};
+use ruvo_protocol::wire::{Error, ErrorCode, Pong, SendAck};
 use ruvo_session::{Action, DisconnectReason, Event, Session, SessionOptions};
 
-use crate::fixture::{Fixture, build_redirect};
+use crate::fixture::{Fixture, build_redirect, build_welcome};
 
 #[test]
 fn waiting_device_leaves_a_silent_node_within_a_second() {
@@ -58,6 +58,20 @@ fn device_of_a_failed_node_waits_for_a_busy_replica() {
     fixture.session.handle_connection_lost("reset".to_owned(), fixture.now);
     assert_eq!(fixture.wait_for_connect().0, "b");
     assert_eq!(fixture.wait_for_connect().1, SessionOptions::default().failover_connect_timeout);
+}
+
+#[test]
+fn slow_login_does_not_delay_a_failover_after_the_next_keepalive() {
+    let mut fixture = Fixture::new(|credentials| credentials.subscribe = false);
+    fixture.wait_for_connect();
+    fixture.now += Duration::from_millis(1_500);
+    fixture.answer_challenge();
+    fixture.receive(build_welcome(SendAck::default()));
+    assert!(matches!(fixture.wait_for_frame().0[..], [Client::Ping(_)]));
+    fixture.receive(Server::Pong(Pong::default()));
+    fixture.send_operation();
+    let delay = fixture.wait_for_connect().1;
+    assert!(delay <= Duration::from_secs(1), "delay is {delay:?}");
 }
 
 #[test]
