@@ -5,7 +5,7 @@ use ruvo_controller::ShardInfo;
 use ruvo_node::Routing;
 use ruvo_protocol::NodeId;
 
-use crate::fixture::{TIMEOUT, TestCluster, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, wait_for_value, wait_until};
 use crate::restarts::Conversation;
 
 const CLUSTER_SIZE: usize = 9;
@@ -20,9 +20,14 @@ fn start_cluster(routing: Routing, has_partition_proxies: bool) -> TestCluster {
     })
 }
 
+/// A status query can time out on a busy machine, so it is repeated.
+fn count_relayed_messages(cluster: &TestCluster, index: usize) -> u64 {
+    wait_for_value("the node's status", || cluster.get_node_state(index)).counters.relayed_message_count
+}
+
 /// Sends messages to every shard, and returns the node other than the source that relayed the most of them.
 async fn find_intermediate_node<'a>(cluster: &'a TestCluster, conversation: &mut Conversation) -> &'a LocalNode {
-    let count_relayed = |index| cluster.get_node_state(index).unwrap().counters.relayed_message_count;
+    let count_relayed = |index| count_relayed_messages(cluster, index);
     let earlier_counts: Vec<_> = (0..CLUSTER_SIZE).map(count_relayed).collect();
     for _ in 0..20 {
         conversation.send_messages(1).await;
@@ -75,8 +80,7 @@ async fn forwards_reach_a_leader_through_its_follower_when_only_their_link_fails
         cluster.block_links(|from, to| [from, to].contains(&SOURCE_INDEX) && [from, to].contains(&leader_index));
         conversation.send_messages(50).await;
     }
-    let count_relayed = |index| cluster.get_node_state(index).unwrap().counters.relayed_message_count;
-    assert!((0..CLUSTER_SIZE).map(count_relayed).sum::<u64>() > 0);
+    assert!((0..CLUSTER_SIZE).any(|index| count_relayed_messages(&cluster, index) > 0));
     cluster.heal_partition();
     conversation.assert_delivered().await;
 }
