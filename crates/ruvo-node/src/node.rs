@@ -17,6 +17,7 @@ use crate::config::{NodeConfig, NodeOptions};
 use crate::connection::Connections;
 use crate::control::Control;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
+use crate::held_logins::HeldLogins;
 use crate::map_store::{MapStore, set_map_confirmed};
 use crate::output::Output;
 use crate::paths::Paths;
@@ -86,7 +87,7 @@ pub struct Node {
     /// Logins whose read-index check is complete.
     pub(crate) checked_logins: VecDeque<ConnectionId>,
     /// The connections whose logins wait for a leader.
-    pub(crate) held_logins: Vec<ConnectionId>,
+    pub(crate) held_logins: HeldLogins,
     /// Connections that have had unaccepted sends since the last tick.
     pub(crate) sending_connections: Vec<ConnectionId>,
     pub(crate) catch_up: CatchUpQueue,
@@ -176,7 +177,7 @@ impl Node {
             connections: Connections::default(),
             login_deadlines: VecDeque::new(),
             checked_logins: VecDeque::new(),
-            held_logins: Vec::new(),
+            held_logins: HeldLogins::new(),
             sending_connections: Vec::new(),
             catch_up: CatchUpQueue::new(now.instant),
             next_idle_sweep_at: now.instant + IDLE_SWEEP_INTERVAL,
