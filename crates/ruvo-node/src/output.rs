@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
+use prost::Message;
 use prost::encoding::{self, WireType};
 use ruvo_protocol::NodeId;
 use ruvo_protocol::wire::{ServerMessage, server_message};
 use ruvo_shard::EnvelopeView;
 
 use crate::effect::{ConnectionId, Effect};
-use crate::peer_wire::{PeerMessage, peer_message};
+use crate::peer_wire::{PeerFrame, PeerMessage, peer_message};
 
 /// The largest frame that a node sends to a peer.
 pub const MAX_PEER_FRAME_BYTES: usize = 16 << 20;
@@ -39,9 +40,12 @@ pub struct Output {
     envelopes: Vec<u8>,
 }
 
+/// The messages of a frame, which is encoded once its size is known. Growing a buffer of this size in place makes the
+/// allocator take new pages from the kernel, although it has free ones.
 #[derive(Default)]
 struct PeerFrameBuffer {
-    bytes: Vec<u8>,
+    frame: PeerFrame,
+    encoded_bytes: usize,
     /// It has a message that must leave in this round.
     is_urgent: bool,
 }
@@ -63,22 +67,22 @@ impl Output {
             return self.local_messages.push_back(kind);
         }
         let message = PeerMessage { kind: Some(kind) };
-        let frame = self.peer_frames.entry(node_id).or_default();
-        frame.bytes.reserve(encoding::message::encoded_len(MESSAGES_TAG, &message));
-        encoding::message::encode(MESSAGES_TAG, &message, &mut frame.bytes);
-        frame.is_urgent |= deadline.is_none();
+        let buffer = self.peer_frames.entry(node_id).or_default();
+        buffer.encoded_bytes += encoding::message::encoded_len(MESSAGES_TAG, &message);
+        buffer.frame.messages.push(message);
+        buffer.is_urgent |= deadline.is_none();
         self.batch_deadline = self.batch_deadline.or(deadline);
-        if frame.bytes.len() >= FRAME_BYTES {
-            let frame = self.peer_frames.remove(&node_id).unwrap_or_default();
-            self.effects.push_back(Effect::SendToPeer { node_id, frame: frame.bytes.into() });
+        if buffer.encoded_bytes >= FRAME_BYTES {
+            let buffer = self.peer_frames.remove(&node_id).unwrap_or_default();
+            self.effects.push_back(Effect::SendToPeer { node_id, frame: buffer.frame.encode_to_vec().into() });
         }
     }
 
     /// Sends the peers' frames that are due, ahead of the device frames of this round, since other nodes wait for them.
     pub fn finish_peer_frames(&mut self, now: Instant) {
         let is_batch_due = self.batch_deadline.take_if(|deadline| *deadline <= now).is_some();
-        for (node_id, frame) in self.peer_frames.extract_if(.., |_, frame| is_batch_due || frame.is_urgent) {
-            self.effects.push_back(Effect::SendToPeer { node_id, frame: frame.bytes.into() });
+        for (node_id, buffer) in self.peer_frames.extract_if(.., |_, buffer| is_batch_due || buffer.is_urgent) {
+            self.effects.push_back(Effect::SendToPeer { node_id, frame: buffer.frame.encode_to_vec().into() });
         }
     }
 
@@ -128,7 +132,6 @@ impl Output {
 
 #[cfg(test)]
 mod tests {
-    use prost::Message;
     use ruvo_protocol::wire::{Deliver, Envelope, ServerFrame};
 
     use super::*;

@@ -18,6 +18,8 @@ const COMMANDS_TAG: u32 = 1;
 const ENTRY_BYTES: usize = 512 << 10;
 /// The commands that wait for one shard's log. Further ones are dropped, and their senders repeat them.
 const MAX_QUEUE_BYTES: usize = 32 << 20;
+/// The buffers that are kept for later batches.
+const MAX_SPARE_BUFFER_COUNT: usize = 8;
 /// The time after which a batch that Raft refused is proposed again.
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 
@@ -25,6 +27,8 @@ const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 #[derive(Default)]
 pub struct Submissions {
     queues: BTreeMap<RouteKey, Queue>,
+    /// Empty, and kept for their capacity. Growing a new buffer in each round would take new pages from the kernel.
+    spare_buffers: Vec<Vec<u8>>,
 }
 
 struct Queue {
@@ -73,7 +77,7 @@ impl Submissions {
         queue.deadline = queue.deadline.min(deadline);
         queue.total_bytes += size;
         if queue.batches.back().is_none_or(|batch| batch.len() + size > ENTRY_BYTES) {
-            queue.batches.push_back(Vec::new());
+            queue.batches.push_back(self.spare_buffers.pop().unwrap_or_default());
         }
         let batch = queue.batches.back_mut()?;
         batch.reserve(size);
@@ -82,12 +86,15 @@ impl Submissions {
 }
 
 impl Queue {
-    fn pop_batch(&mut self) -> Option<Bytes> {
+    fn pop_batch(&mut self, spare_buffers: &mut Vec<Vec<u8>>) -> Option<Bytes> {
         let batch = self.refused_batches.pop_front().or_else(|| {
-            let mut batch = self.batches.pop_front()?;
-            // Mailboxes keep slices of the entry, and would keep its spare capacity too.
-            batch.shrink_to_fit();
-            Some(batch.into())
+            let mut buffer = self.batches.pop_front()?;
+            let batch = Bytes::copy_from_slice(&buffer);
+            if spare_buffers.len() < MAX_SPARE_BUFFER_COUNT && buffer.capacity() <= ENTRY_BYTES {
+                buffer.clear();
+                spare_buffers.push(buffer);
+            }
+            Some(batch)
         })?;
         self.total_bytes -= batch.len();
         Some(batch)
@@ -105,7 +112,7 @@ impl Node {
     /// Returns whether the queue is now empty.
     fn flush_queue(&mut self, key: RouteKey, queue: &mut Queue) -> bool {
         let led_shard = self.find_led_shard(key.0);
-        while let Some(commands) = queue.pop_batch() {
+        while let Some(commands) = queue.pop_batch(&mut self.submissions.spare_buffers) {
             let Some(shard_id) = led_shard else {
                 let submit = peer_message::Kind::Submit(Submit { first_hash: key.0, commands });
                 self.send_to_leader(key, submit);
