@@ -1,8 +1,10 @@
 //! Login. After each read-index check, it either completes or commits the one thing that it still lacks: the account,
 //! a device list entry that a restore lost, or the incarnation.
 
+use std::sync::LazyLock;
+
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use ed25519_dalek::VerifyingKey;
+use curve25519_dalek::constants::EIGHT_TORSION;
 use ruvo_protocol::wire::{AppendDeviceList, Error, ErrorCode, Login, SignUp, Welcome, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
 use ruvo_shard::format::{CreateAccount, Fence, RedeemToken, StartIncarnation, shard_request};
@@ -46,8 +48,20 @@ impl PendingLogin {
 /// Like [`ruvo_protocol::verify_signature`], with aws-lc's faster assembly. That accepts keys of small order, for which
 /// anyone can sign, so they are excluded first.
 fn verify_login_signature(public_key: &[u8; 32], text: &[u8], signature: &[u8]) -> bool {
-    VerifyingKey::from_bytes(public_key).is_ok_and(|key| !key.is_weak())
-        && UnparsedPublicKey::new(&ED25519, public_key).verify(text, signature).is_ok()
+    !is_weak_key(public_key) && UnparsedPublicKey::new(&ED25519, public_key).verify(text, signature).is_ok()
+}
+
+/// Whether `public_key` has small order or a y coordinate that is not reduced modulo 2^255 - 19. Comparing encodings
+/// avoids decompressing the point, which the verification does anyway.
+fn is_weak_key(public_key: &[u8; 32]) -> bool {
+    fn clear_sign_bit(mut encoding: [u8; 32]) -> [u8; 32] {
+        encoding[31] &= 0x7f;
+        encoding
+    }
+    static SMALL_ORDER_COORDINATES: LazyLock<[[u8; 32]; 8]> =
+        LazyLock::new(|| EIGHT_TORSION.map(|point| clear_sign_bit(point.compress().0)));
+    let y = clear_sign_bit(*public_key);
+    SMALL_ORDER_COORDINATES.contains(&y) || (y[0] >= 0xed && y[1..31] == [0xff; 30] && y[31] == 0x7f)
 }
 
 impl Node {
@@ -267,7 +281,7 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use ed25519_dalek::{Signer, SigningKey};
+    use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 
     use super::*;
 
@@ -283,5 +297,26 @@ mod tests {
         let mut forged_signature = [0; 64];
         forged_signature[0] = 1;
         assert!(!verify_login_signature(forged_signature.first_chunk().unwrap(), b"text", &forged_signature));
+    }
+
+    #[test]
+    fn is_weak_key_accepts_no_encoding_of_a_small_order_point() {
+        let unreduced_encodings = (0xed..=0xff).map(|lowest_byte| {
+            let mut encoding = [0xff; 32];
+            encoding[0] = lowest_byte;
+            encoding
+        });
+        let mut weak_count = 0;
+        for mut encoding in EIGHT_TORSION.iter().map(|point| point.compress().0).chain(unreduced_encodings) {
+            for _ in 0..2 {
+                encoding[31] ^= 0x80;
+                assert!(is_weak_key(&encoding), "{encoding:?}");
+                weak_count += usize::from(VerifyingKey::from_bytes(&encoding).is_ok_and(|key| key.is_weak()));
+            }
+        }
+        assert_eq!(weak_count, 20, "the eight points and the unreduced encodings of 0 and 1, with either sign");
+        for seed in 0..=255 {
+            assert!(!is_weak_key(SigningKey::from_bytes(&[seed; 32]).verifying_key().as_bytes()));
+        }
     }
 }
