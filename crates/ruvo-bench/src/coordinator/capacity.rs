@@ -9,7 +9,7 @@ pub const PROBE_WARMUP_S: f64 = 1.0;
 pub const PROBE_DURATION_S: f64 = 5.0;
 /// The rates of the full runs, as fractions of the highest passing probe, until one passes. A probe is too short for
 /// compaction and rare stalls, so it tends to overestimate.
-pub const CONFIRMATION_FRACTIONS: [f64; 4] = [1.0, 0.9, 0.75, 0.55];
+pub const CONFIRMATION_FRACTIONS: [f64; 6] = [1.0, 0.95, 0.9, 0.83, 0.7, 0.55];
 
 /// A step up is smaller than a step down, because the backlog of an overloaded probe takes time to clear.
 const INCREASE_FACTOR: f64 = 1.5;
