@@ -13,6 +13,7 @@ use ruvo_protocol::{DeviceAddress, NodeId, Now, PROTOCOL_VERSION, ShardId};
 use ruvo_shard::Device;
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_storage::{StorageError, prefetch};
+use smallvec::SmallVec;
 
 use crate::delivery::Delivery;
 use crate::effect::{ConnectionId, Effect};
@@ -28,6 +29,8 @@ use crate::timers::LOGIN_TIMEOUT;
 const MAX_QUEUED_MESSAGE_COUNT: usize = 1_024;
 /// A round writes to this many recipients of large groups, or to as many as other connections if that is more.
 const MIN_BULK_WRITES_PER_ROUND: usize = 32;
+/// The connections that are prefetched together before their frames are built.
+const PREFETCH_COUNT: usize = 16;
 
 /// All device connections, and those with something to write.
 #[derive(Default)]
@@ -319,18 +322,35 @@ impl Node {
     /// Writes one frame to each scheduled connection.
     pub(crate) fn write_scheduled_connections(&mut self) -> Result<(), StorageError> {
         self.connections.promote_bulk_writes();
-        for connection_id in std::mem::take(&mut self.connections.scheduled_ids) {
-            let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { continue };
-            connection.is_scheduled = false;
-            for message in std::mem::take(&mut connection.messages) {
-                self.output.write_device_message(connection_id, message);
-            }
-            if !connection.is_blocked {
-                self.write_send_ack(connection_id)?;
-                self.write_deliveries(connection_id)?;
-            }
-            self.output.finish_device_frame(connection_id);
+        for connection_ids in std::mem::take(&mut self.connections.scheduled_ids).chunks(PREFETCH_COUNT) {
+            self.prefetch_mailboxes(connection_ids);
+            connection_ids.iter().try_for_each(|&connection_id| self.write_connection(connection_id))?;
         }
+        Ok(())
+    }
+
+    /// The first pass loads the connections and the second their accounts, so that the cache misses of a pass overlap.
+    fn prefetch_mailboxes(&self, connection_ids: &[ConnectionId]) {
+        let connections = connection_ids.iter().filter_map(|id| self.connections.by_id.get(id)).map(Box::as_ref);
+        let connections: SmallVec<[_; PREFETCH_COUNT]> = connections.inspect(|&it| prefetch(it)).collect();
+        for connection in connections {
+            if let ConnectionState::LoggedIn(session) = &connection.state {
+                self.replicas[&session.shard_id].shard.prefetch_account(session.device.account_id);
+            }
+        }
+    }
+
+    fn write_connection(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
+        let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        connection.is_scheduled = false;
+        for message in std::mem::take(&mut connection.messages) {
+            self.output.write_device_message(connection_id, message);
+        }
+        if !connection.is_blocked {
+            self.write_send_ack(connection_id)?;
+            self.write_deliveries(connection_id)?;
+        }
+        self.output.finish_device_frame(connection_id);
         Ok(())
     }
 

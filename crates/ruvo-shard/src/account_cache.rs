@@ -96,6 +96,11 @@ impl AccountCache {
         }
     }
 
+    /// Like [`Self::prefetch`] for one account, without the memory that its slot points to.
+    pub fn prefetch_slot(&self, account_id: AccountId) {
+        self.slots.get(&account_id).into_iter().for_each(|slot| prefetch(&**slot));
+    }
+
     /// Adds an account that does not exist yet.
     pub fn create(&mut self, account_id: AccountId, account: Account) {
         let slot = Slot {

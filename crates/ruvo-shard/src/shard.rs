@@ -183,6 +183,11 @@ impl Shard {
         Ok(())
     }
 
+    /// Starts to load the account into the CPU's caches, if it is in memory.
+    pub fn prefetch_account(&self, account_id: AccountId) {
+        self.accounts.prefetch_slot(account_id);
+    }
+
     fn prefetch_accounts(&self, entry: &LogEntry) {
         let mut accounts = SmallVec::<[_; 128]>::new();
         let parse_origin = |origin: &Option<Origin>| {

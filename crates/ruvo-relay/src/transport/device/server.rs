@@ -22,8 +22,9 @@ use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream, WriteBuf
 /// The live reads of one round. Connections beyond either limit are first in the next round.
 const MAX_ROUND_READ_COUNT: usize = 1_024;
 const MAX_ROUND_READ_BYTES: usize = 1 << 20;
-/// How many commands ahead a flush prefetches a connection.
-const PREFETCH_DISTANCE: usize = 4;
+/// The commands that a flush prefetches together, and the bytes of each frame.
+const PREFETCH_COUNT: usize = 16;
+const MAX_PREFETCHED_FRAME_BYTES: usize = 256;
 /// The most time per round for connections that start or end. A storm of them makes the rounds long, in which live
 /// traffic batches well and backlogs wait, so that the storm is over sooner.
 const CHURN_TIME: Duration = Duration::from_millis(6);
@@ -219,11 +220,16 @@ impl DeviceServer {
 
     fn flush_connections(&mut self) {
         let mut commands = std::mem::take(&mut self.commands);
-        let mut upcoming_ids = commands.iter().map(|&(connection_id, _)| connection_id).skip(PREFETCH_DISTANCE);
+        let mut upcoming_chunks = commands.chunks(PREFETCH_COUNT);
+        let mut prefetched_count = 0;
         for batch in commands.chunk_by(|left, right| left.0 == right.0) {
-            for connection_id in upcoming_ids.by_ref().take(batch.len()) {
-                self.prefetch_connection(Token(get_slot_index(connection_id)));
+            while prefetched_count < batch.len()
+                && let Some(chunk) = upcoming_chunks.next()
+            {
+                self.prefetch_commands(chunk);
+                prefetched_count += chunk.len();
             }
+            prefetched_count -= batch.len();
             self.flush_connection(batch[0].0, batch);
         }
         commands.clear();
@@ -232,6 +238,15 @@ impl DeviceServer {
             self.flush_connection(connection_id, &[]);
         }
         debug_assert!(self.flush_queue.is_empty(), "a flushed connection needs no flush");
+    }
+
+    fn prefetch_commands(&self, commands: &[(ConnectionId, DeviceCommand)]) {
+        for (connection_id, command) in commands {
+            self.prefetch_connection(Token(get_slot_index(*connection_id)));
+            if let DeviceCommand::Send(frame) = command {
+                prefetch(&frame[..frame.len().min(MAX_PREFETCHED_FRAME_BYTES)]);
+            }
+        }
     }
 
     fn flush_connection(&mut self, connection_id: ConnectionId, commands: &[(ConnectionId, DeviceCommand)]) {
