@@ -41,6 +41,8 @@ pub enum SyncFilter {
     Control,
     /// The operations of one account.
     Author(AccountId),
+    /// The operations of one account, and those of the requester's.
+    AuthorAndRequester(AccountId),
 }
 
 /// A part of the answer to a [`SyncRequest`].
@@ -254,7 +256,11 @@ impl History<'_> {
         if self.is_shared(conversation_id, account_id)? {
             let author = if let SyncFilter::Author(author) = filter { Some(author) } else { None };
             for (stream, state) in self.list_streams(conversation_id, author)? {
-                let is_selected = filter != SyncFilter::Control || stream.lane == Lane::Control;
+                let is_selected = match filter {
+                    SyncFilter::All | SyncFilter::Author(_) => true,
+                    SyncFilter::Control => stream.lane == Lane::Control,
+                    SyncFilter::AuthorAndRequester(author) => [author, account_id].contains(&stream.device.account_id),
+                };
                 if is_selected && (stream.lane != Lane::Private || account_id == self.local_account_id()) {
                     vector.insert(stream, state.known);
                 }

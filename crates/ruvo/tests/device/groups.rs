@@ -224,6 +224,20 @@ fn lost_message_from_before_the_first_add_is_a_gap() {
 }
 
 #[test]
+fn former_member_returns_the_only_copy_to_its_restored_author() {
+    let cluster = TestCluster::start();
+    let [laptop, removed] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.upload(laptop.create_group(&[removed.account_id()])).conversation_id;
+    let restored = laptop.copy(&cluster);
+    laptop.send(conversation_id, "only copy");
+    laptop.publish(conversation_id, Change::RemoveMembers(vec![removed.account_id()]));
+
+    run_sync_rounds(&[&restored, &removed]);
+    assert_eq!(restored.read_texts(conversation_id), ["only copy"]);
+    assert_eq!(restored.list_members(conversation_id).unwrap().len(), 1);
+}
+
+#[test]
 fn two_restored_members_recover_a_group_from_a_third() {
     let cluster = TestCluster::start();
     let [first, second, third] = [(); 3].map(|()| SdkDevice::create_account(&cluster));

@@ -179,8 +179,14 @@ fn select_filter(
         return Ok(SyncFilter::All);
     }
     let members = history.list_members(conversation_id)?;
-    let is_supplier = list_suppliers(&members).any(|account_id| account_id == responder);
-    Ok(if is_supplier { SyncFilter::All } else { SyncFilter::Author(responder) })
+    Ok(if list_suppliers(&members).any(|account_id| account_id == responder) {
+        SyncFilter::All
+    } else if (1..=MAX_SMALL_GROUP_MEMBER_COUNT).contains(&members.len()) {
+        // A former member may have the only copy of what the requester's account wrote on a lost or restored device.
+        SyncFilter::AuthorAndRequester(responder)
+    } else {
+        SyncFilter::Author(responder)
+    })
 }
 
 /// Returns those of a group's `members` that supply other members' operations.

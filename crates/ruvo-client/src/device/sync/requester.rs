@@ -67,10 +67,12 @@ impl Device {
         request_id: u64,
         is_reply: bool,
     ) -> Result<()> {
-        let own_account_id = self.account_id();
+        let (own_account_id, has_own_gap) = (self.account_id(), self.find_own_gap()?.is_some());
         let conversations = self.history.run(&self.store, |history| {
             let conversation_ids = history.list_shared_conversations(peer.account_id)?.into_iter();
-            conversation_ids.map(|id| describe_conversation(history, id, own_account_id, peer.account_id)).collect()
+            conversation_ids
+                .map(|id| describe_conversation(history, id, own_account_id, peer.account_id, has_own_gap))
+                .collect()
         })?;
         let request = Bytes::from(SyncRequest { request_id, conversations, is_reply }.encode_to_vec());
         for offset in (0..request.len()).step_by(MAX_OPERATION_BYTES) {
@@ -168,12 +170,18 @@ fn describe_conversation(
     conversation_id: ConversationId,
     requester: AccountId,
     responder: AccountId,
+    has_own_gap: bool,
 ) -> Result<ConversationVersion, HistoryError> {
     let mut vector = history.get_version_vector(conversation_id, responder)?;
-    if let SyncFilter::Author(author) = select_filter(history, conversation_id, requester, responder)? {
-        let complete_vector = std::mem::take(&mut vector);
-        for (stream, counters) in complete_vector.iter().filter(|(stream, _)| stream.device.account_id == author) {
-            vector.insert(stream, counters.clone());
+    if select_filter(history, conversation_id, requester, responder)? != SyncFilter::All {
+        for (stream, counters) in std::mem::take(&mut vector).iter() {
+            let author = stream.device.account_id;
+            if author == responder || (author == requester && has_own_gap) {
+                vector.insert(stream, counters.clone());
+            } else if author == requester {
+                // This asks for nothing, and does not tell a former member how much was written since.
+                vector.insert(stream, [1..=Dot::MAX_COUNTER].into());
+            }
         }
     }
     let digest =
