@@ -19,6 +19,8 @@ from .record import Event, Outage, Settled
 
 NEVER = sys.maxsize
 MAX_BODY_BYTES = 128 * 1024
+# A shard's first epoch is below this.
+MIN_RECOVERY_EPOCH = 2**63
 
 
 class Addressing(NamedTuple):
@@ -177,7 +179,8 @@ class History:
         self.device_lists: dict[bytes, dict[int, ListEntry]] = defaultdict(dict)
         # Each account's epochs, in the order of the logins that first saw them.
         self.epochs: dict[bytes, list[int]] = defaultdict(list)
-        self.epoch_indexes: dict[int, int] = {0: -1}
+        # The first Welcome of each epoch that is not its shard's first.
+        self.new_epoch_indexes: dict[int, int] = {}
         self.incarnation_indexes: dict[int, int] = {}
         # By account: the first DeleteAccount, and the first answer that confirmed it.
         self.deletion_request_indexes: dict[bytes, int] = {}
@@ -198,6 +201,10 @@ class History:
             epochs = self.epochs[login.address.account_id]
             if login.mailbox and login.welcome.epoch not in epochs:
                 epochs.append(login.welcome.epoch)
+        successors = {epoch for epochs in self.epochs.values() for epoch in epochs[1:]}
+        for login in sorted(self.logins, key=lambda login: login.welcome_index):
+            if login.welcome.epoch in successors or login.welcome.epoch >= MIN_RECOVERY_EPOCH:
+                self.new_epoch_indexes.setdefault(login.welcome.epoch, login.welcome_index)
         self._remaining_accounts = {
             mailbox.address.account_id for mailbox in self.mailboxes.values() if self.is_drained(mailbox)
         }
@@ -217,9 +224,13 @@ class History:
         entries = self.device_lists[account_id].items()
         return max((version for version, entry in entries if entry.confirmed_index < index), default=0)
 
+    def get_epoch_start(self, epoch: int) -> int:
+        """Returns the index of the epoch's first Welcome, or -1 for a shard's first epoch."""
+        return self.new_epoch_indexes.get(epoch, -1)
+
     def is_epoch_final(self, account_id: bytes, epoch: int) -> bool:
         """Whether the account's shard is known not to have started a later epoch. An account that left cannot tell."""
-        has_any_loss = len(self.epoch_indexes) > 1
+        has_any_loss = bool(self.new_epoch_indexes)
         return epoch == self.epochs[account_id][-1] and (not has_any_loss or account_id in self._remaining_accounts)
 
     def _add_event(self, event: Event) -> None:
@@ -342,7 +353,6 @@ class History:
         login.welcome_index, login.welcome = event.index, welcome
         login.mailbox = self.mailboxes.setdefault((login.address, welcome.epoch), Mailbox(login.address, welcome.epoch))
         self._first_epochs.setdefault(login.address, welcome.epoch)
-        self.epoch_indexes.setdefault(welcome.epoch, event.index)
         self.incarnation_indexes.setdefault(login.message.incarnation, event.index)
         if addition := self.find_addition(login.address):
             addition.confirmed_index = min(addition.confirmed_index, event.index)

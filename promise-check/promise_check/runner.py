@@ -134,7 +134,7 @@ def count_events(history: History, retention_s: float) -> Counter[str]:
         superseded=sum(login.error.code == relay.ERROR_CODE_DEVICE_SUPERSEDED for login in history.logins),
         revoked=sum(login.error.code == relay.ERROR_CODE_DEVICE_REVOKED for login in history.logins),
         deleted_accounts=len(history.deletion_indexes),
-        new_epochs=len(history.epoch_indexes) - 1,
+        new_epochs=len(history.new_epoch_indexes),
     )
     reasons = (relay.ResyncReason.Name(resync.message.reason) for mailbox in mailboxes for resync in mailbox.resyncs)
     counts.update(reason.removeprefix("RESYNC_REASON_").lower() for reason in reasons)

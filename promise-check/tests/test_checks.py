@@ -298,6 +298,17 @@ def test_valid_request_is_refused(script: Script) -> None:
     assert script.find_kinds() == {"wrong_error"}
 
 
+def test_first_epoch_that_is_not_zero_excuses_no_loss(script: Script) -> None:
+    for step in script.steps:
+        if isinstance(step.message, relay.ServerMessage) and step.message.HasField("welcome"):
+            step.message.welcome.epoch = 7
+        elif isinstance(step.message, relay.ClientMessage) and step.message.HasField("subscribe"):
+            step.message.subscribe.cursor.epoch = 7
+    script.get_received("expired").resync_required.resume_cursor.epoch = 7
+    assert script.find_kinds() == set()
+    test_unacknowledged_send_reaches_only_one_mailbox(script)
+
+
 def test_epoch_changes(script: Script) -> None:
     script.get_received("replacement answer").welcome.epoch = 5
     assert script.find_kinds() == {"epoch_changed"}

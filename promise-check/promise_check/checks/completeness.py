@@ -117,7 +117,7 @@ class MailboxAudit:
             return f"resumes in epoch {message.resume_cursor.epoch:x}"
         if subscription.cursor is None and message.reason == relay.RESYNC_REASON_EPOCH_CHANGED:
             addition = self._history.find_addition(self._mailbox.address)
-            is_older = addition and addition.sent_index < self._history.epoch_indexes[self._mailbox.epoch]
+            is_older = addition and addition.sent_index < self._history.get_epoch_start(self._mailbox.epoch)
             return None if is_older else "answers a device that was added in this epoch"
         if not subscription.is_cursor_valid:
             is_ahead = subscription.cursor and subscription.cursor.epoch == self._mailbox.epoch
@@ -186,7 +186,7 @@ class MailboxAudit:
         addition, revocation = history.find_addition(mailbox.address), history.find_revocation(mailbox.address)
         if operation.is_refused or operation.is_oversized or addition is None:
             return NEVER
-        if operation.sent_index < max(addition.confirmed_index, history.epoch_indexes[mailbox.epoch]):
+        if operation.sent_index < max(addition.confirmed_index, history.get_epoch_start(mailbox.epoch)):
             return NEVER
         if revocation and operation.acknowledged_index > revocation.sent_index:
             return NEVER
