@@ -87,6 +87,9 @@ The uses of tokio, in the ingress, monitoring and push threads, were read but no
 `Session::get_replica` and `load_device` replace seven copies of a lookup. The router no longer moves its routes out of
 itself to borrow them. Time entries have their own file. `duplicates` reports no repeated logic in the four crates.
 
+The concurrent changes to leader discovery and the hot path were read as they landed. One had a cost: each tick visited
+every held login, and one round released them all. e5f2b25 bounds both.
+
 ## Left alone
 
 | Subject | Reason |
@@ -97,5 +100,4 @@ itself to borrow them. Time entries have their own file. `duplicates` reports no
 | A gateway that answers 400 for one bad token loses the batch's other wake-ups. A waiting wake-up outlives a revocation | A wake-up has no content, and the envelope stays in its mailbox |
 | `push.url` may be `http` | It has no default |
 | One thread resolves all peers' names, so one slow name delays the other dials | The other side dials too |
-| Every tick visits each held login, and one round releases them all | Only while a shard has no leader. Not measured |
 | Certificates and sign-up tokens cannot be revoked | Replacing the authority is tested, and tokens expire |
