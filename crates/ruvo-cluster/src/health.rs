@@ -191,7 +191,7 @@ impl ClusterSurvey {
         if let Some(obstacle) = replicas.iter().find_map(|&(_, replica)| replica?.recovery_obstacle) {
             return Some(match obstacle {
                 RecoveryObstacle::UnconfirmedMap => {
-                    "it may have lost data, and waits for the controller to confirm its range".to_owned()
+                    "it is new or may have lost data, and waits for the controller to confirm its range".to_owned()
                 }
                 RecoveryObstacle::LostSplit { child } => format!(
                     "every copy is from before shard {child} split off. Restore a later backup, or run `ruvo admin \

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::RateLimits;
 use crate::Routing;
+use crate::control::MAP_RECOVERY_DELAY;
 
 /// Everything that a node needs to know at start.
 #[derive(Clone, Debug)]
@@ -48,6 +49,10 @@ pub struct NodeOptions {
     /// A node that shuts down redirects 1,000 devices per second, or more if that would take longer than this.
     #[serde(with = "humantime_serde")]
     pub max_drain_duration: Duration,
+    /// How long the controller of a new cluster waits for a later map. Other nodes have one if the controller's nodes
+    /// were bootstrapped a second time, and shards that have since split or moved must not start from the first map.
+    #[serde(with = "humantime_serde")]
+    pub first_start_delay: Duration,
     /// How the node reaches those with which it shares no shard.
     pub routing: Routing,
     /// How long messages to those nodes wait for others to share their packet. Off by default: with the grid, 20 ms
@@ -80,6 +85,7 @@ impl Default for NodeOptions {
             send_burst_count: 4_096,
             min_free_disk_bytes: 2 << 30,
             max_drain_duration: Duration::from_secs(30),
+            first_start_delay: MAP_RECOVERY_DELAY,
             routing: Routing::Auto,
             peer_batch_delay: Duration::ZERO,
             trace_capacity: 1 << 18,

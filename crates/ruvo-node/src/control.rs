@@ -20,7 +20,7 @@ const CONTROL_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that has been silent for this long is reported, and the controller probes it.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// After the controller's group has lost data, its leader waits this long for a newer map from other nodes.
-const MAP_RECOVERY_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const MAP_RECOVERY_DELAY: Duration = Duration::from_secs(5);
 /// The key of the map in the state of the controller's group.
 const CHECKPOINT_KEY: &[u8] = b"map";
 
@@ -165,9 +165,14 @@ impl Node {
                 }
             }
             Event::ReadIndexReached { request_id: term, .. } if replica.get_term() == Some(term) => {
-                let is_same_epoch = self.cluster_map.has_controller_epoch(replica.epoch);
-                let start_at = self.now.instant + if is_same_epoch { Duration::ZERO } else { MAP_RECOVERY_DELAY };
-                replica.role = Role::Starting { term, start_at };
+                let delay = if !self.cluster_map.has_controller_epoch(replica.epoch) {
+                    MAP_RECOVERY_DELAY
+                } else if self.cluster_map.version == 0 {
+                    self.options.first_start_delay
+                } else {
+                    Duration::ZERO
+                };
+                replica.role = Role::Starting { term, start_at: self.now.instant + delay };
             }
             Event::CheckpointRequired { .. } => replica.is_checkpoint_required = true,
             Event::CheckpointCompleted { .. } => replica.is_writing_checkpoint = false,

@@ -117,7 +117,9 @@ impl Node {
                     self.forward_new_items(shard);
                 }
                 Event::EpochChanged { shard, epoch } => {
-                    tracing::warn!(%shard, epoch, "the shard may have lost data, and its devices will resync");
+                    if ruvo_replication::is_recovered_epoch(epoch) {
+                        tracing::warn!(%shard, epoch, "the shard may have lost data, and its devices will resync");
+                    }
                     self.get_replica(shard).shard.apply_epoch(epoch);
                     self.redirect_shard_connections(shard);
                     self.reset_streams(shard);

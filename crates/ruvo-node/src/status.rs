@@ -69,7 +69,7 @@ pub struct ShardStatus {
     pub voters: Vec<NodeId>,
     /// Whether it has paused applying for the checkpoint of a split.
     pub is_splitting: bool,
-    /// 0 until the shard first loses data.
+    /// Random. It changes when the shard may have lost data. That of the controller is 0 until then.
     pub epoch: u64,
     /// The operations that wait for other shards.
     pub outbox_operation_count: usize,

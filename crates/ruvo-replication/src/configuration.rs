@@ -146,6 +146,11 @@ impl Configuration {
             && self.splits.iter().all(is_valid_split)
     }
 
+    /// Whether this is the configuration of the bootstrap, which no leader has changed.
+    pub(crate) fn is_initial(&self) -> bool {
+        self.version == 1
+    }
+
     pub(crate) fn is_joint(&self) -> bool {
         self.is_joint
     }

@@ -25,7 +25,8 @@ pub enum Event {
     StateLoaded { shard: ShardId, state: StateReader, epoch: u64, range: Option<HashRange> },
     /// Apply an entry. Indexes increase, with gaps for entries that replication uses itself.
     Committed { shard: ShardId, index: u64, data: Bytes },
-    /// Committed entries may have been lost at this point of the log. `epoch` is random; the initial epoch is 0.
+    /// Committed entries may have been lost at this point of the log. `epoch` is random. A shard with a range also gets
+    /// one before its first entry, since it may replace a shard that lost all of its disks. Until then its epoch is 0.
     EpochChanged { shard: ShardId, epoch: u64 },
     /// The term, the leader or `is_current` changed.
     StatusChanged { shard: ShardId },

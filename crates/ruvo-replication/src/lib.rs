@@ -29,7 +29,7 @@ pub use configuration::{Configuration, MAX_VOTER_COUNT};
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};
 pub use event::{Event, JobResult};
 pub use options::{MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES, Options};
-pub use position::LogPosition;
+pub use position::{LogPosition, is_recovered_epoch};
 pub use record::CheckpointPosition;
 pub use replication::Replication;
 pub use state::{CheckpointBuilder, StateReader, StateWriter};

@@ -1,4 +1,4 @@
-//! Positions in a log, and the generation that is part of each term.
+//! Positions in a log, the generation that is part of each term, and the epochs of the generations.
 
 use rand::RngExt;
 
@@ -7,6 +7,12 @@ const GENERATION_SHIFT: u32 = 32;
 
 /// A clock that is far ahead must leave room for later generations.
 const MAX_CLOCK_GENERATION: u64 = 0xF000_0000;
+
+/// The start of 2026, in seconds since 1970. Counting from it keeps a term of generation 0 at 4 bytes until 2034.
+const FIRST_TERM_ORIGIN_SECONDS: u64 = 1_767_225_600;
+
+/// The epochs of generation 0 are below this, and all others are not.
+const MIN_RECOVERED_EPOCH: u64 = 1 << 63;
 
 /// No log reaches this index, and sums of indexes up to it do not overflow.
 const MAX_INDEX: u64 = 1 << 62;
@@ -46,4 +52,21 @@ pub(crate) fn start_generation(term: u64, wall_time_ms: u64, random: &mut impl R
     let clock_generation = (wall_time_ms / 1000).min(MAX_CLOCK_GENERATION);
     let generation = clock_generation.max(extract_generation(term) + 1);
     generation << GENERATION_SHIFT | random.random_range(0..1 << (GENERATION_SHIFT - 1))
+}
+
+/// Returns the term in which a bootstrapped shard starts. If all of its replicas were bootstrapped a second time, the
+/// wall clock keeps it above the earlier terms of generation 0, so a disk that returns with those wins no election.
+pub(crate) fn compute_first_term(wall_time_ms: u64) -> u64 {
+    (wall_time_ms / 1000).saturating_sub(FIRST_TERM_ORIGIN_SECONDS).min(1 << (GENERATION_SHIFT - 1))
+}
+
+/// Returns a random epoch for the generation of `term`.
+pub(crate) fn generate_epoch(term: u64, random: &mut impl RngExt) -> u64 {
+    let is_first = extract_generation(term) == 0;
+    random.random_range(if is_first { 1..=MIN_RECOVERED_EPOCH - 1 } else { MIN_RECOVERED_EPOCH..=u64::MAX })
+}
+
+/// Whether a recovery started `epoch`, because entries may have been lost. Otherwise it follows a bootstrap.
+pub fn is_recovered_epoch(epoch: u64) -> bool {
+    epoch >= MIN_RECOVERED_EPOCH
 }

@@ -43,8 +43,8 @@ pub(crate) fn claim_disk(storage: &Storage, cluster_id: ClusterId) -> Result<(),
     }
 }
 
-/// Creates a replica with an empty state for each of `groups`. It starts as after a reboot, because a node that is
-/// bootstrapped a second time has in effect an old disk.
+/// Creates a replica with an empty state for each of `groups`. It must recover, because a node that is bootstrapped
+/// a second time has in effect an old disk.
 pub(crate) fn bootstrap_replicas(
     storage: &Storage,
     cluster_id: ClusterId,
@@ -61,7 +61,7 @@ pub(crate) fn bootstrap_replicas(
         let checkpoint = Checkpoint { state_id, position: BOOTSTRAP_POSITION, ..Checkpoint::default() };
         let mut replica = StoredReplica::new(shard, ReplicaRecord::new(0, checkpoint, configuration));
         replica.record.write(shard, &mut batch);
-        replica.hard_state.set_condition(ReplicaCondition::Recovering);
+        replica.hard_state.set_condition(ReplicaCondition::Bootstrapped);
         header.updates.push(replica.hard_state);
     }
     if storage.condition() != DiskCondition::Empty {

@@ -13,8 +13,10 @@ pub enum ReplicaCondition {
     Intact = 0,
     /// Its machine rebooted, so nothing proves that its disk is the latest.
     Recovering = 1,
+    /// Its disk was bootstrapped, and may replace one that had its entries.
+    Bootstrapped = 2,
     /// Its disk was behind, empty or corrupt.
-    Lost = 2,
+    Lost = 3,
 }
 
 /// The state of one replica.
@@ -51,7 +53,7 @@ pub struct ReplicaStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecoveryObstacle {
-    /// The controller may know of a split that no replica remembers.
+    /// The controller may know of a split or a move that no replica remembers.
     UnconfirmedMap,
     /// Every log ends before a split, so the recovery would discard the child and its descendants.
     LostSplit {

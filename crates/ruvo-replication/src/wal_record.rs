@@ -55,6 +55,9 @@ pub(crate) struct Fences {
     /// The fence of the last recovery from [`ReplicaCondition::Lost`], or 0.
     #[prost(uint64, tag = "2")]
     pub loss_term: u64,
+    /// The fence of the last recovery from [`ReplicaCondition::Bootstrapped`], or 0.
+    #[prost(uint64, tag = "3")]
+    pub bootstrap_term: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -212,7 +212,7 @@ impl Shard {
         self.accounts.prefetch(&accounts);
     }
 
-    /// Starts a new epoch, because the shard may have lost committed entries.
+    /// Starts a new epoch, because the shard is new or may have lost committed entries.
     pub fn apply_epoch(&mut self, epoch: u64) {
         self.epoch = epoch;
         self.is_modified = true;
@@ -234,7 +234,7 @@ impl Shard {
         self.accounts.capacity = capacity;
     }
 
-    /// The current epoch; 0 until the shard first loses data.
+    /// The current epoch; 0 before the first entry.
     pub fn epoch(&self) -> u64 {
         self.epoch
     }

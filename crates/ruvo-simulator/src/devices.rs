@@ -56,6 +56,7 @@ impl Devices {
                 identity,
                 confirmed_version: 0,
                 pending_change: None,
+                first_epoch: None,
                 final_epoch: 0,
                 has_devices,
                 mailboxes,

@@ -200,8 +200,10 @@ impl Scenario {
 
     /// Draws limits so small that checkpoints, snapshots, evictions and refusals occur within seconds.
     pub fn draw_node_config(&self, node_id: NodeId, random: &mut Random) -> NodeConfig {
+        // No seed bootstraps the controller's majority again, so the delay would only shorten its activity.
+        let default_options = NodeOptions { first_start_delay: Duration::ZERO, ..NodeOptions::default() };
         if self.has_default_limits {
-            return NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options: NodeOptions::default() };
+            return NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options: default_options };
         }
         let mut options = NodeOptions {
             routing: random.choose(&[Routing::Direct, Routing::Grid]),
@@ -212,7 +214,7 @@ impl Scenario {
             max_checkpoint_interval: random.draw_millis(200..=10_000),
             page_bytes: random.draw_size(64..=64 << 10) as usize,
             send_burst_count: random.draw_size(1..=4_096) as usize,
-            ..NodeOptions::default()
+            ..default_options
         };
         let replication = &mut options.replication;
         replication.max_cached_bytes = random.draw_size(256..=1 << 20);

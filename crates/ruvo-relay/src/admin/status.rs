@@ -67,10 +67,14 @@ impl RelayStatus {
 fn describe_unavailable_replica(ShardStatus { replica, .. }: &ShardStatus) -> String {
     match (replica.waiting_for, replica.condition) {
         (Some(node_id), _) => format!("waits for node {node_id}"),
+        (_, ReplicaCondition::Bootstrapped) if replica.recovery_obstacle.is_some() => {
+            "waits for the controller to confirm its range".to_owned()
+        }
         _ if replica.recovery_obstacle.is_some() => "waits to recover lost data; see `ruvo admin status`".to_owned(),
         _ if replica.is_receiving_snapshot => "is being copied from its leader".to_owned(),
         _ if replica.leader.is_none() => "has no leader".to_owned(),
         (_, ReplicaCondition::Recovering) => "is catching up after a reboot".to_owned(),
+        (_, ReplicaCondition::Bootstrapped) => "is catching up after its bootstrap".to_owned(),
         (_, ReplicaCondition::Lost) => "is catching up after the loss of its disk".to_owned(),
         (_, ReplicaCondition::Intact) => "is catching up".to_owned(),
     }

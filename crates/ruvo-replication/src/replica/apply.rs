@@ -146,8 +146,12 @@ impl Replica {
         self.applied.position = LogPosition { term: entry.term, index };
         let event = match entry.control {
             // Several leaders of one generation may propose an epoch. The first one counts.
-            Some(control) if control.epoch != 0 && generation > self.applied.generation => {
-                tracing::warn!(%shard, index, control.epoch, "a new epoch starts: committed entries may have been lost");
+            Some(control)
+                if control.epoch != 0 && (generation > self.applied.generation || self.lacks_first_epoch()) =>
+            {
+                if generation > 0 {
+                    tracing::warn!(%shard, index, control.epoch, "a new epoch starts: committed entries may have been lost");
+                }
                 (self.applied.epoch, self.applied.generation) = (control.epoch, generation);
                 Some(Event::EpochChanged { shard, epoch: control.epoch })
             }

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
-use rand::RngExt;
 use ruvo_protocol::NodeId;
 
 use super::deferral::Deferral;
@@ -15,6 +14,7 @@ use super::{EntryReader, LEASE_TICKS, Replica};
 use crate::context::Context;
 use crate::message::{Append, AppendResponse, Body, Control, HeartbeatResponse, LogEntry};
 use crate::peers::HEARTBEAT_TICKS;
+use crate::position::generate_epoch;
 use crate::{LogPosition, ProposeError};
 
 /// How long a preferred replica must keep up before it gets the leadership back.
@@ -131,7 +131,7 @@ impl Replica {
         context.counters.won_election_count += 1;
         self.leadership = Some(Leadership::default());
         self.update_followers();
-        let epoch = if self.has_current_epoch() { 0 } else { context.random.random_range(1..=u64::MAX) };
+        let epoch = if self.has_current_epoch() { 0 } else { generate_epoch(self.raft.term, &mut context.random) };
         self.append_recovery_entry(epoch, context);
     }
 

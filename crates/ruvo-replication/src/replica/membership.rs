@@ -13,7 +13,7 @@ use crate::configuration::Target;
 use crate::context::Context;
 use crate::message::{Body, Control};
 use crate::record::ReplicaRecord;
-use crate::{Configuration, Event};
+use crate::{Configuration, Event, is_recovered_epoch};
 
 /// How long a leader stays in a joint configuration whose next voters are unhealthy, before it reverts the change.
 const JOINT_TIMEOUT_TICKS: u32 = 10;
@@ -81,7 +81,12 @@ impl Replica {
         if !configuration.has_member(self.node_id()) {
             self.membership.removal = Some(configuration.clone());
             context.removable_shards.insert(self.shard);
-        } else if !self.is_leader() {
+        } else if !self.is_leader() || configuration.version() > self.membership.active.version() {
+            if self.is_leader() {
+                // It was deposed, or its history replaced a lost one without a recovery and may overlap another shard.
+                self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+                self.collect_raft_output(context);
+            }
             (self.membership.observed, self.membership.removal) = (Some(Arc::new(configuration.clone())), None);
             self.update_active_configuration(context);
             self.collect_raft_output(context);
@@ -131,10 +136,14 @@ impl Replica {
     /// Makes a new leader log an epoch if its generation has none, and the members if its log has older ones.
     pub(super) fn append_recovery_entry(&mut self, epoch: u64, context: &mut Context) {
         let (active, logged) = (&self.membership.active, self.find_configuration(self.log().last_index()));
-        if epoch != 0 || !Arc::ptr_eq(active, logged) {
-            let configuration = active.build_recovered(logged, self.raft.term);
-            self.append_control_entry(Control { epoch, configuration }, context);
-        }
+        let configuration = if is_recovered_epoch(epoch) || !Arc::ptr_eq(active, logged) {
+            active.build_recovered(logged, self.raft.term)
+        } else if epoch != 0 {
+            Configuration::clone(logged)
+        } else {
+            return;
+        };
+        self.append_control_entry(Control { epoch, configuration }, context);
     }
 
     /// Whether this is a leader that may append a configuration.
@@ -142,7 +151,12 @@ impl Replica {
         self.is_leader()
             && self.raft.lead_transferee.is_none()
             && self.raft.commit_to_current_term()
-            && Arc::ptr_eq(self.find_configuration(self.commit_index()), &self.membership.active)
+            && self.is_configuration_committed()
+    }
+
+    /// Whether the log has the active configuration in a committed entry, or in the checkpoint.
+    pub(super) fn is_configuration_committed(&self) -> bool {
+        Arc::ptr_eq(self.find_configuration(self.commit_index()), &self.membership.active)
     }
 
     /// Whether the members differ from a target that this replica knows.

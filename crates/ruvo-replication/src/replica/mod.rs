@@ -351,7 +351,12 @@ impl Replica {
 
     /// Whether the epoch of the current term's generation has been applied.
     fn has_current_epoch(&self) -> bool {
-        self.applied.generation == extract_generation(self.raft.term)
+        self.applied.generation == extract_generation(self.raft.term) && !self.lacks_first_epoch()
+    }
+
+    /// A group without a range has no cursors or watermarks, and needs no epoch before its first loss.
+    fn lacks_first_epoch(&self) -> bool {
+        self.applied.epoch == 0 && self.membership.checkpointed.range().is_some()
     }
 
     /// A recovery counts only once it is durable: an operator takes this as permission to reboot the next node.

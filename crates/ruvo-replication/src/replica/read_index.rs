@@ -87,8 +87,10 @@ impl Replica {
             return;
         }
         let Some(leader) = self.leader() else { return };
-        // raft-rs would drop the request.
-        if self.is_leader() && !self.raft.commit_to_current_term() {
+        // raft-rs would drop the request. An index before the epoch's entry would leave followers waiting for a heartbeat.
+        if self.is_leader()
+            && !(self.raft.commit_to_current_term() && (self.has_current_epoch() || self.is_configuration_committed()))
+        {
             return;
         }
         let batch_id: u64 = context.random.random();

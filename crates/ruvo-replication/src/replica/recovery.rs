@@ -17,7 +17,7 @@ use ruvo_protocol::{NodeId, ShardId};
 use super::Replica;
 use crate::context::Context;
 use crate::message::{Body, RecoveryResponse};
-use crate::position::{BOOTSTRAP_POSITION, start_generation};
+use crate::position::{BOOTSTRAP_POSITION, compute_first_term, start_generation};
 use crate::wal_record::Fences;
 use crate::{Configuration, ForceRecoveryError, LogPosition, RecoveryObstacle, RecoveryPlan, ReplicaCondition};
 
@@ -30,7 +30,7 @@ pub(super) struct Recovery {
     target: Option<LogPosition>,
     survey: Option<Survey>,
     leaderless_ticks: u32,
-    /// Whether a report has shown this unused replica that the shard has had a leader.
+    /// Whether a report has shown this bootstrapped replica that the shard has had a leader.
     has_seen_entries: bool,
     pub fences: Fences,
 }
@@ -74,6 +74,7 @@ impl Recovery {
     pub fn find_inherited_condition(&self, position: LogPosition) -> ReplicaCondition {
         self.condition.max(match position.term {
             term if term < self.fences.loss_term => ReplicaCondition::Lost,
+            term if term < self.fences.bootstrap_term => ReplicaCondition::Bootstrapped,
             term if term < self.fences.recovery_term => ReplicaCondition::Recovering,
             _ => ReplicaCondition::Intact,
         })
@@ -97,12 +98,6 @@ impl Report {
     /// Whether the log that ends at `best_position` has every committed entry that this replica acknowledged.
     fn is_covered_by(&self, best_position: LogPosition) -> bool {
         self.condition == ReplicaCondition::Intact || self.target.is_some_and(|target| target <= best_position)
-    }
-
-    /// Whether the replica has completed no survey since its bootstrap.
-    fn is_unused(&self) -> bool {
-        self.condition != ReplicaCondition::Intact
-            && (self.term, self.last_position) == (BOOTSTRAP_POSITION.term, BOOTSTRAP_POSITION)
     }
 }
 
@@ -263,7 +258,7 @@ impl Replica {
         self.recovery.survey.as_ref()?.obstacle
     }
 
-    fn evaluate_survey(&mut self, context: &mut Context) {
+    pub fn evaluate_survey(&mut self, context: &mut Context) {
         let Some(result) = self.collect_reports().filter(|_| self.find_removal().is_none()) else { return };
         let Some((_, best_position)) = result.find_best_log() else { return };
         let is_covered = |report: &Report| report.is_covered_by(best_position);
@@ -288,12 +283,12 @@ impl Replica {
             self.recovery.survey = None;
             return;
         }
-        // No leader is elected while a majority is unused, so those replicas were bootstrapped a second time.
-        if self.recovery.condition == ReplicaCondition::Recovering
-            && best_position > BOOTSTRAP_POSITION
-            && result.reports[&self.node_id()].is_unused()
-            && result.could_commit_alone(Report::is_unused)
-        {
+        let configuration = &result.configurations[0];
+        let has_bootstrapped_majority = self.recovery.condition == ReplicaCondition::Bootstrapped
+            && result
+                .could_commit_alone(|report| report.condition == ReplicaCondition::Bootstrapped && !is_covered(report));
+        // No entry or split is committed without one of that majority, so they were bootstrapped a second time.
+        if has_bootstrapped_majority && (best_position > BOOTSTRAP_POSITION || !configuration.is_initial()) {
             // The first time, their reports may precede that election.
             if std::mem::replace(&mut self.recovery.has_seen_entries, true) {
                 self.recovery.condition = ReplicaCondition::Lost;
@@ -304,15 +299,17 @@ impl Replica {
             && result.could_commit_alone(|report| !is_covered(report))
             && result.reports.values().any(|report| !is_covered(report) && report.condition == ReplicaCondition::Lost);
         // A state from before a split has the child's range too, and would replace a child that may have lost nothing.
-        let configuration = &result.configurations[0];
+        // A bootstrapped shard may have split or moved, too.
+        let needs_map = (may_have_lost_entries || has_bootstrapped_majority) && configuration.range().is_some();
         let obstacle = match configuration.splits().iter().find(|split| is_voter && best_position < split.position) {
             Some(split) => RecoveryObstacle::LostSplit { child: ShardId(split.child) },
-            None if may_have_lost_entries && configuration.range().is_some() && !context.is_map_confirmed => {
-                RecoveryObstacle::UnconfirmedMap
-            }
+            None if needs_map && !context.is_map_confirmed => RecoveryObstacle::UnconfirmedMap,
             None => return self.adopt_fence(&result, best_position, may_have_lost_entries, context),
         };
-        if self.recovery.survey.as_mut().is_some_and(|survey| survey.obstacle.replace(obstacle) != Some(obstacle)) {
+        let is_new =
+            self.recovery.survey.as_mut().is_some_and(|survey| survey.obstacle.replace(obstacle) != Some(obstacle));
+        // Every shard of a new cluster waits for the map.
+        if is_new && (may_have_lost_entries || obstacle != RecoveryObstacle::UnconfirmedMap) {
             tracing::warn!(shard = %self.shard, ?obstacle, "the recovery waits");
         }
     }
@@ -332,15 +329,21 @@ impl Replica {
                 context.wall_time_ms,
                 &mut context.random,
             )
+        } else if highest_term == BOOTSTRAP_POSITION.term {
+            compute_first_term(context.wall_time_ms).max(highest_term + 1)
         } else {
             highest_term + 1
         };
         let starts_empty = target == LogPosition::default();
         let target = if starts_empty { LogPosition { term: fence_term, index: 1 } } else { target };
         tracing::info!(shard = %self.shard, ?target, fence_term, starts_generation, "the replica catches up");
-        let Recovery { condition, fences, .. } = self.recovery;
-        let loss_term = if condition == ReplicaCondition::Lost { fence_term } else { fences.loss_term };
-        let fences = Fences { recovery_term: fence_term, loss_term };
+        let Recovery { condition, mut fences, .. } = self.recovery;
+        fences.recovery_term = fence_term;
+        match condition {
+            ReplicaCondition::Lost => fences.loss_term = fence_term,
+            ReplicaCondition::Bootstrapped => fences.bootstrap_term = fence_term,
+            ReplicaCondition::Intact | ReplicaCondition::Recovering => {}
+        }
         self.recovery = Recovery { target: Some(target), ..Recovery::new(condition, fences) };
         self.raft.become_follower(fence_term, raft::INVALID_ID);
         self.collect_raft_output(context);

@@ -49,9 +49,11 @@ impl Replication {
     }
 
     /// Sets whether the replicas have observed the configurations of a recent map; initially true. While it is false, a
-    /// shard with a range starts no new epoch, since its surviving state may precede a split.
+    /// shard with a range starts no epoch, not even its first, since its state may precede a split or a move.
     pub fn set_map_confirmed(&mut self, is_map_confirmed: bool) {
-        self.context.is_map_confirmed = is_map_confirmed;
+        if !std::mem::replace(&mut self.context.is_map_confirmed, is_map_confirmed) && is_map_confirmed {
+            self.update_all_replicas(Replica::evaluate_survey);
+        }
     }
 
     /// Like [`Self::observe_configuration`], but creates an empty, lost replica if this node is a member without one.

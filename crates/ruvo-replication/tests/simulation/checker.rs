@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use ruvo_protocol::{HashRange, NodeId, ShardId};
-use ruvo_replication::Configuration;
+use ruvo_replication::{Configuration, is_recovered_epoch};
 
 pub const BUCKET_SHIFT: u32 = 56;
 /// The buckets of each bootstrapped shard.
@@ -14,6 +14,7 @@ const BUCKET_COUNT: u64 = 8;
 /// The toy state machine: the first eight bytes of every entry for its hashes, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct History {
+    /// 0 stands for the first epoch; see [`Checker::normalize_epoch`].
     pub epoch: u64,
     pub values: Vec<u64>,
 }
@@ -27,6 +28,8 @@ pub struct Checker {
     histories: BTreeMap<(u64, u64), Vec<u64>>,
     /// The newest configuration of each shard that any replica has applied.
     pub configurations: BTreeMap<ShardId, Configuration>,
+    /// The first epoch that a replica had, by the bootstrapped shard from which it descends.
+    first_epochs: BTreeMap<u64, u64>,
     /// By shard and term.
     leaders: BTreeMap<(ShardId, u64), NodeId>,
     /// Whether the faults may exceed a minority of the disks.
@@ -34,6 +37,14 @@ pub struct Checker {
 }
 
 impl Checker {
+    /// Returns 0 if `epoch` is the first one of the hashes in `range`, and otherwise `epoch`, which counts as a change.
+    pub fn normalize_epoch(&mut self, range: HashRange, epoch: u64) -> u64 {
+        let ancestor = (range.first >> BUCKET_SHIFT) / BUCKET_COUNT;
+        let is_first =
+            epoch == 0 || !is_recovered_epoch(epoch) && *self.first_epochs.entry(ancestor).or_insert(epoch) == epoch;
+        if is_first { 0 } else { epoch }
+    }
+
     /// Checks that `values` continue the histories of `epoch` after `checked_counts`, and adds them to those.
     pub fn check_values(&mut self, shard: ShardId, epoch: u64, values: &[u64], checked_counts: &mut ValueCounts) {
         assert!(epoch == 0 || self.permits_epoch_change, "shard {shard} changed its epoch without a cause");

@@ -19,6 +19,8 @@ pub const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub struct Cluster {
     pub machines: Vec<Machine>,
     pub map: ShardMap,
+    /// The shards as they were bootstrapped.
+    first_groups: Vec<(ShardId, Configuration)>,
     pub options: Options,
     pub network: Network,
     pub checker: Checker,
@@ -95,6 +97,7 @@ impl Cluster {
         }
         let mut cluster = Self {
             machines: (0..node_count).map(create_machine).collect(),
+            first_groups: map.shards.iter().map(|(&shard, info)| (shard, info.configuration.clone())).collect(),
             map,
             options,
             network: Network::default(),
@@ -107,11 +110,17 @@ impl Cluster {
             last_id: 0,
         };
         for node in 0..node_count {
-            let storage = cluster.machines[node].disk.open().unwrap();
-            Replication::bootstrap(&storage, CLUSTER_ID, NodeId(node as u32), cluster.list_groups(node)).unwrap();
+            cluster.bootstrap_node(node);
             cluster.start_node(node);
         }
         cluster
+    }
+
+    /// Bootstraps the empty disk of `node` from the first map.
+    pub fn bootstrap_node(&mut self, node: usize) {
+        let (storage, node_id) = (self.machines[node].disk.open().unwrap(), NodeId(node as u32));
+        let groups = self.first_groups.iter().filter(|(_, configuration)| configuration.has_member(node_id));
+        Replication::bootstrap(&storage, CLUSTER_ID, node_id, groups.cloned()).unwrap();
     }
 
     pub fn now(&self) -> Now {

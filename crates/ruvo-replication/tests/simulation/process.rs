@@ -5,7 +5,9 @@ use std::ops::ControlFlow;
 
 use bytes::{Buf, Bytes};
 use ruvo_protocol::{HashRange, NodeId, ShardId};
-use ruvo_replication::{CheckpointPosition, Event, JobResult, MAX_PEER_MESSAGE_BYTES, Replication, StateReader};
+use ruvo_replication::{
+    CheckpointPosition, Event, JobResult, MAX_PEER_MESSAGE_BYTES, Replication, StateReader, is_recovered_epoch,
+};
 use ruvo_storage::{Job, JobQueue, Storage, StorageError};
 
 use crate::checker::{BUCKET_SHIFT, Checker, History, ValueCounts, extract_hash, sum_counts};
@@ -29,6 +31,7 @@ pub struct ShardState {
     checked_counts: ValueCounts,
     checkpoint: CheckpointPhase,
     is_splitting: bool,
+    has_epoch: bool,
 }
 
 #[derive(Default)]
@@ -72,7 +75,8 @@ impl Process {
                     assert!(values.iter().all(|&value| range.contains(value)), "shard {shard} has another's keys");
                     let state = ShardState {
                         stored_count: values.len(),
-                        history: History { epoch, values },
+                        history: History { epoch: checker.normalize_epoch(range, epoch), values },
+                        has_epoch: epoch != 0,
                         range,
                         last_index: 0,
                         checked_counts: ValueCounts::new(),
@@ -84,6 +88,7 @@ impl Process {
                 Event::Committed { shard, index, mut data } => {
                     let state = self.get_shard(shard);
                     assert!(index > state.last_index, "index {index} follows {}", state.last_index);
+                    assert!(state.has_epoch, "entry {index} precedes the first epoch");
                     let value = data.get_u64();
                     assert!(data.iter().all(|&byte| byte == value as u8), "the data of entry {index} is damaged");
                     state.last_index = index;
@@ -92,7 +97,9 @@ impl Process {
                 }
                 Event::EpochChanged { shard, epoch } => {
                     let state = self.get_shard(shard);
-                    (state.history.epoch, state.checked_counts) = (epoch, ValueCounts::new());
+                    assert!(is_recovered_epoch(epoch) || !state.has_epoch, "shard {shard} has two first epochs");
+                    state.history.epoch = checker.normalize_epoch(state.range, epoch);
+                    (state.has_epoch, state.checked_counts) = (true, ValueCounts::new());
                 }
                 Event::ReadIndexReached { shard, request_id } => {
                     let (_, counts) = self.pending_reads.remove(&request_id).expect("a read completes once");

@@ -2,13 +2,13 @@
 
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{
-    BackupError, ForceRecoveryError, Options, ProposeError, RecoveryObstacle, ReplicaCondition, Replication,
-    restore_backup, write_backup,
+    BackupError, ForceRecoveryError, Options, ProposeError, RecoveryObstacle, ReplicaCondition, restore_backup,
+    write_backup,
 };
 use ruvo_storage::{SimulatedDisk, WalPosition};
 
 use crate::checker::{build_initial_range, sum_counts};
-use crate::cluster::{CLUSTER_ID, Cluster, Network};
+use crate::cluster::{Cluster, Network};
 
 pub const SHARD: ShardId = ShardId(0);
 
@@ -62,10 +62,9 @@ pub fn wipe_node(cluster: &mut Cluster, node: usize) {
     cluster.machines[node].disk.wipe();
 }
 
-fn bootstrap_node_again(cluster: &mut Cluster, node: usize) {
+pub fn bootstrap_node_again(cluster: &mut Cluster, node: usize) {
     wipe_node(cluster, node);
-    let storage = cluster.machines[node].disk.open().unwrap();
-    Replication::bootstrap(&storage, CLUSTER_ID, NodeId(node as u32), cluster.list_groups(node)).unwrap();
+    cluster.bootstrap_node(node);
 }
 
 #[test]
@@ -347,6 +346,23 @@ fn a_majority_that_is_bootstrapped_again_starts_a_new_epoch() {
     run_load(&mut cluster, 5);
     [0, 1].into_iter().for_each(|node| bootstrap_node_again(&mut cluster, node));
     assert!(matches!(restart_and_converge(&mut cluster), (1.., 20)));
+}
+
+#[test]
+fn a_shard_that_is_bootstrapped_again_has_a_new_epoch_that_no_old_disk_overrides() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    cluster.run_for(60_000);
+    cluster.stop_node(0, true);
+    let old_image = cluster.machines[0].disk.save_image();
+    (0..3).for_each(|node| bootstrap_node_again(&mut cluster, node));
+    let (epoch, entry_count) = restart_and_converge(&mut cluster);
+    assert!(epoch != 0 && entry_count == 0, "epoch {epoch} has {entry_count} entries");
+    run_load(&mut cluster, 5);
+
+    cluster.stop_node(0, true);
+    cluster.machines[0].disk.restore_image(&old_image);
+    assert_eq!(restart_and_converge(&mut cluster), (epoch, 5));
 }
 
 #[test]

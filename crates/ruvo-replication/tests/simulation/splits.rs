@@ -6,7 +6,7 @@ use ruvo_replication::{Options, RecoveryObstacle, ReplicaCondition, SplitError, 
 use crate::checker::BUCKET_SHIFT;
 use crate::cluster::Cluster;
 use crate::moves::{measure_max_stall, set_target, start_sparse_cluster, synchronize_maps};
-use crate::scenarios::{SHARD, run_load, wipe_node, write_checkpoints};
+use crate::scenarios::{SHARD, bootstrap_node_again, run_load, wipe_node, write_checkpoints};
 
 const FIRST_HASH: u64 = 4 << BUCKET_SHIFT;
 
@@ -22,6 +22,13 @@ fn split_shard(cluster: &mut Cluster) -> ShardId {
     cluster.run_until(1000, |cluster| !cluster.list_leaders(child).is_empty());
     synchronize_maps(cluster);
     child
+}
+
+fn converge_with_maps(cluster: &mut Cluster) {
+    cluster.run_until(5000, |cluster| {
+        synchronize_maps(cluster);
+        cluster.is_converged()
+    });
 }
 
 fn count_values(cluster: &Cluster, shard: ShardId) -> usize {
@@ -211,4 +218,56 @@ fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
         cluster.is_converged()
     });
     assert_eq!((cluster.map.shards.len(), count_values(&cluster, SHARD)), (1, 20));
+}
+
+#[test]
+fn a_child_whose_majority_is_bootstrapped_again_starts_a_new_epoch() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let child = split_shard(&mut cluster);
+    set_target(&mut cluster, SHARD, &[0, 3, 4]);
+    converge_with_maps(&mut cluster);
+    cluster.stop_node(2, true);
+    (0..5).for_each(|_| cluster.propose(child, 0));
+    cluster.run_for(500);
+
+    (0..2).for_each(|node| bootstrap_node_again(&mut cluster, node));
+    (0..3).for_each(|node| cluster.start_node(node));
+    converge_with_maps(&mut cluster);
+    let epochs = [SHARD, child].map(|shard| cluster.find_converged_history(shard).unwrap().epoch);
+    assert!(matches!(epochs, [0, (1..)]), "the parent and the child have the epochs {epochs:?}");
+}
+
+#[test]
+fn former_voters_that_are_bootstrapped_again_do_not_revive_a_shard() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut cluster, SHARD, &[3, 4, 5]);
+    converge_with_maps(&mut cluster);
+    (0..3).for_each(|node| bootstrap_node_again(&mut cluster, node));
+    for node in 0..3 {
+        cluster.start_node_without_map(node);
+        cluster.update_node(node, |process, _| process.replication.set_map_confirmed(false));
+    }
+    cluster.run_for(5000);
+    assert_eq!(cluster.list_leaders(SHARD), [3]);
+    assert_eq!(cluster.get_status(0, SHARD).unwrap().recovery_obstacle, Some(RecoveryObstacle::UnconfirmedMap));
+    synchronize_maps(&mut cluster);
+    cluster.run_until(1000, |cluster| (0..3).all(|node| cluster.get_status(node, SHARD).is_none()));
+    assert_eq!(count_values(&cluster, SHARD), 20);
+}
+
+#[test]
+fn a_parent_that_restarted_from_an_old_map_does_not_share_its_range_with_the_child() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let child = split_shard(&mut cluster);
+    set_target(&mut cluster, child, &[3, 4, 5]);
+    converge_with_maps(&mut cluster);
+    (0..3).for_each(|node| bootstrap_node_again(&mut cluster, node));
+    (0..3).for_each(|node| cluster.start_node_without_map(node));
+    cluster.run_until(1000, |cluster| !cluster.list_leaders(SHARD).is_empty());
+
+    converge_with_maps(&mut cluster);
+    assert_eq!(Vec::from_iter(cluster.list_shards()), [SHARD], "the map retires the child");
+    assert_ne!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ruvo_checker::{DeviceNumber, MailboxRecord, OperationId};
 use ruvo_protocol::wire::{self, ErrorCode, ResyncRequired, Send, Welcome};
+use ruvo_replication::is_recovered_epoch;
 use ruvo_session::{Credentials, DisconnectReason, Event, Session, SessionConfig, StopReason};
 
 use super::ledger::{Exclusion, Ledger, MailboxKey};
@@ -224,9 +225,14 @@ impl Device {
         ensure!(revoked_version.is_none_or(|version| version > min_version), "a revoked device logged in");
         let version = welcome.device_list_version;
         ensure!(version >= min_version, "Welcome has device_list_version {version}, expected at least {min_version}");
-        ensure!(welcome.epoch == 0 || context.may_change_epoch, "the epoch changed, although no data could be lost");
 
         let account = &mut context.ledger.accounts[self.mailbox.account_index];
+        if is_recovered_epoch(welcome.epoch) {
+            ensure!(context.may_change_epoch, "the epoch changed, although no data could be lost");
+        } else {
+            let (epoch, first_epoch) = (welcome.epoch, *account.first_epoch.get_or_insert(welcome.epoch));
+            ensure!(epoch == first_epoch && epoch != 0, "Welcome has the first epoch {epoch}, expected {first_epoch}");
+        }
         account.confirmed_version = account.confirmed_version.max(1);
         let credentials = &mut self.store.credentials;
         (credentials.epoch, credentials.replaced_incarnation, credentials.sign_up) = (Some(welcome.epoch), 0, None);

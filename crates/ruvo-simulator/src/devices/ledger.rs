@@ -8,6 +8,7 @@ use ruvo_checker::payload::{Stamp, write_header};
 use ruvo_checker::{Checker, DeviceNumber, MailboxRecord, Obligation, Operation, OperationId, Outcome};
 use ruvo_protocol::wire::{Envelope, SendResult, request};
 use ruvo_protocol::{AccountId, DeviceIndex};
+use ruvo_replication::is_recovered_epoch;
 use ruvo_session::test_identity::TestAccount;
 
 use crate::scheduler::Time;
@@ -39,6 +40,8 @@ pub struct AccountModel {
     pub confirmed_version: u32,
     /// The request that leads to the version after `confirmed_version`.
     pub pending_change: Option<request::Kind>,
+    /// The epoch of the home shard before any recovery started one, once a device has seen it.
+    pub first_epoch: Option<u64>,
     /// The epoch of the home shard at the end of the seed.
     pub final_epoch: u64,
     /// False for an account that never signs up.
@@ -210,7 +213,7 @@ impl Ledger {
             // A loss excuses only earlier operations, and only if a shard on their path has admitted to it.
             let precedes_loss =
                 data_loss_time.is_some_and(|time| u128::from(model.operation.sent_ms) <= time.as_millis());
-            let has_new_epoch = |key: &MailboxKey| self.accounts[key.account_index].final_epoch != 0;
+            let has_new_epoch = |key: &MailboxKey| is_recovered_epoch(self.accounts[key.account_index].final_epoch);
             for (key, obligation) in &mut addressees {
                 if precedes_loss && (has_new_epoch(&model.sender) || has_new_epoch(key)) {
                     *obligation = Obligation::Optional;

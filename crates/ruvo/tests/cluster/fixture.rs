@@ -73,12 +73,16 @@ impl TestCluster {
 
     /// Creates an account whose home shard is `shard_id`, and returns its device, logged in.
     pub async fn create_device(&self, shard_id: ShardId) -> Device {
-        let accounts =
-            std::iter::repeat_with(|| TestAccount::new(self.next_account_seed.fetch_add(1, Ordering::Relaxed).into()));
-        let is_on_shard = |account: &TestAccount| {
-            self.cluster_map().find_shard(account.account_id().shard_hash()).shard_id == shard_id
+        Device::sign_up(self.client_config(), TestAccount::new(self.allocate_account_seed(shard_id))).await
+    }
+
+    /// Returns the seed of an unused account whose home shard is `shard_id`.
+    pub fn allocate_account_seed(&self, shard_id: ShardId) -> u128 {
+        let mut seeds = std::iter::repeat_with(|| self.next_account_seed.fetch_add(1, Ordering::Relaxed).into());
+        let is_on_shard = |&seed: &u128| {
+            self.cluster_map().find_shard(TestAccount::derive_account_id(seed).shard_hash()).shard_id == shard_id
         };
-        Device::sign_up(self.client_config(), accounts.into_iter().find(is_on_shard).unwrap()).await
+        seeds.find(is_on_shard).unwrap()
     }
 
     /// Runs `ruvo admin` and returns its result.
@@ -115,6 +119,12 @@ impl Drop for TestCluster {
 
 pub fn create_options() -> ClusterOptions {
     ClusterOptions::new(PROGRAM)
+}
+
+/// Replaces the machine of `node` with an empty one, and repeats the installation's `--bootstrap`.
+pub fn bootstrap_node_again(node: &LocalNode) {
+    node.simulate_reboot().and_then(|()| node.wipe_disk()).unwrap();
+    run_successfully(&["relay", "--config", node.config_path().to_str().unwrap(), "--bootstrap"]);
 }
 
 /// Polls until `read_value` returns a value.

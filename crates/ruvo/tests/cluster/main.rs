@@ -9,6 +9,7 @@ mod full_disk;
 mod membership;
 mod operations;
 mod recovery;
+mod reinstallation;
 mod restarts;
 mod routing;
 mod scenarios;

@@ -2,7 +2,7 @@
 
 use ruvo_client::{Change, Error};
 
-use crate::fixture::{TIMEOUT, TestCluster, run_successfully};
+use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, run_successfully};
 use crate::sdk_device::{
     SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry, wait_for_trim,
 };
@@ -290,6 +290,31 @@ fn gap_of_a_restored_relay_extends_to_a_member_whose_add_it_lost() {
     let devices = [&laptop, &admin, &new_member];
     run_sync_rounds(&devices);
     assert_converged(&devices, conversation_id, &["lost by the relay"]);
+}
+
+#[test]
+fn devices_skip_nothing_after_the_whole_relay_is_installed_again() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let conversation_id = friend.open_conversation(&laptop);
+    let texts = Vec::from_iter((0..30).map(|number| format!("message {number}")));
+    let texts = Vec::from_iter(texts.iter().map(String::as_str));
+    friend.send(conversation_id, texts[0]);
+    let devices = [&phone, &laptop, &friend];
+    run_sync_rounds(&devices);
+
+    cluster.nodes().iter().for_each(bootstrap_node_again);
+    cluster.start_stopped_nodes();
+    for device in [&laptop, &friend] {
+        assert!(matches!(device.sync(TIMEOUT), Err(Error::AccountLost)));
+        device.register_again(cluster.client_config().sign_up_token.as_ref().unwrap(), TIMEOUT).unwrap();
+    }
+    // The phone's new mailbox passes the sequence of its old cursor before it returns.
+    texts[1..].iter().for_each(|text| _ = friend.send(conversation_id, text));
+    assert!(phone.sync_once().resync_required);
+    run_sync_rounds(&devices);
+    assert_converged(&devices, conversation_id, &texts);
 }
 
 fn back_up_relay(cluster: &TestCluster) {
