@@ -100,3 +100,12 @@ after any reboot. That is a real change of the product, not only of the test, bu
 This test had not failed: its author found that the seed passed even without the fix. The unit test that replaces it
 expects an upper bound of 10,500 ms, where the code without the fix gives 9,400. It does not cover the caller, which only the
 simulator's random seeds do.
+
+## Relayed messages in the routing tests
+
+At a load average of 270, one node's status query timed out, and the test panicked on the missing status before its assertion. The
+query is now repeated. The assertions are the same.
+
+In the same run, `expiry_hot_accounts_and_slow_readers_have_no_violations` had one undelivered envelope and no violation. Its
+retention is 4 s, and the benchmark also counts as undelivered an envelope that expires while its device reconnects. The machine stalled
+other runs for 10 s then, and pausing one generator for 8 s gives the same result, with 4 envelopes. The test is unchanged.

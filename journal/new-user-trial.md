@@ -58,7 +58,7 @@ Not fixed:
   which was luck: of 12 devices after an outage of 27 s, the first finished 2.2 s after `status` was healthy, the median after
   9 s and the last after 16.4 s. That fits the session's round over three replicas and the configured address, with 2 to 4 s
   before each attempt, even after a redirect. Following redirects sooner would change the load of a reconnect storm, so it
-  needs that measurement first.
+  needs that measurement first. This and the next item were fixed later (`device-session.md`).
 - During that outage, the device's error named the last attempt (`tls handshake eof`), not the missing leader.
 - `--check-config` accepts a `runtime_directory` that is not on tmpfs, of which the node warns when it opens its disk, and a
   `listen.peer` on loopback with a remote `peer_address`.

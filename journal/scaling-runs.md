@@ -69,7 +69,8 @@ this size, and not to fail for some pairs. Every generator connects to every mac
 Left open:
 
 - The partition stalled a shard for 7.6 s, against 5.1 s on 100 machines and a target of 3 s. It reached the machines over
-  about 13 s, and for that time the network was only partly divided. The cause of the stall was not established.
+  about 13 s, and for that time the network was only partly divided. `partial-partitions.md` has a later
+  reproduction on one machine, and the fixes.
 - Stalls of 2.2 s without a fault, and of 3.6 s long after the partition. The latter interval may include the loss of two
   machines. At 2.5 operations per second and shard, one slow send can also make a stall by itself.
 - After the partition, an operation took 72 packets instead of 55 for the rest of the run.
