@@ -52,5 +52,9 @@ empty 8 s after the burst, and the delivery p99 was 20 ms in the next second. Th
 includes its 10,000 connections. The capacity was not measured under the same conditions, so this does not establish the
 target of 90% of it.
 
-Under overload the order of service is random: in that run, an operation waited up to 23 s. Giving
+A full run of 4b00484 with thin LTO, on an idle machine, acknowledged 41,000 to 52,000 operations in each second of the burst.
+The last capacity search on that kind of machine had found 31,500. The run had 392,000 refusals, a peak RSS of 368 MiB and no
+violation, and the p99 was 22 ms again 9 s after the burst.
+
+Under overload the order of service is random: in those runs, an operation waited up to 23 s and the worst p99 was 20 s. Giving
 priority to the devices that have waited longest was not tried.

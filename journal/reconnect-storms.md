@@ -100,3 +100,31 @@ violation.
 
 With the read threads changed, three full runs of `storm.toml` at 8715de0 drained in 5.9, 6.8 and 5.4 s. The p99 was above 100 ms
 only in the two seconds after the crash.
+
+## The restart after a crash
+
+`crash.toml` at 22,000 operations/s, shortened to 30 s, on 6 cores of an idle machine, at 4b00484 with thin LTO. The node is
+killed at second 5 and starts at second 15. All 10 runs stalled for 284 to 378 ms, had a p99 of at most 55 ms in the third second
+after the crash, and had no violation. The excess was at the restart.
+
+I expected the two leadership transfers to cause it, since they come at the same moment and each blocks a shard. They did not:
+the seconds with a transfer had a p99 of at most 28 ms in the seven runs without a rate limit. Sampling each thread's CPU time showed the cause. The leaders read the
+returning node's entries from their WALs, which are not in the page cache. That took up to 17% of their cores for 2 to 3 s, at the
+event loop's priority, on nodes that were already 80% busy.
+
+| Variant | Worst p99 from second 10 on, ms | Seconds above 50 ms | Node ready after, s |
+|---|---|---|---|
+| Unchanged | 126; 86 | 4; 4 | 4.3; 2.6 |
+| Leaderships return 5 s later, in the second run also 3 s apart | 87; 60 | 2; 2 | 2.4; 2.7 |
+| **Reads at the store's low priority**, in the last two runs with the row above | 63; 62; 52 | 1; 2; 1 | 2.7; 2.6; 2.2 |
+| Reads limited to twice the shard's rate of new entries | 63 | 2 | 6.6 |
+| Both | 83; 42 | 3; 0 | 7.0; 7.1 |
+
+The rate limit kept the first four seconds after the restart within 40 ms, but later seconds exceeded the target instead, and
+a shard then lacks its third replica for as long again as the outage. So the low priority is the default, except when the quorum needs that
+follower. The measured prototype used the store's write thread; the product has a thread of its own, so that a stalled
+checkpoint cannot stop a catch-up. The rate limit is the commit "Limit the rate of a follower's catch-up", which the next one reverts.
+
+The target of 50 ms is thus still missed in one or two seconds. With the low priority, the leaders' loops are up to 77% busy in
+those seconds, against 65% before, and the store's threads take most of the rest. The restarted node also reads and writes
+the disk that all six share, which was not measured apart.

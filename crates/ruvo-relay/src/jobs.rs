@@ -19,6 +19,7 @@ pub(crate) struct JobRunner<T> {
     wal_sender: mpsc::Sender<Job<T>>,
     store_write_sender: mpsc::Sender<Job<T>>,
     store_read_sender: mpsc::Sender<Job<T>>,
+    background_read_sender: mpsc::Sender<Job<T>>,
     result_receiver: mpsc::Receiver<Result<T, StorageError>>,
 }
 
@@ -34,6 +35,12 @@ impl<T: Send + 'static> JobRunner<T> {
                 &result_sender,
             )?,
             store_read_sender: spawn_queue("store-read", JobQueue::StoreRead, &durations.store_read, &result_sender)?,
+            background_read_sender: spawn_queue(
+                "background-read",
+                JobQueue::BackgroundRead,
+                &durations.store_read,
+                &result_sender,
+            )?,
             result_receiver,
         })
     }
@@ -43,6 +50,7 @@ impl<T: Send + 'static> JobRunner<T> {
             JobQueue::Wal => &self.wal_sender,
             JobQueue::StoreWrite => &self.store_write_sender,
             JobQueue::StoreRead => &self.store_read_sender,
+            JobQueue::BackgroundRead => &self.background_read_sender,
         };
         // A queue is closed only after it has reported an error, which ends the node.
         let _ = sender.send(job);
@@ -66,7 +74,7 @@ fn spawn_queue<T: Send + 'static>(
         spawn_thread(thread_name, move || {
             // Every acknowledgement waits for the WAL, and a returning device for reads, so those threads keep the event
             // loop's priority. On its core, a lower one would add a scheduler slice to each disk access.
-            if queue == JobQueue::StoreWrite {
+            if matches!(queue, JobQueue::StoreWrite | JobQueue::BackgroundRead) {
                 lower_thread_priority();
             }
             let receive_job = || job_receiver.lock().ok()?.recv().ok();

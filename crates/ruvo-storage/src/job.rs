@@ -13,6 +13,8 @@ pub enum JobQueue {
     StoreWrite,
     /// Store and WAL reads. Jobs run in any order, possibly concurrently.
     StoreRead,
+    /// Reads that no device waits for. Jobs run in any order, and yield the CPU to the event loop.
+    BackgroundRead,
 }
 
 /// A blocking function and the queue that must run it. An `Err` result ends the process.

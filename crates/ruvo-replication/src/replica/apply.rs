@@ -107,7 +107,12 @@ impl Replica {
         let locations: Vec<_> = (first_index..=last_index)
             .map(|index| log.get_location(index).expect("an evicted entry is durable"))
             .collect();
-        self.run_job(JobQueue::StoreRead, context, move |storage| {
+        // A returning follower's reads can take a sixth of the leader's core (`journal/reconnect-storms.md`).
+        let queue = match reader {
+            EntryReader::Follower { node, .. } if self.has_quorum_without(node) => JobQueue::BackgroundRead,
+            _ => JobQueue::StoreRead,
+        };
+        self.run_job(queue, context, move |storage| {
             // The result is shorter if records were released in the meantime.
             let entries = locations.iter().map_while(|location| {
                 storage.wal.read(location.record, location.offset as usize, location.length as usize).transpose()

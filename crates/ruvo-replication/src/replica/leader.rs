@@ -155,6 +155,11 @@ impl Replica {
         node == self.node_id() || follower.is_some_and(|follower| follower.stable_ticks > 0 && follower.is_responsive())
     }
 
+    /// Whether this leader commits without waiting for `follower`.
+    pub(super) fn has_quorum_without(&self, follower: NodeId) -> bool {
+        self.membership.active.is_quorum(|node| node != follower && self.is_healthy(node))
+    }
+
     pub(super) fn count_joint_ticks(&self) -> u32 {
         self.leadership.as_ref().map_or(0, |leadership| leadership.joint_ticks)
     }
@@ -267,6 +272,7 @@ impl Replica {
     /// Sends commit notifications, and starts WAL reads for followers that need evicted entries.
     pub(super) fn serve_followers(&mut self, context: &mut Context) {
         let Some(mut leadership) = self.leadership.take() else { return };
+        let mut reads = Vec::new();
         for (&node, follower) in leadership.followers.iter_mut().filter(|(_, follower)| follower.is_responsive()) {
             let progress = self.get_progress(node);
             if follower.needs_commit_notification
@@ -279,10 +285,13 @@ impl Replica {
                 && progress.ins.count() < MAX_INFLIGHT_WAL_APPENDS
                 && !std::mem::replace(&mut follower.is_wal_read_running, true)
             {
-                self.read_entries(EntryReader::Follower { node, term: self.raft.term }, progress.next_idx, context);
+                reads.push((node, progress.next_idx));
             }
         }
         self.leadership = Some(leadership);
+        for (node, first_index) in reads {
+            self.read_entries(EntryReader::Follower { node, term: self.raft.term }, first_index, context);
+        }
     }
 
     pub(super) fn send_fetched_entries(

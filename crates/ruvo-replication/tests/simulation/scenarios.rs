@@ -5,6 +5,7 @@ use ruvo_replication::{
     BackupError, ForceRecoveryError, Options, ProposeError, RecoveryObstacle, ReplicaCondition, restore_backup,
     write_backup,
 };
+use ruvo_storage::JobQueue;
 use ruvo_storage::{SimulatedDisk, WalPosition};
 
 use crate::checker::{build_initial_range, sum_counts};
@@ -189,6 +190,21 @@ fn a_restarted_leader_catches_up_from_the_wal_and_leads_again() {
     assert_eq!(cluster.get_process(0).replication.counters().installed_snapshot_count, 0);
     assert!(cluster.get_process(1).replication.counters().wal_read_bytes > 400_000);
     cluster.run_until(3000, |cluster| cluster.list_leaders(SHARD) == [0]);
+}
+
+#[test]
+fn wal_reads_have_a_low_priority_unless_the_quorum_needs_their_follower() {
+    for is_needed in [false, true] {
+        let mut cluster = start_cluster(1, Options { max_cached_bytes: 16 << 10, ..Options::default() });
+        cluster.stop_node(2, true);
+        run_load(&mut cluster, 1000);
+        if is_needed {
+            cluster.stop_node(1, true);
+        }
+        cluster.start_node(2);
+        cluster.run_until(3000, |cluster| cluster.get_process(0).replication.counters().wal_read_bytes > 400_000);
+        assert_eq!(cluster.get_process(0).queue_end_ms.contains_key(&JobQueue::BackgroundRead), !is_needed);
+    }
 }
 
 #[test]

@@ -151,7 +151,7 @@ impl Cluster {
         let point = match job.queue {
             JobQueue::Wal => FaultPoint::DuringWalAppend,
             JobQueue::StoreWrite => FaultPoint::DuringStoreWrite,
-            JobQueue::StoreRead => FaultPoint::DuringStoreRead,
+            JobQueue::StoreRead | JobQueue::BackgroundRead => FaultPoint::DuringStoreRead,
         };
         self.prepare_disk_interruption(node_id, point, 5, scheduler);
         job.run()

@@ -225,7 +225,9 @@ impl Host {
             JobQueue::StoreWrite => {
                 (&mut process.queue_idle_times[1], self.disk_latency * scheduler.random.draw_size(1..=16) as u32)
             }
-            JobQueue::StoreRead => (&mut now, self.disk_latency * scheduler.random.draw_size(1..=8) as u32),
+            JobQueue::StoreRead | JobQueue::BackgroundRead => {
+                (&mut now, self.disk_latency * scheduler.random.draw_size(1..=8) as u32)
+            }
         };
         let latency = latency.min(MAX_JOB_LATENCY);
         let start_time = scheduler.now.max(*idle_time) + scheduler.random.draw_around(latency / 2);
