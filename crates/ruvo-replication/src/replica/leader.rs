@@ -25,8 +25,6 @@ const TRANSFER_TIMEOUT_TICKS: u32 = 3;
 const MAX_SILENT_TICKS: u32 = 2 * HEARTBEAT_TICKS;
 /// Appends from the WAL are large, so few of them are in flight.
 const MAX_INFLIGHT_WAL_APPENDS: usize = 2;
-/// A follower gets this many entries from the WAL for each new one.
-const CATCH_UP_RATE_FACTOR: i64 = 2;
 
 /// The state of a leader, for one term.
 #[derive(Default)]
@@ -64,9 +62,6 @@ pub(super) struct Follower {
     pub needs_commit_notification: bool,
     sent_commit_index: u64,
     is_wal_read_running: bool,
-    /// The entries that may still be read from the WAL for it in this tick.
-    wal_read_budget: i64,
-    tick_commit_index: u64,
 }
 
 impl Follower {
@@ -174,10 +169,6 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         for (&node, follower) in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
-            let new_count =
-                commit_index.saturating_sub(std::mem::replace(&mut follower.tick_commit_index, commit_index));
-            follower.wal_read_budget =
-                follower.wal_read_budget.min(0) + CATCH_UP_RATE_FACTOR * new_count.clamp(8, 1_000) as i64;
             let matched_index = self.raft.prs().get(to_raft_id(node)).map_or(0, |progress| progress.matched);
             let is_stable = follower.can_lead && follower.is_responsive() && matched_index >= follower.required_index;
             let sent_index = if follower.is_deferred { follower.requested_index.max(matched_index) } else { u64::MAX };
@@ -291,7 +282,6 @@ impl Replica {
             }
             if self.needs_wal_read(progress)
                 && !progress.is_paused()
-                && follower.wal_read_budget > 0
                 && progress.ins.count() < MAX_INFLIGHT_WAL_APPENDS
                 && !std::mem::replace(&mut follower.is_wal_read_running, true)
             {
@@ -313,7 +303,6 @@ impl Replica {
     ) {
         let Some(follower) = self.find_follower(node) else { return };
         follower.is_wal_read_running = false;
-        follower.wal_read_budget -= entries.len() as i64;
         self.raft.mut_store().fetched = Some((first_index, entries));
         self.raft.send_append(to_raft_id(node));
         self.raft.mut_store().fetched = None;
