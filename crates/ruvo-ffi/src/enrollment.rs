@@ -21,7 +21,8 @@ pub struct NewAccount {
 /// Creates an account and its first device. `config` is the text of `client.toml`, and `token` overrides its sign-up
 /// token. `store_key` is 32 random bytes that encrypt the directory.
 ///
-/// After a failure or a cancellation, the same call continues with the same account.
+/// After a failure or a timeout, the same call continues with the same account. So it does after a cancellation, unless
+/// that arrives during the last local commit, whose result uniffi then discards along with the recovery key.
 #[uniffi::export(default(token = None, store_key = None, timeout = None))]
 pub async fn create_account(
     directory: Directory,
