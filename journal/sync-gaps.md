@@ -117,8 +117,7 @@ seed's own failure is too rare for its passing to prove anything.
 
 A device now records the other accounts' devices that it answers while it has a gap. It starts one exchange with each when
 its own account's gap or its last gap closes. An exchange opens no gap, so this ends; the test checks that further rounds
-send no envelope. The answers go through the same filters as any other. The set is a new row of `state`, whose absence means
-an empty set, so the store's version stays.
+send no envelope. The answers go through the same filters as any other.
 
 | Option | Assessment |
 |---|---|
@@ -130,4 +129,4 @@ an empty set, so the store's version stays.
 I expected five rounds to clear every gap in that test, and an assertion of that failed. The message reaches every device
 within five, but the restored author can close the second member's gap only after its own recovery, which follows the link.
 The test allows five more rounds for that, and `docs/device.md` says so. While a responder's gaps stay open, the daily retry
-is still the only one. The extra traffic was not measured.
+is still the only one. [device-code-review.md](device-code-review.md) has the extra traffic.
