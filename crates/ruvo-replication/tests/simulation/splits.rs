@@ -271,3 +271,41 @@ fn a_parent_that_restarted_from_an_old_map_does_not_share_its_range_with_the_chi
     assert_eq!(Vec::from_iter(cluster.list_shards()), [SHARD], "the map retires the child");
     assert_ne!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
 }
+
+#[test]
+fn a_shard_that_is_bootstrapped_again_after_a_recovery_has_later_terms() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    [0, 1].into_iter().for_each(|node| wipe_node(&mut cluster, node));
+    [0, 1].into_iter().for_each(|node| cluster.start_node(node));
+    converge_with_maps(&mut cluster);
+    let earlier_term = cluster.get_status(0, SHARD).unwrap().term;
+
+    (0..3).for_each(|node| bootstrap_node_again(&mut cluster, node));
+    for node in 0..3 {
+        cluster.start_node_without_map(node);
+        cluster.update_node(node, |process, _| process.replication.set_map_confirmed(false));
+    }
+    synchronize_maps(&mut cluster);
+    (0..3).for_each(|node| _ = cluster.update_node(node, |process, _| process.replication.set_map_confirmed(true)));
+    converge_with_maps(&mut cluster);
+    assert!(cluster.get_status(0, SHARD).unwrap().term > earlier_term);
+}
+
+#[test]
+fn a_split_that_is_applied_after_the_recovery_from_a_bootstrap_passes_that_condition_on() {
+    let mut cluster = Cluster::new(1, 3, 1, 3, Options::default());
+    // Node 2 acknowledges nothing, so the leader keeps its whole log.
+    cluster.step_until(100, |cluster| (0..2).all(|node| cluster.get_status(node, SHARD).unwrap().term > 1));
+    bootstrap_node_again(&mut cluster, 2);
+    cluster.run_for(1000);
+    let child = split_shard(&mut cluster);
+
+    cluster.start_node_without_map(2);
+    cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, true));
+    cluster.run_until(1000, |cluster| cluster.get_status(2, SHARD).unwrap().condition == ReplicaCondition::Intact);
+    cluster.isolate_node(2);
+    cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, false));
+    cluster.run_for(100);
+    assert_eq!(cluster.get_status(2, child).unwrap().condition, ReplicaCondition::Bootstrapped);
+}
