@@ -120,6 +120,22 @@ def test_operations_are_not_due_before_their_acknowledgement(script: Script) -> 
     assert script.find_kinds() == set()
 
 
+def test_accepted_message_is_due_after_its_acknowledgement_or_in_a_final_view(script: Script) -> None:
+    script.steps["flush"] = record.Accepted("laptop")
+    script.steps["tablet view"] = build_view("tablet", UNREAD_EDITED, DELETED)
+    assert script.find_kinds() == set()
+    script.insert_steps("tablet sync", record.Acknowledged("laptop", "3"))
+    assert script.find_kinds() == {"lost"}
+    script.steps["tablet view"] = build_view("tablet", UNREAD_EDITED, DELETED, UNREAD)
+    script.insert_steps("laptop final", record.BackupSaved("laptop"))
+    script.insert_steps("laptop final", Submitted("laptop", "chat", Action.SEND, "4", "fourth"))
+    script.insert_steps("laptop final", record.BackupRestored("laptop"))
+    assert script.find_kinds() == set()
+    names = list(script.steps)
+    script.insert_steps(names[names.index("laptop final") - 1], record.Accepted("laptop"))
+    assert script.find_kinds() == {"lost"}
+
+
 def test_message_that_its_sender_shows_as_acknowledged_is_due(script: Script) -> None:
     del script.steps["flush"]
     script.steps["tablet view"] = build_view("tablet", UNREAD_EDITED)

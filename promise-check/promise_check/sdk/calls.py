@@ -26,6 +26,7 @@ NOTABLE_EVENT_KINDS = (
 _Result = TypeVar("_Result")
 _client: ruvo.Client
 _subscription: ruvo.Subscription
+_last_receipt: ruvo.Receipt
 
 
 def exit_with_parent() -> None:
@@ -119,7 +120,15 @@ def set_member(conversation_id: str, account_id: str, is_member: bool) -> None:
 
 
 def send_text(conversation_id: str, text: str) -> str:
-    return str(_client.send_text(conversation_id, text).message_id)
+    global _last_receipt
+    _last_receipt = _client.send_text(conversation_id, text)
+    return str(_last_receipt.message_id)
+
+
+def wait_for_last_send(timeout_s: float) -> str:
+    """Returns the ID of the last message of `send_text`, when it is acknowledged."""
+    asyncio.run(_client.wait_for_acknowledgement(_last_receipt, timeout_s))
+    return str(_last_receipt.message_id)
 
 
 def change_recent_message(conversation_id: str, rank: int, text: str | None) -> Message | None:

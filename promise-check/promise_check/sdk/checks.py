@@ -180,15 +180,15 @@ class _ViewAudit:
     def _check_operations(self) -> Iterator[tuple[str, str]]:
         """The device shows its own operations and, without a gap, all that were acknowledged before its last sync."""
         due_index = -1 if self._snapshot.has_gap else self._state.sync_index
+        is_settled = self._view.is_final and not self._snapshot.has_gap
         read_ids: set[str] = set()
         for operation in self._conversation.operations:
             if operation.index > self._index:
                 break
             submitted = operation.submitted
             is_own = (submitted.device, operation.restore_count) == (self._view.device, self._state.restore_count)
-            if not is_own and (
-                operation.acknowledged_index > due_index or self._account_id not in operation.required_ids
-            ):
+            is_due = operation.acknowledged_index <= due_index or (is_settled and operation.is_accepted)
+            if not is_own and not (is_due and self._account_id in operation.required_ids):
                 continue
             message = self._messages.get(submitted.subject)
             if submitted.action == Action.MARK_READ:

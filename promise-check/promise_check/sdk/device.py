@@ -14,6 +14,8 @@ from typing import ParamSpec, TypeVar
 
 from . import calls
 from .record import (
+    Accepted,
+    Acknowledged,
     Action,
     BackupRestored,
     BackupSaved,
@@ -112,8 +114,11 @@ class SdkDevice:
         self._recorder.record_observation(Submitted(self.name, conversation_id, action, account_id), slot)
 
     async def flush_outbox(self, timeout_s: float) -> None:
+        """Also waits for the acknowledgement of the last message."""
         await self.run_call(calls.flush_outbox, timeout_s)
-        self._recorder.record_observation(Flushed(self.name))
+        self._recorder.record_observation(Accepted(self.name))
+        message_id = await self.run_call(calls.wait_for_last_send, timeout_s)
+        self._recorder.record_observation(Acknowledged(self.name, message_id))
 
     async def sync_mailbox(self, timeout_s: float) -> None:
         slot = self._recorder.reserve_slot()

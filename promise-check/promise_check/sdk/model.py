@@ -5,6 +5,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from .record import (
+    Accepted,
+    Acknowledged,
     Action,
     BackupRestored,
     BackupSaved,
@@ -32,6 +34,8 @@ class Operation:
     permitted_ids: frozenset[str]
     required_ids: frozenset[str]
     acknowledged_index: int = NEVER
+    # `flush` has confirmed that the relay will bring it to all mailboxes.
+    is_accepted: bool = False
     # For a read marker: the messages that its device showed just before the call.
     marked_ids: frozenset[str] = frozenset()
 
@@ -92,6 +96,13 @@ class Model:
             case Flushed(device):
                 for operation in self._outboxes.pop(device, []):
                     operation.acknowledged_index = min(operation.acknowledged_index, index)
+            case Accepted(device):
+                for operation in self._outboxes[device]:
+                    operation.is_accepted = True
+            case Acknowledged(device, message_id):
+                for operation in self._outboxes[device]:
+                    if (operation.submitted.action, operation.submitted.subject) == (Action.SEND, message_id):
+                        operation.acknowledged_index = min(operation.acknowledged_index, index)
             case Viewed():
                 self._add_view(index, observation)
             case BackupSaved(device):
@@ -124,7 +135,7 @@ class Model:
                 self._member_ids[conversation_id] -= {submitted.subject}
                 # A message that is still in the outbox may be withheld from the removed account.
                 for earlier in conversation.operations:
-                    if earlier.acknowledged_index == NEVER:
+                    if earlier.acknowledged_index == NEVER and not earlier.is_accepted:
                         earlier.required_ids -= {submitted.subject}
         if submitted.text:
             self.revisions[submitted.text] = operation

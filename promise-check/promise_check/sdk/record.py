@@ -95,6 +95,21 @@ class Flushed:
 
 
 @dataclass(frozen=True)
+class Accepted:
+    """`flush` returned: the home shard has the whole outbox, and may still be forwarding it."""
+
+    device: str
+
+
+@dataclass(frozen=True)
+class Acknowledged:
+    """`wait_for_acknowledgement` returned for one message."""
+
+    device: str
+    message_id: str
+
+
+@dataclass(frozen=True)
 class Synced:
     """A sync succeeded. The event takes its position in the record before the call starts."""
 
@@ -172,6 +187,8 @@ Observation = (
     | Blocked
     | Submitted
     | Flushed
+    | Accepted
+    | Acknowledged
     | Synced
     | Viewed
     | BackupSaved
