@@ -258,13 +258,29 @@ impl Node {
             .fold(deadline, Instant::min)
     }
 
+    /// Proposes the round's input and starts its WAL append, so that the disk works during the rest of the round. Calling
+    /// it before [`Self::flush`] is optional, and its errors are as fatal.
+    pub fn start_append(&mut self, now: Now) -> Result<(), NodeError> {
+        self.begin_flush(now)?;
+        self.route_commands()?;
+        self.replication.start_append();
+        Ok(self.handle_replication_events()?)
+    }
+
+    /// Sends the acknowledgements that a job's result has released, without waiting for the next [`Self::flush`], which
+    /// must still follow. Calling it is optional, and its errors are as fatal.
+    pub fn flush_acknowledgements(&mut self, now: Now) -> Result<(), NodeError> {
+        self.begin_flush(now)?;
+        self.replication.start_append();
+        self.replication.send_messages(now);
+        self.handle_replication_events()?;
+        self.output.finish_peer_frames(now.instant);
+        Ok(())
+    }
+
     /// Ends a round. After an error the process must exit, without running further effects.
     pub fn flush(&mut self, now: Now) -> Result<(), NodeError> {
-        self.now = now;
-        if let Some(error) = self.failure.take() {
-            return Err(error.into());
-        }
-        check_feature_version(&self.cluster_map)?;
+        self.begin_flush(now)?;
         // The first pass proposes the round's input and applies its commits. The second one proposes what they caused.
         for _ in 0..2 {
             self.route_commands()?;
@@ -284,6 +300,11 @@ impl Node {
     /// Returns the next effect of the last flush.
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.output.effects.pop_front()
+    }
+
+    fn begin_flush(&mut self, now: Now) -> Result<(), NodeError> {
+        self.now = now;
+        self.failure.take().map_or_else(|| check_feature_version(&self.cluster_map), |error| Err(error.into()))
     }
 
     fn route_commands(&mut self) -> Result<(), StorageError> {

@@ -8,7 +8,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use ruvo_node::{Effect, JobResult, Node, ShardStatus};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_push::Dispatcher;
-use ruvo_storage::DiskSpace;
+use ruvo_storage::{DiskSpace, StorageError};
 use serde_json::Value;
 
 use crate::RelayError;
@@ -53,8 +53,11 @@ impl EventLoop {
         let mut events = TransportEvents::default();
         let mut now = Now::read_system_clocks();
         loop {
+            self.node.start_append(now)?;
+            self.execute_effects();
             self.node.flush(now)?;
             self.execute_effects();
+            self.write_to_devices(now)?;
             if !self.node.cluster_map().has_member(self.node_id) {
                 self.begin_shutdown("the node was removed from the cluster", now);
             }
@@ -69,6 +72,10 @@ impl EventLoop {
             }
             let node_deadline = self.node.poll_timeout();
             let deadline = handover_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
+            let pause_end = self.transport.end_round(Some(deadline));
+            while let Some(result) = self.jobs.wait_for_result(pause_end) {
+                self.acknowledge_job(result, now)?;
+            }
             self.transport.receive(Some(deadline), &mut events).map_err(RelayError::Runtime)?;
             now = Now::read_system_clocks();
             self.handle_inputs(&mut events, now);
@@ -77,6 +84,26 @@ impl EventLoop {
                 self.node.handle_timeout(now);
             }
         }
+    }
+
+    /// These writes are half of a round, and the WAL append usually completes during them.
+    fn write_to_devices(&mut self, now: Now) -> Result<(), RelayError> {
+        while self.transport.devices.write_connections() {
+            if let Some(result) = self.jobs.poll_result() {
+                self.acknowledge_job(result, now)?;
+            }
+        }
+        self.transport.flush();
+        Ok(())
+    }
+
+    /// Handles a result between two flushes, so that no leader waits for the rest of this round. Its notification still
+    /// starts the next round.
+    fn acknowledge_job(&mut self, result: Result<JobResult, StorageError>, now: Now) -> Result<(), RelayError> {
+        self.node.handle_job_result(result, now);
+        self.node.flush_acknowledgements(now)?;
+        self.execute_effects();
+        Ok(())
     }
 
     fn handle_inputs(&mut self, events: &mut TransportEvents, now: Now) {
@@ -186,6 +213,7 @@ impl EventLoop {
         status.ok_or_else(|| format!("this node has no replica of shard {shard_id}"))
     }
 
+    /// Writes to the peers at once, and queues the commands for devices.
     fn execute_effects(&mut self) {
         let Transport { devices, peers, .. } = &mut self.transport;
         while let Some(effect) = self.node.poll_effect() {
@@ -209,6 +237,6 @@ impl EventLoop {
                 Effect::RunJob(job) => self.jobs.submit(job),
             }
         }
-        self.transport.flush();
+        peers.flush();
     }
 }

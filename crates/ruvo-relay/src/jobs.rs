@@ -56,6 +56,11 @@ impl<T: Send + 'static> JobRunner<T> {
         let _ = sender.send(job);
     }
 
+    /// Returns `None` at `deadline`, even if results remain.
+    pub fn wait_for_result(&self, deadline: Instant) -> Option<Result<T, StorageError>> {
+        self.result_receiver.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok()
+    }
+
     pub fn poll_result(&self) -> Option<Result<T, StorageError>> {
         self.result_receiver.try_recv().ok()
     }

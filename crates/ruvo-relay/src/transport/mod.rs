@@ -67,9 +67,14 @@ impl Transport {
         self.counters.load()
     }
 
+    /// Returns the time until which [`Self::receive`] with `deadline` lets input accumulate.
+    pub fn end_round(&mut self, deadline: Option<Instant>) -> Instant {
+        self.poller.end_round(self.find_deadline(deadline), Instant::now())
+    }
+
     /// Waits for input, for a message on one of the poller's channels or until `deadline`, and appends to `events`.
     pub fn receive(&mut self, deadline: Option<Instant>, events: &mut TransportEvents) -> io::Result<()> {
-        let now = self.poller.wait(find_earliest([deadline, self.devices.deadline(), self.peers.deadline()]))?;
+        let now = self.poller.wait(self.find_deadline(deadline))?;
         self.counters.round_count.add(1);
         self.poller.events().for_each(|event| self.devices.prefetch_connection(event));
         for event in self.poller.events() {
@@ -88,5 +93,9 @@ impl Transport {
     pub fn flush(&mut self) {
         self.peers.flush();
         self.devices.flush();
+    }
+
+    fn find_deadline(&self, deadline: Option<Instant>) -> Option<Instant> {
+        find_earliest([deadline, self.devices.deadline(), self.peers.deadline()])
     }
 }

@@ -14,26 +14,26 @@ const AVERAGING_TIME: Duration = Duration::from_millis(50);
 pub struct RoundPacer {
     max_interval: Duration,
     round_start: Instant,
-    /// The length of the last round that ended. It includes preemption, so a contended core batches more.
-    busy_time: Duration,
+    /// The length of the round, once it has ended. It includes preemption, so a contended core batches more.
+    busy_time: Option<Duration>,
     /// A moving average, from 0 to 1.
     busy_share: f64,
 }
 
 impl RoundPacer {
     pub fn new(max_interval: Duration, now: Instant) -> Self {
-        Self { max_interval, round_start: now, busy_time: Duration::ZERO, busy_share: 0.0 }
+        Self { max_interval, round_start: now, busy_time: None, busy_share: 0.0 }
     }
 
     pub fn start_round(&mut self, now: Instant) {
         let period = now - std::mem::replace(&mut self.round_start, now);
-        let busy_time = AVERAGING_TIME.mul_f64(self.busy_share) + self.busy_time;
+        let busy_time = AVERAGING_TIME.mul_f64(self.busy_share) + self.busy_time.take().unwrap_or_default();
         self.busy_share = busy_time.div_duration_f64(AVERAGING_TIME + period);
     }
 
-    /// Returns the earliest start of the next round.
+    /// Returns the earliest start of the next round. Only the first call ends the round.
     pub fn end_round(&mut self, now: Instant) -> Instant {
-        self.busy_time = now - self.round_start;
+        self.busy_time.get_or_insert(now - self.round_start);
         self.round_start + self.max_interval.mul_f64(self.busy_share.powi(4))
     }
 }

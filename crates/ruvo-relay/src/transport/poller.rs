@@ -61,11 +61,16 @@ impl Poller {
         (WakingSender { sender, notifier: self.notifier.clone() }, receiver)
     }
 
+    /// Returns the end of the pause with which [`Self::wait`] begins. The time after the first call counts as idle.
+    pub fn end_round(&mut self, deadline: Option<Instant>, now: Instant) -> Instant {
+        deadline.into_iter().fold(self.pacer.end_round(now), Instant::min)
+    }
+
     /// Waits for an event, a message or `deadline`, and returns the start time of the new round. Under load, the
     /// thread first sleeps where only `deadline` wakes it, so that input accumulates without a context switch for each.
     pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
         let mut now = Instant::now();
-        let pause_end = deadline.into_iter().fold(self.pacer.end_round(now), Instant::min);
+        let pause_end = self.end_round(deadline, now);
         if now < pause_end {
             std::thread::sleep(pause_end - now);
             now = Instant::now();

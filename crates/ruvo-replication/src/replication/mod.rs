@@ -294,16 +294,29 @@ impl Replication {
 
         // The disk and the peers start their work before the node applies entries.
         let applied_output_count = context.outputs.len() - output_count;
-        let append = context.wal_writer.start_append(|shard, parts| find_replica(replicas, shard).build_update(parts));
-        context.run_job(append);
-        context.peers.flush(now.wall_time_ms, |event| {
-            context.counters.peer_message_count += 1;
-            context.outputs.push_back(Output::Event(event));
-        });
+        self.start_append();
+        self.send_messages(now);
+        let context = &mut self.context;
         context.outputs.make_contiguous()[output_count..].rotate_left(applied_output_count);
         let deletion = context.garbage.start_batch(&context.storage.store, context.options.snapshot_chunk_bytes);
         context.run_job(deletion);
         self.update_peers();
+    }
+
+    /// Starts a WAL append, unless one is running or nothing is unwritten. [`Self::flush`] includes this.
+    pub fn start_append(&mut self) {
+        let Self { replicas, context, .. } = self;
+        let append = context.wal_writer.start_append(|shard, parts| find_replica(replicas, shard).build_update(parts));
+        context.run_job(append);
+    }
+
+    /// Sends one message to each peer that has any. [`Self::flush`] includes this.
+    pub fn send_messages(&mut self, now: Now) {
+        let context = &mut self.context;
+        context.peers.flush(now.wall_time_ms, |event| {
+            context.counters.peer_message_count += 1;
+            context.outputs.push_back(Output::Event(event));
+        });
     }
 
     /// Returns the next event.

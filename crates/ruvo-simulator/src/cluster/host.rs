@@ -185,6 +185,19 @@ impl Host {
             process.next_disk_report_time = scheduler.now + DISK_REPORT_INTERVAL;
             node.handle_disk_space(if self.is_disk_full { 0 } else { TOTAL_DISK_BYTES }, TOTAL_DISK_BYTES);
         }
+        let record_failure = |error: &NodeError| {
+            if let NodeError::Storage(error) = error {
+                process.storage.record_failure(error);
+            }
+        };
+        // The relay acknowledges a job at once only if its result arrives between two rounds' inputs.
+        if self.work.round_count.is_multiple_of(2) {
+            let is_job_result = |input: &mut Input| matches!(input, Input::JobResult(_));
+            while let Some(Input::JobResult(result)) = process.inputs.pop_front_if(is_job_result) {
+                node.handle_job_result(*result, now);
+                node.flush_acknowledgements(now).inspect_err(record_failure)?;
+            }
+        }
         for input in process.inputs.drain(..) {
             match input {
                 Input::DeviceConnected(connection_id) => node.handle_device_connected(connection_id, now),
@@ -206,11 +219,7 @@ impl Host {
         if node.poll_timeout() <= now.instant {
             node.handle_timeout(now);
         }
-        node.flush(now).inspect_err(|error| {
-            if let NodeError::Storage(error) = error {
-                process.storage.record_failure(error);
-            }
-        })?;
+        node.start_append(now).and_then(|()| node.flush(now)).inspect_err(record_failure)?;
         let time = scheduler.convert_instant(node.poll_timeout()).max(scheduler.now + Duration::from_micros(50));
         process.timeout_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         Ok(true)

@@ -188,6 +188,14 @@ impl Devices {
         }
     }
 
+    /// Does a part of [`Self::flush`]: a few writes on this thread. Returns whether it made any.
+    pub fn write_connections(&mut self) -> bool {
+        match &mut self.servers {
+            Servers::Inline(server) => server.write_connections(),
+            Servers::Threads { .. } => false,
+        }
+    }
+
     pub fn flush(&mut self) {
         match &mut self.servers {
             Servers::Inline(server) => server.flush(),

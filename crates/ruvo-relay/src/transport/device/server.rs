@@ -22,8 +22,8 @@ use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream, WriteBuf
 /// The live reads of one round. Connections beyond either limit are first in the next round.
 const MAX_ROUND_READ_COUNT: usize = 1_024;
 const MAX_ROUND_READ_BYTES: usize = 1 << 20;
-/// The commands that a flush prefetches together, and the bytes of each frame.
-const PREFETCH_COUNT: usize = 16;
+/// The connections that are prefetched and then written together, which takes about 0.25 ms.
+const WRITE_GROUP_SIZE: usize = 16;
 const MAX_PREFETCHED_FRAME_BYTES: usize = 256;
 /// The most time per round for connections that start or end. A storm of them makes the rounds long, in which live
 /// traffic batches well and backlogs wait, so that the storm is over sooner.
@@ -68,6 +68,7 @@ pub struct DeviceServer {
     /// Served newest first. In an overload, the oldest devices are about to give up, and would waste the work.
     key_exchange_queue: VecDeque<ConnectionId>,
     commands: Vec<(ConnectionId, DeviceCommand)>,
+    applied_command_count: usize,
     /// The connections that have output without a command.
     flush_queue: Vec<ConnectionId>,
     /// Each kind of timeout has one length, so its deadlines are in order.
@@ -112,6 +113,7 @@ impl DeviceServer {
             transition_queue: VecDeque::new(),
             key_exchange_queue: VecDeque::new(),
             commands: Vec::new(),
+            applied_command_count: 0,
             flush_queue: Vec::new(),
             handshake_deadlines: VecDeque::new(),
             close_deadlines: VecDeque::new(),
@@ -218,22 +220,22 @@ impl DeviceServer {
         }
     }
 
-    fn flush_connections(&mut self) {
-        let mut commands = std::mem::take(&mut self.commands);
-        let mut upcoming_chunks = commands.chunks(PREFETCH_COUNT);
-        let mut prefetched_count = 0;
-        for batch in commands.chunk_by(|left, right| left.0 == right.0) {
-            while prefetched_count < batch.len()
-                && let Some(chunk) = upcoming_chunks.next()
-            {
-                self.prefetch_commands(chunk);
-                prefetched_count += chunk.len();
-            }
-            prefetched_count -= batch.len();
-            self.flush_connection(batch[0].0, batch);
-        }
-        commands.clear();
+    /// Applies the commands of the next few connections and writes to them. Returns whether there were any.
+    pub fn write_connections(&mut self) -> bool {
+        let commands = std::mem::take(&mut self.commands);
+        let first_index = self.applied_command_count;
+        let batches = commands[first_index..].chunk_by(|left, right| left.0 == right.0).take(WRITE_GROUP_SIZE);
+        self.applied_command_count += batches.clone().map(<[_]>::len).sum::<usize>();
+        self.prefetch_commands(&commands[first_index..self.applied_command_count]);
+        batches.for_each(|batch| self.flush_connection(batch[0].0, batch));
         self.commands = commands;
+        self.applied_command_count > first_index
+    }
+
+    fn flush_connections(&mut self) {
+        while self.write_connections() {}
+        self.commands.clear();
+        self.applied_command_count = 0;
         for connection_id in std::mem::take(&mut self.flush_queue) {
             self.flush_connection(connection_id, &[]);
         }
