@@ -85,3 +85,13 @@ the last completion, in seconds after `ruvo cluster start` returned or the node 
 | Without all four | 0.0, 0.3 | 0.3, 0.6 | 0.1, 3.9 |
 
 The 3.9 s are one connect timeout and one backoff of a device that was trying the node that stayed paused.
+
+The original setting, `deploy/haproxy.cfg` in front of three nodes, three runs each. The last of 12 sends, in seconds after
+`ruvo admin status --wait` reported a healthy cluster:
+
+| Build | Two nodes killed | All three killed |
+|---|---|---|
+| Before | 18.0; 18.0; 20.8 | Not run |
+| 1615b6d | 0.2 s before that, in each run | 0.7; 0.4; 0.3 |
+
+The runs on 100 small machines were not repeated. Only devices with waiting work retry more often than they did there.

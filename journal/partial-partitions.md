@@ -38,6 +38,10 @@ third had 2.7 s. The fourth cannot show here, since the partition comes before t
 ## What remains
 
 A send can meet several failures in turn: its device's node, then its follower's link to the leader, then the leader, then
-a recipient's leader. Each costs 0.9 to 2.3 s. A leader in the failing zone also stays in office for as long as one follower
+a recipient's leader. Each costs 0.9 to 2.3 s. Seed 3, repeated without lag at 1615b6d, stalled for 4.4 s with the grid and 3.4 s
+with direct routing, so the target is still missed in two runs of six. In the first, a device took 1.4 s to leave its leader, 1.7 s to
+leave a follower that was just losing that leader, and then waited 1.3 s for the election.
+
+A leader in the failing zone also stays in office for as long as one follower
 hears it, even if it has no path to a destination. Making such a leader resign was not tried: it cannot tell its own
 isolation from the destination's, and an unavailable shard would then cause elections in all others.
