@@ -75,7 +75,8 @@ Two attempts failed:
   now starts reads after that entry commits.
 
 The hot path has no new step, message or sync. From the encodings, a term grows by 3 bytes, and an epoch that Protobuf used
-to omit adds 9 to each trim command, forward batch and `Welcome`. Throughput was not measured before and after.
+to omit adds 9 to each trim command, forward batch and `Welcome`. An idle node in the simulator
+sends 624 instead of 534 bytes per second with 3 nodes, and 688 instead of 596 with 3,000. Throughput was not measured.
 
 The simulators stay as strict. The highest bit tells a first epoch from a recovered one, and both check that a shard has only
 one first epoch. Seeds 152,000 to 153,999 pass, with 184 repeated bootstraps, as do seeds 0 to 1,999 of the replication
