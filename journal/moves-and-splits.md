@@ -94,3 +94,12 @@ documented procedure could destroy a healthy shard.
 
 The cost is that a shard which has lost a majority of its disks also waits for the controller. The random test's operator
 now forces such recoveries, and asserts that they occur only in the seeds that may lose data.
+
+## A child's first election
+
+The test that a split keeps its connections open failed once on a loaded machine, with one login too many. I first blamed the
+client's 600 ms pong timeout, and meant to lengthen it for the test. Printing the reasons showed a redirect instead: a child
+has no leader until a follower has stored the split too, and after 400 ms without a leader a replica redirects the devices
+that are sending. Every other replica lacks a leader as well, so that only caused logins. A replica that comes from a split now
+waits 2 s longer. With 40 copies of the unchanged test on 4 busy cores, 9 of 160 runs failed before, and 0 of 240 after.
+The cost is a failover that is up to 2 s slower for a node that is cut off during the split itself.

@@ -33,6 +33,7 @@ pub struct Replica {
     pub leader: Option<NodeId>,
     pub is_leader: bool,
     /// Since when the replica has lacked a leader or been behind.
+    /// After a split, it is in the future for a while.
     pub unavailable_since: Option<Instant>,
     /// The nodes that were told that it has no leader, each with the key that it asked for.
     pub hint_waiters: BTreeMap<NodeId, RouteKey>,

@@ -12,6 +12,9 @@ use crate::read_checks::ReadWaiter;
 /// Added to `checkpoint_delay` before a split. Meanwhile the new row reaches every node, and a checkpoint completes, so
 /// that the split's own checkpoint, during which the shard applies nothing, is small.
 const SPLIT_DELAY: Duration = Duration::from_millis(500);
+/// A child elects its leader only after a follower has stored the split too. For this long, the lack of a leader is no
+/// reason to redirect its devices.
+const FIRST_ELECTION_DELAY: Duration = Duration::from_secs(2);
 
 /// How far a replica's split has got.
 #[derive(Clone, Copy, Default)]
@@ -124,6 +127,7 @@ impl Node {
     }
 
     fn adopt_connections(&mut self, Handover { shard_id, connection_ids, waiters, .. }: Handover) {
+        self.get_replica(shard_id).unavailable_since = Some(self.now.instant + FIRST_ELECTION_DELAY);
         for connection_id in connection_ids {
             let Some(connection) = self.connections.by_id.get_mut(&connection_id) else { continue };
             match &mut connection.state {

@@ -191,7 +191,8 @@ impl Device {
             Event::Response { result, .. } => self.response = Some(result.unwrap()),
             Event::Stopped(StopReason::EpochChanged { .. }) if self.allows_epoch_change => self.start_incarnation(),
             Event::Stopped(_) | Event::Disconnected(DisconnectReason::Violation(_)) => panic!("{event:?}"),
-            Event::Disconnected(_) | Event::DeviceListChanged { .. } => {}
+            Event::Disconnected(reason) => println!("device {} was disconnected: {reason:?}", self.account_id()),
+            Event::DeviceListChanged { .. } => {}
         }
     }
 
