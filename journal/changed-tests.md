@@ -16,6 +16,7 @@ the changes. Only the tests of `ruvo-history` and the replacement of the authori
 | Error for an invalid host | 064ba09 | Yes |
 | Fault budget after a bootstrap | 5d4cf99 | Yes, for the changed rule |
 | Delayed clock readings | 8ba7c3d | Yes |
+| Relayed messages in the routing tests | c7d672c | Yes |
 
 ## Mutual removal
 
@@ -104,7 +105,7 @@ simulator's random seeds do.
 ## Relayed messages in the routing tests
 
 At a load average of 270, one node's status query timed out, and the test panicked on the missing status before its assertion. The
-query is now repeated. The assertions are the same.
+query is now repeated. The assertions are the same. A node that never answers still fails the test where its count is needed.
 
 In the same run, `expiry_hot_accounts_and_slow_readers_have_no_violations` had one undelivered envelope and no violation. Its
 retention is 4 s, and the benchmark also counts as undelivered an envelope that expires while its device reconnects. The machine stalled
