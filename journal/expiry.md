@@ -42,7 +42,7 @@ it ran twice in five minutes while the disk use kept growing. It now uses its CP
 retention period on, the six nodes had 10.1 to 12.5 GiB on disk, without a trend. The 338 ms above are from half the workload
 on a slower machine, so the two runs are no comparison of the changes.
 
-One node's threads in the 495 s from second 120 of the traffic:
+One node's threads in the 495 s from second 110 of the traffic:
 
 | Thread | CPU, s | Share of its core |
 |---|---|---|
@@ -53,5 +53,5 @@ One node's threads in the 495 s from second 120 of the traffic:
 | Store reads | about 9 | 2% |
 
 The checkpoint thread takes 20 µs per operation, where it took 50, and about 15 without expiry. The median second had a p99 of
-17 ms before anything expired and 20 to 29 ms afterwards. The worst second of each 20 had 38 to 108 ms, and exceeded 50 ms in 11
+17 ms before anything expired and 20 to 29 ms afterwards. The worst second of each 20 had 38 to 108 ms, and reached 50 ms in 14
 of the 30. I did not trace those seconds. Compactions and collections share the node's only core, and are my guess.
