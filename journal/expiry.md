@@ -35,6 +35,18 @@ every pass, a marker is merged into the next one only if it has at most twice it
 The value log's collector paused for 200 times the *elapsed* time of its scan. It runs at a low priority, so on a busy core
 it ran twice in five minutes while the disk use kept growing. It now uses its CPU time.
 
+## The sweep by itself
+
+Half of `steady-state.toml`'s population at 6,000 operations/s for 130 s, on 3 nodes, alternately. The generators had too few
+cores and lagged by seconds, so the latencies (a p99 of 22 to 78 s on both sides) say nothing. One node, until the final drain:
+
+| Reclamation | CPU of the checkpoint thread, s | Read from the disk, MB | Peak RSS, MiB |
+|---|---|---|---|
+| By the index | 14.9; 14.6 | 1,291; 1,230 | 258; 264 |
+| **By the sweep** | 10.2; 6.7 | 320; 145 | 288; 252 |
+
+The collector's new pacing was not timed by itself.
+
 ## The whole workload
 
 `steady-state.toml` with all of these changes (commit 064ba09), 6 nodes on 6 cores of the idle 32-core machine, one run:

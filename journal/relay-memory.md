@@ -44,10 +44,44 @@ a slab. And a modified account counted as 512 bytes, although in a full cache it
 | 1 M, after these changes and jemalloc | 303 | 1,440 | 9, 120 |
 | 0.1 M, after | 225 | 1,800 | 8, 39 |
 
-**The target is missed here**: 303 MiB less 26 for 3,300 connections is 277, and it is not flat. No structure has an entry
-per dormant mailbox. My guess is that with uniform traffic nearly every envelope has a mailbox of its own, so a checkpoint
-of the same size has more accounts and keys, and that compactions are larger. I have no heap profile of that run.
-A miss of the account cache also reads the store on the event loop.
+That missed the target: 303 MiB less 26 for 3,300 connections is 277. I guessed that a checkpoint of the same size has more
+accounts and keys, and that compactions are larger. A miss of the account cache also reads the store on the event loop.
+
+### The second attempt
+
+Two structures held more than they needed. fjall kept a flushed memtable until the next rotation, which doubled the write
+buffers. And the slab of accounts never shrank, so each shard kept the memory of its own peak; each account now has its own
+allocation. Peak RSS in `dormant-mailboxes.toml`, 3 nodes on 3 cores of the 32-core machine, which was busy (load average 45 to 130):
+
+| Variant | 0.1 M, MiB | 1 M, MiB |
+|---|---|---|
+| With the expiry sweep, before these changes | 207; 203 | At least 247 (one node, sampled every 5 s) |
+| Flushed memtables freed | 201; 199 | |
+| **Also one allocation per account** (064ba09, with unrelated commits) | 191; 194; 199 | 223; 236 |
+| That, with jemalloc's `dirty_decay_ms:1000` | 176; 178 | 238 |
+| That, without huge pages instead | 169 | |
+
+0.3 M mailboxes took 211 MiB. The runs of 194 and 238 refused some sends while the machine was overloaded, and queued sends raise
+the peak. A run of 120 s instead of 60, with heap profiling, peaked at 226 (0.1 M) and 252 MiB (1 M).
+
+The shorter decay and the small pages lower the level by 18 and 26 MiB, but the decay did not close the gap between the sizes.
+Neither was adopted: the limit is met without them, small pages cost 8% of the CPU above, and the decay's cost at capacity is unmeasured.
+
+The mean live heap of that profiled run, during the traffic, in MiB:
+
+| Structure | 0.1 M | 1 M |
+|---|---|---|
+| Account cache, with its queues and captures | 30 | 42 |
+| Envelope log | 34 | 18 |
+| Block cache | 17 | 18 |
+| Memtable and batches | 9 | 13 |
+| Connections, Raft log, I/O buffers and the rest | 20 | 19 |
+| **Sum** | **110** | **110** |
+
+So my guess was wrong for the mean: a full account cache is paid for by earlier checkpoints. **The limit is met, but the RSS is
+not flat.** About 14 MiB of it is the executable. The rest beyond the live heap, about 70 MiB at 0.1 M and 105 at 1 M, is
+short peaks that the samples miss, and pages that jemalloc holds, free or partly used. I did not separate those. Accounts that
+are evicted in a random order leave partly used pages, and compactions took five times the CPU time at 1 M, so both are candidates.
 
 ## Stored envelopes
 
@@ -58,6 +92,10 @@ A miss of the account cache also reads the store on the event loop.
 | 1 M | 140 | 226 |
 | 10 M | 157; 152 | 275; 249 |
 | 1 M and 10 M with mimalloc | 274 and 329 | The same |
+
+With the changes above, `stored-envelopes.toml` (bodies of 96 bytes) peaked at 114, 110 and 107 MiB with 1 M, and at 136, 143 and 138
+with 10 M; with `dirty_decay_ms:1000`, at 102 and 135. Under heap profiling it was 114 and 160, and the mean live heap 52 and 79 MiB.
+Of that difference, 13 MiB is the block cache, which has a fixed size, and 15 the TLS output of the devices that are draining.
 
 In an overload, at 25,000 operations/s offered and 16,300 accepted, the peak was 301 MiB with 10,000 connections.
 
@@ -75,7 +113,7 @@ rewrote the list of senders. It now comes at most five times per retention perio
 prefetching in the checkpoint, the write thread's CPU time in `expiry.toml` fell from 18.2 to 12.6 s. Expired chunks stay
 on disk for up to a fifth of the retention period longer.
 
-**`steady-state.toml` is not solved.** Its half ran for 10 minutes without a violation, and the disk stayed between 7 and
+**That did not solve `steady-state.toml`**; the sweep in `expiry.md` did. Its half ran for 10 minutes without a violation, and the disk stayed between 7 and
 13 GiB for three nodes. But the relay took 89% of its cores (3,757 operations per CPU-second), refused 0.6% of the sends,
 had a p99 of 338 ms and of 9 s in the last 20 s, and peaked at 345 MiB. The write thread took 50 µs per operation, against
 about 15 without expiry. With a retention of 60 s nearly every stored chunk expires, and is read back from the disk only for
