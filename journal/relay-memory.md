@@ -61,8 +61,8 @@ allocation. Peak RSS in `dormant-mailboxes.toml`, 3 nodes on 3 cores of the 32-c
 | That, with jemalloc's `dirty_decay_ms:1000` | 176; 178 | 238 |
 | That, without huge pages instead | 169 | |
 
-0.3 M mailboxes took 211 MiB. The runs of 194 and 238 refused some sends while the machine was overloaded, and queued sends raise
-the peak. A run of 120 s instead of 60, with heap profiling, peaked at 226 (0.1 M) and 252 MiB (1 M).
+0.3 M mailboxes took 211 MiB. The runs of 194 and 238 refused some sends, probably because of that load.
+A run of 120 s instead of 60, with heap profiling, peaked at 226 (0.1 M) and 252 MiB (1 M).
 
 The shorter decay and the small pages lower the level by 18 and 26 MiB, but the decay did not close the gap between the sizes.
 Neither was adopted: the limit is met without them, small pages cost 8% of the CPU above, and the decay's cost at capacity is unmeasured.
@@ -81,7 +81,7 @@ The mean live heap of that profiled run, during the traffic, in MiB:
 So my guess was wrong for the mean: a full account cache is paid for by earlier checkpoints. **The limit is met, but the RSS is
 not flat.** About 14 MiB of it is the executable. The rest beyond the live heap, about 70 MiB at 0.1 M and 105 at 1 M, is
 short peaks that the samples miss, and pages that jemalloc holds, free or partly used. I did not separate those. Accounts that
-are evicted in a random order leave partly used pages, and compactions took five times the CPU time at 1 M, so both are candidates.
+are evicted in a random order leave partly used pages, and compactions took seven times the CPU time at 1 M, so both are candidates.
 
 ## Stored envelopes
 
