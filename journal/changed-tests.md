@@ -110,3 +110,11 @@ query is now repeated. The assertions are the same. A node that never answers st
 In the same run, `expiry_hot_accounts_and_slow_readers_have_no_violations` had one undelivered envelope and no violation. Its
 retention is 4 s, and the benchmark also counts as undelivered an envelope that expires while its device reconnects. The machine stalled
 other runs for 10 s then, and pausing one generator for 8 s gives the same result, with 4 envelopes. The test is unchanged.
+
+## The setup of the simulator's data-loss seeds
+
+Five of seeds 200,000 to 229,999 failed with an unknown account. All five roll back a majority of disks, and assume that the
+accounts are older than the first disk image, which was taken after a fixed 4 s. A new shard now waits for the controller's
+confirmation, up to 2.5 s there, so in each of them a device signed up at 4.1 to 4.5 s, and the rollback rightly lost its account.
+Nothing promises a sign-up within 4 s. These seeds now wait until every sign-up and initial link is confirmed, plus 1 s for the
+followers, and fail if that takes 25 s. No check changed, and the trace hashes of 12 seeds of other severities stayed equal.

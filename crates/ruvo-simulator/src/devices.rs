@@ -21,6 +21,9 @@ use crate::cluster::{Cluster, Segment};
 use crate::scenario::{Scenario, Severity};
 use crate::scheduler::{Alarm, Scheduler, Time};
 
+/// The initial links are requested until this time.
+pub const LAST_INITIAL_LINK_MS: u64 = 3_000;
+
 pub enum DeviceTask {
     PerformActivity,
     /// A device that the relay has added to its account starts for the first time.
@@ -43,7 +46,7 @@ pub struct Devices {
 }
 
 impl Devices {
-    /// Schedules the sign-ups, some links and the workload.
+    /// Schedules the sign-ups and some links.
     pub fn start(scenario: Rc<Scenario>, scheduler: &mut Scheduler) -> Self {
         let config = Arc::new(scenario.session_config.clone());
         let ledger = Ledger { may_lose_data: scenario.severity == Severity::DataLoss, ..Ledger::default() };
@@ -66,12 +69,11 @@ impl Devices {
             if has_devices {
                 devices.install_device(MailboxKey { account_index, device_index: FIRST_DEVICE_INDEX }, scheduler);
                 for _ in 0..scheduler.random.draw_index(3) {
-                    let delay = scheduler.random.draw_millis(300..=3_000);
+                    let delay = scheduler.random.draw_millis(300..=LAST_INITIAL_LINK_MS);
                     scheduler.schedule_after(delay, DeviceTask::Link(account_index));
                 }
             }
         }
-        scheduler.schedule_at(devices.scenario.start_time, DeviceTask::PerformActivity);
         devices
     }
 

@@ -89,12 +89,7 @@ pub struct FaultInjector {
 }
 
 impl FaultInjector {
-    pub fn start(scenario: Rc<Scenario>, scheduler: &mut Scheduler) -> Self {
-        let delay = scheduler.random.draw_millis(100..=3_000);
-        scheduler.schedule_at(scenario.start_time + delay, FaultTask::Inject);
-        for node_id in scenario.list_node_ids() {
-            scheduler.schedule_at(scenario.start_time, FaultTask::SaveImage(node_id));
-        }
+    pub fn new(scenario: Rc<Scenario>) -> Self {
         let images = scenario.list_node_ids().map(|_| Vec::new()).collect();
         Self {
             scenario,
@@ -103,6 +98,14 @@ impl FaultInjector {
             images,
             last_data_loss_time: None,
             is_stopped: false,
+        }
+    }
+
+    pub fn start(&self, scheduler: &mut Scheduler) {
+        let delay = scheduler.random.draw_millis(100..=3_000);
+        scheduler.schedule_after(delay, FaultTask::Inject);
+        for node_id in self.scenario.list_node_ids() {
+            scheduler.schedule_after(Duration::ZERO, FaultTask::SaveImage(node_id));
         }
     }
 

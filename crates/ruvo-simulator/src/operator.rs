@@ -33,11 +33,14 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub fn start(scenario: Rc<Scenario>, scheduler: &mut Scheduler) -> Self {
-        if !scenario.change_weights.is_empty() {
-            scheduler.schedule_at(scenario.start_time, OperatorTask);
-        }
+    pub fn new(scenario: Rc<Scenario>) -> Self {
         Self { scenario, command: None, is_stopped: false }
+    }
+
+    pub fn start(&self, scheduler: &mut Scheduler) {
+        if !self.scenario.change_weights.is_empty() {
+            scheduler.schedule_at(scheduler.now, OperatorTask);
+        }
     }
 
     pub fn run_task(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {

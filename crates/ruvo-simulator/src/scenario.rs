@@ -16,13 +16,10 @@ use crate::cluster::FaultPoint;
 use crate::devices::Activity;
 use crate::faults::Fault;
 use crate::operator::Change;
-use crate::scheduler::{Random, Time};
+use crate::scheduler::Random;
 
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub const LONG_RETENTION: Duration = Duration::from_secs(30 * 24 * 60 * 60);
-
-/// Longer than the sign-ups and the initial links take without faults.
-const SETUP_DURATION: Duration = Duration::from_secs(4);
 
 const SEVERITY_WEIGHTS: [(Severity, u32); 3] =
     [(Severity::Minority, 7), (Severity::EpochChange, 2), (Severity::DataLoss, 1)];
@@ -105,8 +102,8 @@ pub struct Scenario {
     pub fault_points: &'static [FaultPoint],
     pub wrong_clock_node_id: NodeId,
     pub severity: Severity,
-    /// When the workload and the faults start.
-    pub start_time: Time,
+    /// Whether the workload and the faults wait until the accounts and the initial links are on every replica.
+    pub has_setup_phase: bool,
 }
 
 /// How far the damage to disks goes.
@@ -148,10 +145,8 @@ impl Scenario {
         );
         let mut activity_weights = draw_weights(&ACTIVITY_WEIGHTS, 0.2, random);
         let mut fault_weights = draw_weights(&FAULT_WEIGHTS, 0.4, random);
-        let mut start_time = Time::ZERO;
         if severity == Severity::DataLoss {
             // Accounts and device lists are complete before the first disk image, so that no loss removes a device.
-            start_time = SETUP_DURATION;
             activity_weights.retain(|(activity, _)| !matches!(activity, Activity::ChangeDeviceList | Activity::Clone));
             // A loss would undo these, or give a sequence another envelope.
             activity_weights.retain(|(activity, _)| {
@@ -190,7 +185,7 @@ impl Scenario {
             fault_points: &FaultPoint::ALL,
             wrong_clock_node_id: NodeId(random.draw_index(node_count as usize) as u32),
             severity,
-            start_time,
+            has_setup_phase: severity == Severity::DataLoss,
         }
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::cluster::{Cluster, ClusterTask};
-use crate::devices::{DeviceTask, Devices};
+use crate::devices::{DeviceTask, Devices, LAST_INITIAL_LINK_MS};
 use crate::faults::{FaultInjector, FaultTask};
 use crate::operator::{Operator, OperatorTask};
 use crate::scenario::Scenario;
@@ -15,6 +15,8 @@ use crate::{CheckResult, ensure};
 /// How long the recovery may go without delivering an envelope, completing a send or changing the map, all of which
 /// must end. It is below the node's login timeout, which would hide a login that is never answered.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(25);
+/// Without faults, every follower has stored an entry this long after its commit.
+const REPLICATION_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// About 100 times the usual count. A seed beyond it is in a loop that takes almost no virtual time.
 const MAX_TASK_COUNT: u64 = 5_000_000;
@@ -73,8 +75,8 @@ impl Simulation {
         let mut scheduler = Scheduler::new(random);
         let cluster = Cluster::bootstrap(Rc::clone(&scenario), &mut scheduler);
         let devices = Devices::start(Rc::clone(&scenario), &mut scheduler);
-        let faults = FaultInjector::start(Rc::clone(&scenario), &mut scheduler);
-        let operator = Operator::start(Rc::clone(&scenario), &mut scheduler);
+        let faults = FaultInjector::new(Rc::clone(&scenario));
+        let operator = Operator::new(Rc::clone(&scenario));
         let mut simulation = Self { scenario, scheduler, cluster, devices, faults, operator };
 
         let result = simulation.run_phases();
@@ -93,7 +95,15 @@ impl Simulation {
     }
 
     fn run_phases(&mut self) -> CheckResult {
-        self.run_until(self.scenario.start_time + self.scenario.fault_duration)?;
+        if self.scenario.has_setup_phase {
+            self.run_until(Duration::from_millis(LAST_INITIAL_LINK_MS) + POLL_INTERVAL)?;
+            self.wait_until_complete("setup", |this| Ok(this.devices.find_busy_device()))?;
+            self.run_until(self.scheduler.now + REPLICATION_DELAY)?;
+        }
+        self.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
+        self.faults.start(&mut self.scheduler);
+        self.operator.start(&mut self.scheduler);
+        self.run_until(self.scheduler.now + self.scenario.fault_duration)?;
         tracing::debug!("the faults stop");
         self.operator.is_stopped = true;
         self.faults.stop(&mut self.cluster, &mut self.scheduler);
