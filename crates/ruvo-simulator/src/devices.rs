@@ -147,6 +147,14 @@ impl Devices {
         Ok(())
     }
 
+    /// Describes an account whose sign-up or change of devices is not confirmed, if there is one.
+    pub fn find_unconfirmed_account(&self) -> Option<String> {
+        let is_unconfirmed = |account: &AccountModel| {
+            account.has_devices && (account.confirmed_version == 0 || account.pending_change.is_some())
+        };
+        self.ledger.accounts.iter().position(is_unconfirmed).map(|index| format!("account {index}"))
+    }
+
     /// Describes a device that has an incomplete send or request, if there is one.
     pub fn find_busy_device(&self) -> Option<String> {
         self.devices.iter().find_map(|device| {

@@ -97,7 +97,7 @@ impl Simulation {
     fn run_phases(&mut self) -> CheckResult {
         if self.scenario.has_setup_phase {
             self.run_until(Duration::from_millis(LAST_INITIAL_LINK_MS) + POLL_INTERVAL)?;
-            self.wait_until_complete("setup", |this| Ok(this.devices.find_busy_device()))?;
+            self.wait_until_complete("setup", |this| Ok(this.devices.find_unconfirmed_account()))?;
             self.run_until(self.scheduler.now + REPLICATION_DELAY)?;
         }
         self.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
