@@ -70,6 +70,27 @@ whatever the responder recovers later to the daily retry.
 a dot, the parsing of ID lists and the opening of a snapshot were each written more than once. `Changes::new_operations` had no
 reader. The bindings no longer depend on `ruvo-history`.
 
+## Cost
+
+Each pair ran back to back on 8 cores of a 32-vCPU guest, at a load average of 70 to 130 on its other cores. The build before
+has the first two fixes only (0a9f3a7).
+
+| Task | Before | After |
+|---|---|---|
+| Catch-up of 300,000 operations | 4.9, 5.1 and 5.7 s | 4.5, 4.6 and 4.7 s |
+| Resuming it | 7.1 s | 4.4 s |
+| Catch-up while sending | 6.6, 6.9 and 7.9 s | 7.1, 7.5 and 7.6 s |
+| Link to 300,000 messages | 11.4, 11.9 and 12.4 s | 9.7, 10.0 and 11.2 s |
+
+The differences follow the load, and show no cost and no gain. On an idle guest, an earlier build took 3.9 and 4.0 s for the
+catch-up, 6.0 to 6.8 s while sending, and 8.3 to 8.8 s for the link.
+
+Resuming is the weak figure. The dots that an answer may leave out are only in memory, so after a restart the device uploads the
+applied half again to each sibling whose request was ahead of the backlog. One run with three more offline siblings took 14.9 s
+and wrote 612 MiB instead of 330. Storing those dots with the cursor, only while a request is pending, should remove that.
+
+After the last fix, seeds 9001 to 9080 of the randomized test passed.
+
 ## Left alone
 
 | Behavior | Reason |
