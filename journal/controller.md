@@ -94,3 +94,11 @@ Every failure was a stall. No seed lost or duplicated an envelope.
 | 4 of 10,000 | The outbox was not divided for a new row if a local child had already created its route | Replaced by `update_routing`, which compares the boundaries |
 | 4 of 10,000 | A node became a voter unknown to the controller, and was wiped while the others rebooted. Nobody could invite it | A survey with a newer configuration creates the replica |
 | By reasoning | A wiped node with a stale map had no replicas to wait for, and called itself ready | `ready` needs a map that the controller has confirmed since the loss |
+
+## An overtaken report
+
+In seed 253,242 a drain never finished. A report that named a paused node as silent arrived after the same node's next one, and
+since nodes report only changes, nothing corrected it: the only possible receiver stayed suspect. The leader now ignores a lower
+sequence. Sequences had restarted at 1 with each process, so each now starts at a random multiple of 2^20. With only the first
+change, the seed's trace stayed equal until that report, and the seed passed. Asking again after a lower sequence needs no random
+start, but accepts the second of two late reports.

@@ -7,7 +7,7 @@ use ruvo_protocol::{NodeId, Now, ShardId};
 
 use crate::cluster_map::EPOCH_MASK;
 use crate::liveness::Liveness;
-use crate::report::compute_report_period;
+use crate::report::{compute_report_period, is_overtaken};
 use crate::{
     ClusterMap, Command, CommandError, MapDelta, Message, NodeInfo, NodeReport, Outbox, ShardReport, planner, progress,
 };
@@ -25,6 +25,8 @@ pub struct Controller {
     /// The version through which the changes were polled.
     polled_version: u64,
     liveness: Liveness,
+    /// The sequence of each node's latest report.
+    report_sequences: BTreeMap<NodeId, u64>,
     shard_reports: BTreeMap<ShardId, ShardReport>,
     /// Whether a report or the map changed since the last plan.
     needs_plan: bool,
@@ -37,6 +39,7 @@ impl Controller {
         let mut controller = Self {
             polled_version: map.version,
             liveness: Liveness::default(),
+            report_sequences: BTreeMap::new(),
             shard_reports: BTreeMap::new(),
             needs_plan: true,
             next_plan_at: now.instant + compute_report_period(&map),
@@ -61,6 +64,11 @@ impl Controller {
     /// Handles [`Message::Report`].
     pub fn handle_report(&mut self, source: NodeId, sequence: u64, mut report: NodeReport, outbox: &mut Outbox) {
         outbox.push((source, Message::ReportReceived { sequence, map_version: self.map.version }));
+        // A node reports only changes, so nothing would correct a report that a later one has overtaken.
+        if self.report_sequences.get(&source).is_some_and(|&last_sequence| is_overtaken(sequence, last_sequence)) {
+            return;
+        }
+        self.report_sequences.insert(source, sequence);
         for mut shard in std::mem::take(&mut report.shards) {
             let known = self.shard_reports.get(&shard.shard_id);
             if known.is_none_or(|known| known.configuration.version <= shard.configuration.version) {

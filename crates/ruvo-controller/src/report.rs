@@ -11,6 +11,8 @@ use crate::{ClusterMap, Message, Outbox};
 const DELAY_PER_NODE: Duration = Duration::from_millis(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+/// Sequences that are further apart come from different processes.
+const MAX_REPORT_DISTANCE: u64 = 1 << 20;
 /// A load below this many events per second is not worth a report.
 const MIN_LOAD: u64 = 20;
 const MIN_STORED_BYTES: u64 = 1 << 20;
@@ -76,8 +78,11 @@ pub struct Reporter {
 
 impl Reporter {
     /// Reports at the first [`Self::update`] with a map that names a leader.
-    pub fn new(node_id: NodeId) -> Self {
-        Self { node_id, sent: None, sequence: 0, due_at: None, retry_delay: MIN_RETRY_DELAY, confirmed_version: None }
+    ///
+    /// `random_value` selects the first sequence, so that the leader can tell this process's reports from earlier ones.
+    pub fn new(node_id: NodeId, random_value: u32) -> Self {
+        let sequence = u64::from(random_value) * MAX_REPORT_DISTANCE;
+        Self { node_id, sent: None, sequence, due_at: None, retry_delay: MIN_RETRY_DELAY, confirmed_version: None }
     }
 
     /// Considers the node's current `report`. Call it a few times per second.
@@ -119,6 +124,11 @@ impl Reporter {
     pub fn handle_probe(&mut self, now: Instant) {
         self.due_at = Some(now);
     }
+}
+
+/// Whether the report `sequence` precedes `last_sequence` of the same process.
+pub fn is_overtaken(sequence: u64, last_sequence: u64) -> bool {
+    sequence < last_sequence && last_sequence - sequence < MAX_REPORT_DISTANCE
 }
 
 /// Returns the time within which every node of `map` reports to a new leader, unless a message is lost.

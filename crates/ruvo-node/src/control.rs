@@ -61,10 +61,10 @@ enum Role {
 }
 
 impl Control {
-    pub fn new(node_id: NodeId, now: Instant) -> Self {
+    pub fn new(node_id: NodeId, now: Instant, random_value: u32) -> Self {
         Self {
             gossip: MapGossip::new(node_id, now),
-            reporter: Reporter::new(node_id),
+            reporter: Reporter::new(node_id, random_value),
             outbox: Outbox::new(),
             replica: None,
             next_run_at: now,

@@ -156,7 +156,7 @@ impl Node {
             is_shutting_down: false,
             drain: None,
             next_tick_at: now.instant,
-            control: Control::new(node_id, now.instant),
+            control: Control::new(node_id, now.instant, rng.random()),
             map_store,
             reconciled_version: None,
             needs_reconciliation: true,

@@ -219,6 +219,24 @@ fn feature_version_rises_only_when_every_node_understands_it() {
 }
 
 #[test]
+fn overtaken_report_is_ignored_but_not_that_of_a_restarted_node() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    let mut raise_after_reports = |reports: &[(u64, u32)], feature_version| {
+        for (&(sequence, feature_version), node_id) in reports.iter().flat_map(|it| [0, 1, 2].map(|id| (it, id))) {
+            let report = NodeReport { feature_version, ..NodeReport::default() };
+            model.controller.handle_report(NodeId(node_id), sequence, report, &mut Vec::new());
+        }
+        model.run_command(Command::RaiseFeatureVersion { feature_version })
+    };
+    let first_sequence = 1 << 40;
+    assert_eq!(
+        raise_after_reports(&[(first_sequence + 3, 2), (first_sequence + 1, 1), (first_sequence + 2, 1)], 2),
+        Ok(())
+    );
+    assert_eq!(raise_after_reports(&[(1, 3)], 3), Ok(()));
+}
+
+#[test]
 fn split_command_takes_effect_once() {
     let mut model = Model::new(build_map(3, 3, 1));
     let command = Command::SplitShard { shard_id: ShardId(0), last_hash: model.map.find_range(0).last };

@@ -53,7 +53,7 @@ fn report_of_the_parent_completes_both_rows_even_if_the_controller_lost_them() {
 
 #[test]
 fn map_is_confirmed_although_the_first_leader_never_committed_its_version() {
-    let (map, mut reporter) = (ClusterMap { version: 8, ..build_map(3, 3, 1) }, Reporter::new(NodeId(0)));
+    let (map, mut reporter) = (ClusterMap { version: 8, ..build_map(3, 3, 1) }, Reporter::new(NodeId(0), 0));
     reporter.handle_receipt(1, 10);
     assert!(!reporter.is_map_confirmed(&map));
     reporter.handle_receipt(2, 8);
