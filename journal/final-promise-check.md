@@ -32,3 +32,91 @@ This list was made before the existing checks were read.
 | O1 | The cluster serves during moves, splits and a rolling restart, and loses nothing | operations |
 | O2 | No node exits by itself, except after corruption or a storage error | relay |
 | O3 | Input above a limit gets a refusal, and later sends proceed | architecture |
+| O4 | A deleted account neither logs in nor signs up again | device |
+| O5 | Once a device's write has succeeded, none of its earlier ones takes effect | protocol |
+
+O4 was added on a second reading, and O5 when the documents began to promise it.
+
+## Method
+
+Release builds without link-time optimization, and the wheel of the same commit.
+
+**One machine.** Each run is one scenario of `promise-check/run --wheel` for 120 s, on 3 or 5 nodes: 200 sends per second
+from the second client, and about 15 SDK devices. Every device sends and acknowledges at most 30 ms before each kill. The
+machine had a load average near 90 on 32 cores, from other work.
+
+**Thirteen machines.** Twelve one-core virtual machines in three zones ran two clusters, with a retention of 30 days and of
+40 s. A thirteenth ran `promise-check/run --relay --wheel` against each, and `ruvo bench --relay` against the first, with
+6,000 connections and 1,000 operations per second. No new epoch was permitted.
+
+| Second | Fault |
+|---|---|
+| 32 to 72 | Power loss, which drops unsynced writes, of one machine, of a zone, and of all twelve |
+| 90 to 135 | A zone is cut off; a zone is cut off in one direction; all three zones are separated |
+| 146 | A zone loses power and returns with disks from second 21, two of them without a reboot |
+| 175 | A zone returns with empty disks. One machine is bootstrapped again |
+| 205 | One machine's WAL is corrupted |
+| 225 to 258 | The disks of one zone are full, and then of two |
+| 272 to 335 | A zone's clocks are off by +2 h, -2 h, +90 s and -90 s. Meanwhile another zone loses power |
+| 345 to 377 | Each cluster splits 8 shards; a power loss and a partition follow within a second |
+| 392 to 480 | A rolling restart with `check-restart` |
+| 486 to 550 | 3% packet loss and slow disks; a zone is cut off and loses power; all machines lose power |
+| 565 | A zone pauses for 6 s |
+
+## Results
+
+On 211e056, no check reported a violation.
+
+| | One machine | Thirteen machines |
+|---|---|---|
+| Runs | 66, with 788 faults | 1 |
+| P1a, P2a: acknowledged sends; envelopes | 1,424,182; 6,473,510 | 222,680; 1,111,266, and 4,646,963 of `ruvo bench` |
+| P1b: sends without a majority, none accepted | 20,356 | 287 |
+| P1c, P4d: new epochs | 186, all in `data-loss` | 0 |
+| P2b to P2e, P3a, P3b: views; messages; edits; deletes; markers | 66,804; 110,824; 24,698; 8,226; 5,940 | 12,034; 24,714; 6,240; 2,145; 1,457 |
+| P2d, P3c: SDK devices killed; restored; linked or recovered | 1,255; 197; 122 | 170; 26; 16 |
+| P4a: `ResyncRequired` for expiry; for trimming | 2,279; 8,166 | 190; 1,875 |
+| P4b: final views with an excused gap; with a private one | 29; 74 | 15; 18 |
+| P4c: envelopes delivered at an age above the retention less 1 s | 94,343 | 7,668 |
+| P5a, P5c: scans of the relay's and the devices' files | Each run | Each machine, for texts only |
+| P5b: SDK revocations; removals of members | 95; 206 | 14; 51 |
+| P6: sends delivered but never acknowledged | 19,170 | 4,867 |
+| P7a, O5: `CaughtUp` answers; logins, none stale | 244,366; 101,921 | 41,296; 11,736 |
+| P7b: full disks | None | 8 machines |
+| O1, O2: no node exited by itself | `reshape`, 10 runs | 16 splits, 24 restarts |
+| O4: deleted accounts | 1,712 | 319 |
+
+## What the check found
+
+**A read marker was missing without a gap (P4b).** After a restore or an expiry, another member's answer cleared `has_gap`,
+but only the account's own devices have its markers, so read messages became unread without notice. On 064ba09 this failed
+10 of 28 runs on one machine and both on thirteen. It first looked transient, and specific to expiry; it also followed plain
+restores, and in one run was permanent. The SDK now reports `has_private_gap`. The check lets that flag excuse only other
+devices' markers, and requires it to end unless the last copy can have been lost. No later run failed it.
+
+**One full zone stops all sends.** With the disks of one zone full, the cluster acknowledged nothing until space returned,
+although every shard had a majority with space. That is documented and loses nothing, but it was the longest stall: 33 s.
+
+## Where the check was wrong
+
+Each change was reviewed by someone who did not write it.
+
+- It took a returned `flush` for an acknowledgement, and reported a lost message in 1 of 80 runs. The link from the sender's
+  leader to the recipient's was blocked, and `flush` promises only acceptance. A first experiment seemed to refute that:
+  with one pending send, no `SendAck` comes and `flush` times out. With a second send that completes, `flush` returned
+  before the acknowledgement for 7 of 24 devices. The workload now also calls `wait_for_acknowledgement`, and everything
+  that `flush` confirmed is due in the final views.
+- It expected the gap between a blocking and a blocked account to close after a new epoch. They exchange no sync messages,
+  which the documents now say.
+- The first outage on thirteen machines was marked 2 s after the partition, when the devices had already been redirected,
+  so it covered 2 sends. It is now marked at once.
+
+## Not checked
+
+- Push, delivery receipts, pruning, encrypted stores, concurrent changes of members, and groups above 32 accounts.
+- Restores, links, revocations and deletions in a run with new epochs, and so the two cases in which the documents say that
+  a gap is not shown. New epochs, backups and added or removed nodes were checked on one machine only.
+- Wrong clocks and power loss on devices; torn writes within a 4 KiB block; a load balancer.
+- O3 for any limit but the body's size, and O5 for blocks and push tokens.
+- P5a finds known plaintext in files. It says nothing about memory or the strength of the encryption.
+- A gap that stays is accepted whenever a restore or a revocation could have lost the last copy, so some may be false.
