@@ -78,18 +78,28 @@ fn read_workload(relative_path: &str) -> String {
 
 /// Runs a workload, asserts that it kept every promise, and returns its report.
 fn run_without_violations(workload_text: &str, arguments: &[&str]) -> Value {
+    assert_no_violations(run_workload(workload_text, arguments))
+}
+
+/// Asserts that the command succeeds, which requires that every send is acknowledged and every mailbox is drained.
+fn run_workload(workload_text: &str, arguments: &[&str]) -> Value {
     let run = BenchRun::new(workload_text);
     let output = run.run_command(arguments);
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{stdout}{stderr}");
     run.assert_clean();
-    assert_no_violations(run.read_report())
+    run.read_report()
 }
 
 fn assert_no_violations(report: Value) -> Value {
+    assert_eq!(report["undelivered_count"], 0);
+    assert_check_passed(report)
+}
+
+/// Asserts that every envelope was either received or covered by a justified `ResyncRequired`.
+fn assert_check_passed(report: Value) -> Value {
     let violations = report["violations"].as_object().unwrap();
     assert!(violations.len() == 8 && violations.values().all(|count| count == 0), "{violations:?}");
-    assert_eq!(report["undelivered_count"], 0);
     assert_positive(
         &report,
         &["/checked_envelope_count", "/delivery_ms/count", "/ack_ms/p50", "/sdk_sample/operation_count"],
@@ -161,10 +171,21 @@ fn overload_workload_has_no_violations() {
     run_without_violations(&read_workload("tests/workloads/overload.toml"), &["--relay-cpus", &first_cpu.to_string()]);
 }
 
+/// `undelivered_count` includes expired envelopes, so 0 would demand that every delivery takes less than `retention_s`.
+/// The next test asserts it without expiry, and `cluster/expiry.rs` asserts that delivery continues after a resync.
 #[test]
 fn expiry_hot_accounts_and_slow_readers_have_no_violations() {
-    let report = run_without_violations(&read_workload("tests/workloads/expiry.toml"), &["--generators", "3"]);
+    let report =
+        assert_check_passed(run_workload(&read_workload("tests/workloads/expiry.toml"), &["--generators", "3"]));
     assert_positive(&report, &["/resync_required_count", "/hot_account_delivery_ms/p50"]);
+}
+
+#[test]
+fn hot_accounts_and_slow_readers_without_expiry_leave_nothing_undelivered() {
+    let workload = read_workload("tests/workloads/expiry.toml").replace("retention_s = 4", "");
+    let report = run_without_violations(&workload, &["--generators", "3"]);
+    assert_eq!(report["resync_required_count"], 0);
+    assert_positive(&report, &["/hot_account_delivery_ms/p50"]);
 }
 
 #[test]

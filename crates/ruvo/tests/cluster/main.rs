@@ -4,6 +4,7 @@
 mod commands;
 mod deployment;
 mod device;
+mod expiry;
 mod fixture;
 mod full_disk;
 mod membership;
