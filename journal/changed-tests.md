@@ -1,7 +1,7 @@
 # Tests that were changed after they failed
 
 Such a test must stay as strict, and someone other than the change's author checks that. These verdicts come from reading
-the changes. Only the tests of `ruvo-history` and the replacement of the authority were also run.
+the changes. Only the tests of `ruvo-history`, the replacement of the authority and the last three rows were also run.
 
 | Test | Change | As strict |
 |---|---|---|
@@ -17,6 +17,9 @@ the changes. Only the tests of `ruvo-history` and the replacement of the authori
 | Fault budget after a bootstrap | 5d4cf99 | Yes, for the changed rule |
 | Delayed clock readings | 8ba7c3d | Yes |
 | Relayed messages in the routing tests | c7d672c | Yes |
+| Setup of the simulator's data-loss seeds | 4073953, 4fdbeb9 | Yes |
+| Paused node and later changes | Before 2114cee | Yes |
+| Expiry under load | See its section | Yes for the injected fault, by its author's experiment |
 
 ## Mutual removal
 
@@ -109,7 +112,8 @@ query is now repeated. The assertions are the same. A node that never answers st
 
 In the same run, `expiry_hot_accounts_and_slow_readers_have_no_violations` had one undelivered envelope and no violation. Its
 retention is 4 s, and the benchmark also counts as undelivered an envelope that expires while its device reconnects. The machine stalled
-other runs for 10 s then, and pausing one generator for 8 s gives the same result, with 4 envelopes. The test is unchanged.
+other runs for 10 s then, and pausing one generator for 8 s gives the same result, with 4 envelopes. See
+[expiry under load](#expiry-under-load).
 
 ## The setup of the simulator's data-loss seeds
 
@@ -118,3 +122,58 @@ accounts are older than the first disk image, which was taken after a fixed 4 s.
 confirmation, up to 2.5 s there, so in each of them a device signed up at 4.1 to 4.5 s, and the rollback rightly lost its account.
 Nothing promises a sign-up within 4 s. These seeds now wait until every sign-up and initial link is confirmed, plus 1 s for the
 followers, and fail if that takes 25 s. No check changed, and the trace hashes of 12 seeds of other severities stayed equal.
+
+**Review: the test was wrong, and no failure hides a loss.** Seeds 230,000 to 239,999 had four more such failures. The traces do not
+show which image a rollback restored, so all nine were rerun at 211e056 with that logged, and failed at the same virtual times.
+In each, all three replicas of the account's shard ended on an image without the account.
+
+| Seed | Sign-up reaches a node (s) | Newest of the three restored images (s) |
+|---|---|---|
+| 200554 | 3.929 | 4.000 |
+| 203545 | 4.067 | 4.000 |
+| 204914 | 4.439 | 4.000 |
+| 206907 | 4.143 | 4.000 |
+| 211487 | 4.271 | 4.000 |
+| 234224 | 4.228 | 4.000 |
+| 238737 | 4.651 | 4.228 |
+| 238855 | 4.549 | 4.565 |
+| 239952 | 4.300 | 4.000 |
+
+The times alone do not explain two seeds, so their images were searched, with later images as the positive control. In 200554 no image
+has the account's ID, and its entry was first applied at 4.017 s. In 238855 the account is entry 8, which was committed at 4.563 s
+without the follower whose image is the newest. That image lacks the entry, and the recovery kept its log up to entry 7.
+
+The nine seeds pass now, which proves little, since the change alters their schedules. All 23 injected bugs are still caught
+within 200 seeds, two of them by a single seed. As before, no seed checks an account that a rollback removes. The data-loss seeds no
+longer inject faults during a slow sign-up, which they did only by accident; the other severities still do.
+
+## A child's first election
+
+211e056 changed the product and none of the test's assertions. It puts `unavailable_since` up to 2 s in the future. Review, by reading
+every use: **no panic and no wrong answer.** Each use either tests for `None` or compares the time with `since` plus a timeout, and none
+subtracts. `update_replica_status` runs right after the assignment, and clears it once the replica is current and has a leader.
+A leaderless replica now admits logins for longer, but they, mailbox checks and queries still wait for a read-index check.
+Its devices are redirected after 2.4 s if they are sending and 3.5 s otherwise, instead of 0.4 and 1.5 s.
+
+## Paused node and later changes
+
+`paused_node_does_not_revert_later_changes` was edited after it failed, to log in anew for each request. With the node attaching no
+fence to a request, which disables the fix, it fails 5 of 5 runs, each time because the block is reverted. With the fix it passes 3 of 3.
+It does not cover two requests of one login that overtake each other.
+
+## Expiry under load
+
+`undelivered_count` includes an envelope that expires for an online device, so asserting 0 with a retention of 4 s was a speed target.
+Removing the assertion alone would be weaker: the checker accepts a stalled delivery whose envelopes then expire. Three tests replace it:
+
+- The same workload, with every other assertion.
+- The same workload without expiry, which asserts 0 undelivered envelopes and 0 resyncs.
+- `delivery_continues_after_a_resync`, in which a connection must receive later envelopes without a `CheckMailbox`.
+
+| Experiment | Old assertion | Now |
+|---|---|---|
+| One generator is paused for 11 s | **Fails**: 68 undelivered, no violation | Passes |
+| Injected fault: no live delivery on a connection after its resync | Fails: 415 undelivered, no violation | The third test fails |
+
+All three pass on 2 cores. They would miss a delivery that stalls only under load and only with expiry, if its envelopes then expire and
+the device is told so. Asserting that needs a benchmark that counts expired envelopes separately.
