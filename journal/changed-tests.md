@@ -177,3 +177,5 @@ Removing the assertion alone would be weaker: the checker accepts a stalled deli
 
 All three pass on 2 cores. They would miss a delivery that stalls only under load and only with expiry, if its envelopes then expire and
 the device is told so. Asserting that needs a benchmark that counts expired envelopes separately.
+
+A second reader, who did not write these three tests, accepted the replacement with that limit.
