@@ -9,7 +9,7 @@ The target is 3,000 logins per second and core. The workload is `idle-churn.toml
 | 66f672a | 2,901; 2,782; 3,019 | 89; 283; 58 |
 
 The runs alternated on the 32-core machine. The older commit fell behind in two of them, and its devices timed out and
-dialed again. The newer one also has the compact TLS state and a larger share of a round for logins. **It is 3% short.**
+dialed again. The newer one also has the compact TLS state and a larger share of a round for logins. It was 3% short.
 
 ## Attempts
 
@@ -19,6 +19,7 @@ dialed again. The newer one also has the compact TLS state and a larger share of
 | Write the upgrade response with the challenge | One write of four; 27 instead of 29 CPU-seconds in one pair of runs | Yes |
 | Close with RST after the device's FIN | None: 29 against 27 CPU-seconds | No |
 | jemalloc | None: 25 against 25 | For its memory |
+| Recognize a weak key by its encoding, instead of decompressing it | 1.4% of a profile | Yes |
 | Keep one-time keys out of the record that a login reads | None here, since simulated devices publish no keys. A real device's record was in the value log, so each login read the disk on the event loop | Yes |
 
 ## What remains
