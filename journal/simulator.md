@@ -89,3 +89,10 @@ were rarer than most injected ones, at about 1 in 10,000 seeds, so the tests' 20
 The author of the shard, who did not write these changes, read their descriptions above and accepted them. A slow disk is
 a fault, so it should end with the others. A timeout from the last progress still fails a stuck seed, because the work
 after the faults is finite. The exception for duplicates is the limit of P2 that `docs/guarantees.md` states.
+
+## A late frame as a clock reading
+
+In seed 326,923, envelopes with a retention of 4 s expired after 3.5 s, with `ResyncRequired`. The leader's clock was behind, and the
+last frame from each follower was one that later frames had overtaken, 1.5 and 2.1 s old. The documents listed that as a limit,
+but the leader had seen better readings. It now ignores one that is over 100 ms behind its estimate, for up to 5 s. A true upper
+bound needs the follower to echo a time of the leader's, which changes the peer protocol and is not built.

@@ -13,6 +13,7 @@ mod garbage;
 mod log;
 mod message;
 mod options;
+mod peer_clock;
 mod peers;
 mod position;
 mod record;

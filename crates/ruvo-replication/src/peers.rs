@@ -7,6 +7,7 @@ use prost::Message;
 use ruvo_protocol::{NodeId, Now};
 
 use crate::message::{Body, PeerMessage, ShardMessage};
+use crate::peer_clock::PeerClock;
 use crate::replica::LEASE_TICKS;
 use crate::{Event, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES};
 
@@ -35,8 +36,9 @@ struct Peer {
     heartbeat_age_ticks: Option<usize>,
     /// The ticks since it last sent anything, while it gets heartbeats.
     unanswered_ticks: u32,
-    /// When the last message arrived, and the peer's wall clock in it.
-    last_contact: Option<(Instant, u64)>,
+    /// When the last message arrived.
+    last_contact: Option<Instant>,
+    clock: PeerClock,
     /// When its connection closed, until that has been checked again.
     disconnection: Option<Instant>,
 }
@@ -142,7 +144,8 @@ impl Peers {
 
     pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            (peer.last_contact, peer.unanswered_ticks) = (Some((now.instant, wall_time_ms)), 0);
+            (peer.last_contact, peer.unanswered_ticks) = (Some(now.instant), 0);
+            peer.clock.record_reading(wall_time_ms, now.instant);
         }
     }
 
@@ -156,16 +159,16 @@ impl Peers {
     pub fn take_late_disconnections(&mut self, now: Now, tick_interval: Duration) -> Vec<NodeId> {
         let late_nodes = self.peers.iter_mut().filter_map(|(&node, peer)| {
             let disconnection = peer.disconnection.take_if(|instant| now.instant >= *instant + 2 * tick_interval)?;
-            peer.last_contact.take_if(|(instant, _)| *instant < disconnection + tick_interval / 2).map(|_| node)
+            peer.last_contact.take_if(|instant| *instant < disconnection + tick_interval / 2).map(|_| node)
         });
         late_nodes.collect()
     }
 
-    /// Extrapolates the wall clock of `node` from a message that is at most `max_age` old.
+    /// Extrapolates the wall clock of `node` if its last message is at most `max_age` old.
     pub fn estimate_wall_time_ms(&self, node: NodeId, now: Now, max_age: Duration) -> Option<u64> {
-        let (instant, wall_time_ms) = self.peers.get(&node)?.last_contact?;
-        let age = now.instant.saturating_duration_since(instant);
-        (age <= max_age).then(|| wall_time_ms.saturating_add(age.as_millis() as u64))
+        let peer = self.peers.get(&node)?;
+        let age = now.instant.saturating_duration_since(peer.last_contact?);
+        peer.clock.estimate_time_ms(now.instant).filter(|_| age <= max_age)
     }
 
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
