@@ -87,3 +87,13 @@ generators' cores with receive packet steering, which would change the benchmark
 
 A full run that missed the limit by 2 ms lowered the reported capacity by a tenth. The confirmation now steps down by 5% first.
 That raises a reported capacity by up to 5% without any change to the relay.
+
+## The result
+
+The final searches confirmed less than those of 8715de0, on a host with more steal time; `docs/performance.md` lists them. So these
+changes have not been shown to raise the capacity. At a quarter of it, the p50 fell from 3.9 to 5.0 ms to 3.4 to 3.8, and an
+operation costs 15% more CPU, which is idle there. Those runs did not alternate, and other changes lie between them.
+
+Short searches on `peer.toml`, with a 6 s confirmation, gave 137,144 operations/s on 3 nodes and 74,554 on 6, so the comparison keeps
+3. The experimental build without LTO and without these changes gave 48,119 and 58,706 on 3 nodes. I did not find which change
+explains that difference; the early acknowledgements alone did not, at 60,000 operations/s.
