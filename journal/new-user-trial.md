@@ -95,3 +95,12 @@ Milliseconds for the whole process, from a release build against local clusters 
 Size costs at most about three times, for the commands that ask every node. **The worst gap is a silent node:** one paused
 process makes `status` about 50 times slower, because it waits for the whole `--timeout`. `status` needs that answer, but
 `backup` and `inspect-mailbox` need only the leaders, and wait as well.
+
+## Afterwards
+
+Commands no longer wait for a node that its leaders report as silent: with one node paused, `status` takes 0.7 s instead of 5.4 s.
+A rate limit has its own error code, admin commands name devices by ID, and a send resumes within a second of an outage's end
+([device-session.md](device-session.md)).
+
+A later run of the documents' commands on a clean clone found that the README's first one, `cargo run --release -- demo`, failed:
+the example chat app had added a second binary. The trial had used `cargo install`, and CI the archive. `default-run` fixes it.
