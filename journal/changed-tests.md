@@ -20,6 +20,7 @@ the changes. Only the tests of `ruvo-history`, the replacement of the authority 
 | Setup of the simulator's data-loss seeds | 4073953, 4fdbeb9 | Yes |
 | Paused node and later changes | Before 2114cee | Yes |
 | Expiry under load | See its section | Yes for the injected fault, by its author's experiment |
+| `promise-check`: blocked accounts, private gaps and `flush` | [Its journal](final-promise-check.md#where-the-check-was-wrong); 0f5292a, 77fa644 | Yes, for what the documents promise |
 
 ## Mutual removal
 

@@ -60,31 +60,41 @@ machine had a load average near 90 on 32 cores, from other work.
 | 272 to 335 | A zone's clocks are off by +2 h, -2 h, +90 s and -90 s. Meanwhile another zone loses power |
 | 345 to 377 | Each cluster splits 8 shards; a power loss and a partition follow within a second |
 | 392 to 480 | A rolling restart with `check-restart` |
-| 486 to 550 | 3% packet loss and slow disks; a zone is cut off and loses power; all machines lose power |
+| 486 to 550 | 3% packet loss and slow disks; a node is drained; its zone is cut off and loses power; all machines lose power |
 | 565 | A zone pauses for 6 s |
 
 ## Results
 
-On 211e056, no check reported a violation.
+The last two fixes came after the first full check, so it was repeated. No check reported a violation on these commits.
 
-| | One machine | Thirteen machines |
+| Commit | One machine | Separate machines |
 |---|---|---|
-| Runs | 66, with 788 faults | 1 |
-| P1a, P2a: acknowledged sends; envelopes | 1,424,182; 6,473,510 | 222,680; 1,111,266, and 4,646,963 of `ruvo bench` |
-| P1b: sends without a majority, none accepted | 20,356 | 287 |
-| P1c, P4d: new epochs | 186, all in `data-loss` | 0 |
-| P2b to P2e, P3a, P3b: views; messages; edits; deletes; markers | 66,804; 110,824; 24,698; 8,226; 5,940 | 12,034; 24,714; 6,240; 2,145; 1,457 |
-| P2d, P3c: SDK devices killed; restored; linked or recovered | 1,255; 197; 122 | 170; 26; 16 |
-| P4a: `ResyncRequired` for expiry; for trimming | 2,279; 8,166 | 190; 1,875 |
-| P4b: final views with an excused gap; with a private one | 29; 74 | 15; 18 |
-| P4c: envelopes delivered at an age above the retention less 1 s | 94,343 | 7,668 |
-| P5a, P5c: scans of the relay's and the devices' files | Each run | Each machine, for texts only |
-| P5b: SDK revocations; removals of members | 95; 206 | 14; 51 |
-| P6: sends delivered but never acknowledged | 19,170 | 4,867 |
-| P7a, O5: `CaughtUp` answers; logins, none stale | 244,366; 101,921 | 41,296; 11,736 |
-| P7b: full disks | None | 8 machines |
-| O1, O2: no node exited by itself | `reshape`, 10 runs | 16 splits, 24 restarts |
-| O4: deleted accounts | 1,712 | 319 |
+| 211e056 | 66 runs, 788 faults, 1,424,182 acknowledged sends | Thirteen, without the drain: 222,680 acknowledged sends |
+| 948a3f5, which fixes the controller's reports | 36 runs, 332 faults, 580,728 acknowledged sends | Thirteen |
+| 326de4f, which fixes late clock readings | 22 runs, 148 faults | Four |
+
+**The run on thirteen machines was not repeated on 326de4f**, for lack of machine time. In its place, three relay machines
+with a retention of 10 s ran for 295 s. One clock at a time was off by +2 h, -2 h and -90 s, during pauses, partitions and a
+power loss; then all three lost power. While a clock was behind, no delay exceeded 3 s, which is within the promise.
+
+| | One machine, 326de4f | Four machines, 326de4f | Thirteen machines, 948a3f5 |
+|---|---|---|---|
+| P1a, P2a, O3: acknowledged sends; envelopes | 301,496; 1,206,148 | 66,082; 333,699 | 224,381; 1,128,876, and 4,687,650 of `ruvo bench` |
+| P1b: sends without a majority, none accepted | 2,442 | Not checked | 418 |
+| P1c, P4d: new epochs | 42, all in `data-loss` | 0 | 0 |
+| P2b to P2e, P3a: views; messages | 13,270; 20,924 | 3,962; 7,373 | 12,189; 24,725 |
+| P2c, P3b, P5c: edits; deletes; read markers | 4,559; 1,491; 1,121 | 1,440; 467; 434 | 6,265; 2,104; 1,518 |
+| P2d, P3c: SDK devices killed; restored; linked or recovered | 310; 27; 29 | 60; 11; 7 | 184; 34; 21 |
+| P4a: `ResyncRequired` for expiry; for trimming | 2,692; 1,546 | 175; 442 | 187; 1,908 |
+| P4b: final views with an excused gap; with a private one | 8; 0 | 10; 14 | 0; 6 |
+| P4c: envelopes delivered at an age above the retention less 1 s | 39,770 | 7,109 | 11,240 |
+| P5a: scans of the relay's files | Each run | For texts only | For texts only |
+| P5b: SDK revocations; removals of members | 19; 35 | 7; 11 | 21; 52 |
+| P6: sends delivered but never acknowledged | 4,665 | 700 | 4,868 |
+| P7a, O5: `CaughtUp` answers; logins, none stale | 50,840; 22,569 | 12,079; 3,329 | 40,980; 11,645 |
+| P7b: machines with a full disk | None | None | 8 |
+| O1, O2: no node exited by itself | `reshape`, 2 runs | No change of nodes | 16 splits, 24 restarts, 2 drains |
+| O4: deleted accounts | 359 | 84 | 354 |
 
 ## What the check found
 
@@ -116,6 +126,7 @@ Each change was reviewed by someone who did not write it.
 - Push, delivery receipts, pruning, encrypted stores, concurrent changes of members, and groups above 32 accounts.
 - Restores, links, revocations and deletions in a run with new epochs, and so the two cases in which the documents say that
   a gap is not shown. New epochs, backups and added or removed nodes were checked on one machine only.
+- The two last fixes were found by the simulator. This check passed both with and without them, so it does not test them.
 - Wrong clocks and power loss on devices; torn writes within a 4 KiB block; a load balancer.
 - O3 for any limit but the body's size, and O5 for blocks and push tokens.
 - P5a finds known plaintext in files. It says nothing about memory or the strength of the encryption.
