@@ -96,3 +96,7 @@ In seed 326,923, envelopes with a retention of 4 s expired after 3.5 s, with `Re
 last frame from each follower was one that later frames had overtaken, 1.5 and 2.1 s old. The documents listed that as a limit,
 but the leader had seen better readings. It now ignores one that is over 100 ms behind its estimate, for up to 5 s. A true upper
 bound needs the follower to echo a time of the leader's, which changes the peer protocol and is not built.
+
+The search for these last bugs took four runs. About 40,000 seeds from 200,000 showed the wrong setup time of the data-loss seeds
+([changed-tests.md](changed-tests.md)), 65,000 from the same start an overtaken report ([controller.md](controller.md)), and 85,000
+from 300,000 this one. Seeds 300,000 to 399,999 then passed. Two real bugs in 150,000 seeds suggest that more seeds would find more.
