@@ -97,3 +97,16 @@ operation costs 15% more CPU, which is idle there. Those runs did not alternate,
 Short searches on `peer.toml`, with a 6 s confirmation, gave 137,144 operations/s on 3 nodes and 74,554 on 6, so the comparison keeps
 3. The experimental build without LTO and without these changes gave 48,119 and 58,706 on 3 nodes. I did not find which change
 explains that difference; the early acknowledgements alone did not, at 60,000 operations/s.
+
+## The final build against 8715de0
+
+8715de0 had reached 31,500 operations/s and the final build only 28,549, on other days' hosts. Three alternating runs of
+`reference.toml` at 28,000 operations/s, 20 s each, with thin LTO and no steal time:
+
+| Build | Operations per CPU-second | p50, ms | p99, ms | Maximum, ms |
+|---|---|---|---|---|
+| 8715de0 | 5,778; 5,786; 5,608 | 12.7; 12.3; 14.8 | 27; 28; 33 | 55; 57; 71 |
+| 0a20eff | 5,469; 5,504; 5,409 | 11.0; 10.5; 12.4 | 29; 29; 30 | 73; 106; 106 |
+
+The final build thus spends 5% more CPU at this rate, for a p50 that is 13% lower, the same p99 and a higher maximum. The earlier WAL
+acknowledgements explain about 3%. The rest is not attributed, and the two capacities were not compared alternately.
