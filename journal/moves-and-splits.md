@@ -103,3 +103,7 @@ has no leader until a follower has stored the split too, and after 400 ms withou
 that are sending. Every other replica lacks a leader as well, so that only caused logins. A replica that comes from a split now
 waits 2 s longer. With 40 copies of the unchanged test on 4 busy cores, 9 of 160 runs failed before, and 0 of 240 after.
 The cost is a failover that is up to 2 s slower for a node that is cut off during the split itself.
+
+The first failure recorded no reason for its disconnection, and its log shows each child elected within 30 ms. It has the same
+message as the reproduced ones, and a child is available only after its first commit, which the log does not show. So the same
+cause is likely, but not proven. The test's devices now print the reason.
