@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use ruvo_controller::{CONTROLLER_SHARD_ID, LoadMeter};
@@ -57,6 +57,11 @@ impl Replica {
 
     pub fn is_forwarding(&self) -> bool {
         self.is_leader && self.unavailable_since.is_none()
+    }
+
+    /// Whether the replica has lacked a leader or been behind for at least `duration`.
+    pub fn is_unavailable_for(&self, duration: Duration, now: Instant) -> bool {
+        self.unavailable_since.is_some_and(|since| now >= since + duration)
     }
 
     pub fn find_connection(&self, device: DeviceAddress) -> Option<ConnectionId> {

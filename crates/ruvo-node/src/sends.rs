@@ -195,7 +195,7 @@ impl Node {
                 return false;
             }
             let (shard_id, stall) = (session.shard_id, now - session.sends.progressed_at.unwrap_or(now));
-            if self.replicas[&shard_id].unavailable_since.is_some_and(|since| now >= since + ELECTION_TIMEOUT) {
+            if self.replicas[&shard_id].is_unavailable_for(ELECTION_TIMEOUT, now) {
                 self.redirect_connection(connection_id, shard_id, true);
             } else if stall >= RETRANSMIT_TIMEOUT {
                 self.abandon_unaccepted_sends(connection_id, None);

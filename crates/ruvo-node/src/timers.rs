@@ -47,13 +47,13 @@ impl Node {
         let now = self.now.instant;
         let mut logins = Vec::new();
         for (&shard_id, replica) in &mut self.replicas {
-            if replica.unavailable_since.is_some_and(|since| now >= since + ELECTION_TIMEOUT) {
+            if replica.is_unavailable_for(ELECTION_TIMEOUT, now) {
                 logins.extend(replica.read_checks.take_logins().into_iter().map(|id| (id, shard_id)));
             }
         }
         logins.into_iter().for_each(|(id, shard_id)| self.redirect_connection(id, shard_id, true));
         let unavailable = self.replicas.iter().filter(|(_, replica)| {
-            replica.unavailable_since.is_some_and(|since| now >= since + UNAVAILABLE_TIMEOUT)
+            replica.is_unavailable_for(UNAVAILABLE_TIMEOUT, now)
                 && (!replica.devices.is_empty() || replica.read_checks.has_waiters())
         });
         for shard_id in unavailable.map(|(&shard_id, _)| shard_id).collect::<Vec<_>>() {
