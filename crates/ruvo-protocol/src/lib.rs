@@ -19,7 +19,7 @@ pub use ids::{
     AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId, derive_trace_id,
 };
 pub use schema::Schema;
-pub use signatures::{TokenError, build_login_text, format_expiry_time, verify_signature};
+pub use signatures::{TokenError, build_login_text, format_time, verify_signature};
 pub use time::Now;
 
 /// The messages of the `.proto` files.

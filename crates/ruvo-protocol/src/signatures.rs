@@ -34,7 +34,7 @@ pub enum TokenError {
     #[error("the sign-up token was not issued for this cluster")]
     WrongIssuer,
     /// The token has expired.
-    #[error("the sign-up token expired at {}", format_expiry_time(*expires_at_ms))]
+    #[error("the sign-up token expired at {}", format_time(*expires_at_ms))]
     Expired {
         /// The token's expiry time.
         expires_at_ms: u64,
@@ -87,9 +87,9 @@ impl std::str::FromStr for SignUpToken {
 }
 
 /// Formats Unix milliseconds in RFC 3339, whose last year is 9999.
-pub fn format_expiry_time(expires_at_ms: u64) -> String {
+pub fn format_time(time_ms: u64) -> String {
     const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_000;
-    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(expires_at_ms.min(MAX_TIMESTAMP_MS));
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms.min(MAX_TIMESTAMP_MS));
     humantime::format_rfc3339_seconds(time).to_string()
 }
 

@@ -23,7 +23,7 @@ use progress::{print_notice, show_progress};
 use ruvo_client::{
     AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, Receipt, StoreOptions,
 };
-use ruvo_protocol::Now;
+use ruvo_protocol::{Now, format_time};
 use serde_json::{Value, json};
 pub use views::HistoryView;
 
@@ -99,7 +99,7 @@ impl Invocation {
             }
             DeviceCommand::RequestLink { relay } => {
                 let code = Client::request_link(&self.store, &read_config(&relay)?, self.timeout)?;
-                json!({"link_code": code.to_string(), "device_id": code.device_id(), "expires_at": text::format_time(code.expires_at_ms())})
+                json!({"link_code": code.to_string(), "device_id": code.device_id(), "expires_at": format_time(code.expires_at_ms())})
             }
             DeviceCommand::ApproveLink { link_code } => {
                 let code = input::read_argument(link_code)?.parse()?;

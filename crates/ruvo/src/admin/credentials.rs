@@ -69,7 +69,7 @@ pub fn run_command(command: CredentialCommand, administrator: &Administrator, ou
         }
         CredentialCommand::InspectToken { token } => {
             let claims = administrator.verify_token(&token)?;
-            let expires_at = ruvo_protocol::format_expiry_time(claims.expires_at_ms);
+            let expires_at = ruvo_protocol::format_time(claims.expires_at_ms);
             output.print_result(&json!({ "expires_at": expires_at, "reusable": claims.reusable }), || {
                 let usage = if claims.reusable { "any number of accounts" } else { "one account, unless it was used" };
                 format!("Valid until {expires_at} for {usage}")

@@ -2,7 +2,6 @@
 
 use std::fmt::{self, Write as _};
 use std::io::Write as _;
-use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 use tabwriter::TabWriter;
@@ -36,13 +35,6 @@ impl fmt::Display for Quoted<'_> {
 /// Returns at most `max_length` characters of `text`, and an ellipsis if it has more.
 pub fn shorten_text(text: &str, max_length: usize) -> String {
     text.char_indices().nth(max_length).map_or_else(|| text.to_owned(), |(index, _)| format!("{}…", &text[..index]))
-}
-
-/// Formats Unix milliseconds in RFC 3339, which ends with the year 9999.
-pub fn format_time(time_ms: u64) -> String {
-    const LAST_TIME_MS: u64 = 253_402_300_799_000;
-    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_TIME_MS)))
-        .to_string()
 }
 
 /// Formats an object as `name: value` lines, with each element of an array on a line of its own.

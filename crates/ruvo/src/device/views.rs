@@ -5,9 +5,10 @@ use std::fmt;
 use ruvo_client::{
     AccountId, Client, Content, Conversation, ConversationId, Direction, Message, MessageState, OperationId, Position,
 };
+use ruvo_protocol::format_time;
 use serde::Serialize;
 
-use super::text::{Quoted, format_time, shorten_text};
+use super::text::{Quoted, shorten_text};
 
 const PAGE_LENGTH: usize = 4_096;
 
