@@ -8,6 +8,7 @@ use prost::Message as _;
 use ruvo_history::{Change, Content, ConversationId, Direction, Draft, StateScope};
 use ruvo_protocol::wire::{ClientFrame, ClientMessage, Deliver, Send, client_message};
 
+use super::migration::OLDEST_FORMAT_VERSION;
 use super::tests::{copy_files, create_store};
 use super::{FORMAT_VERSION, Store, StoreKey, StoreOptions};
 use crate::device::tests::ScriptedDevice;
@@ -110,7 +111,7 @@ fn every_fixture_reads_sends_and_receives() {
     if std::env::var_os("RUVO_WRITE_FIXTURES").is_some() {
         list_variants().into_iter().for_each(|(name, key)| write_fixture(&current_directory.join(name), key));
     }
-    assert!(current_directory.exists(), "version {FORMAT_VERSION} has no fixture; run: {WRITE_COMMAND}");
+    assert!(root.join(format!("store-{OLDEST_FORMAT_VERSION}")).exists(), "each released format needs a fixture");
     for entry in fs::read_dir(root).unwrap().map(Result::unwrap) {
         println!("opening {}; until its format is released, replace it with: {WRITE_COMMAND}", entry.path().display());
         list_variants().into_iter().for_each(|(name, key)| check_fixture(&entry.path().join(name), key));

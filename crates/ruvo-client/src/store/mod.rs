@@ -3,6 +3,7 @@
 mod background;
 #[cfg(test)]
 mod fixture_tests;
+mod migration;
 mod open;
 mod options;
 mod payload_file;
@@ -26,7 +27,7 @@ use transaction::LogState;
 use crate::{Error, Result};
 
 /// The format of the tables, in SQLite's `user_version`. 0 is an empty database.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 const DATABASE_FILE_NAME: &str = "device.sqlite";
 const HEADER_FILE_NAME: &str = "headers";
 const CONTENT_FILE_NAME: &str = "contents";

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
+use super::migration::OLDEST_FORMAT_VERSION;
 use super::{
     CONTENT_FILE_NAME, DATABASE_FILE_NAME, FORMAT_VERSION, HEADER_FILE_NAME, PayloadFile, Store, StoreOptions,
 };
@@ -51,7 +52,7 @@ impl Store {
         let options = require_database(options)?;
         let connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         connection.execute_batch("BEGIN")?;
-        if !has_schema(&connection)? {
+        if read_format_version(&connection)?.is_none() {
             return Err(Error::NoDevice { directory: options.directory });
         }
         Self::open_payload_files(options, connection, None)
@@ -68,10 +69,12 @@ impl Store {
         }
         let mut connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
         connection.execute_batch(PRAGMAS)?;
-        if !has_schema(&connection)? {
+        let version = read_format_version(&connection)?;
+        if version.is_none() {
             create_schema(&mut connection, options.key.is_some())?;
         }
         let store = Self::open_payload_files(options, connection, Some(lock_file))?;
+        store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION))?;
         // A process that was killed may have left erased text, and commits that have not reached the disk.
         store.log.borrow_mut().is_unsynced = !store.is_log_empty()?;
         store.complete_erasures()?;
@@ -126,11 +129,11 @@ fn require_database(options: StoreOptions) -> Result<StoreOptions> {
     if has_database { Ok(options) } else { Err(Error::NoDevice { directory: options.directory }) }
 }
 
-/// Returns false for an empty database, and fails for one of another format.
-fn has_schema(connection: &Connection) -> Result<bool> {
+/// Returns `None` for an empty database, and fails for one of an unsupported format.
+fn read_format_version(connection: &Connection) -> Result<Option<u32>> {
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        0 => Ok(false),
-        FORMAT_VERSION => Ok(true),
+        0 => Ok(None),
+        version @ OLDEST_FORMAT_VERSION..=FORMAT_VERSION => Ok(Some(version)),
         version => Err(Error::UnsupportedStoreVersion { version, supported_version: FORMAT_VERSION }),
     }
 }
@@ -143,7 +146,7 @@ fn create_schema(connection: &mut Connection, is_encrypted: bool) -> Result<()> 
         let key = is_encrypted.then(rand::random::<[u8; 32]>);
         transaction.execute("INSERT INTO payload_files (name, length, key) VALUES (?, 0, ?)", (name, key))?;
     }
-    transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    transaction.pragma_update(None, "user_version", OLDEST_FORMAT_VERSION)?;
     Ok(transaction.commit()?)
 }
 
