@@ -35,7 +35,7 @@ pub const PROTOCOL_VERSION: u32 = 1;
 ///
 /// A build that adds one raises this number, and uses the addition only once the cluster map's `feature_version` has
 /// reached it. It then puts a `require_feature_version` command ahead of each new log command.
-pub const FEATURE_VERSION: u32 = 1;
+pub const FEATURE_VERSION: u32 = 2;
 
 /// The path of the relay's WebSocket endpoint.
 pub const WEBSOCKET_PATH: &str = "/v1";
