@@ -195,6 +195,7 @@ impl Node {
                 return Ok(());
             }
             welcome.one_time_key_count = keys.one_time_key_count;
+            welcome.publication_sequence = keys.publication_sequence;
             fence.replaced_login_id = keys.change_login_id;
         }
 

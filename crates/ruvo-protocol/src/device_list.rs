@@ -32,6 +32,8 @@ pub struct Device {
     pub signing_key: [u8; 32],
     /// The Curve25519 public key.
     pub identity_key: [u8; 32],
+    /// Whether the recovery key signed the entry that added the device.
+    pub is_recovered: bool,
     /// Whether a later entry revoked the device.
     pub revoked: bool,
 }
@@ -139,8 +141,7 @@ impl DeviceList {
             .map_err(|_| DeviceListError::Malformed { reason: "change is not a DeviceListChange" })?;
         self.check_position(entry, &change)?;
 
-        let added_device =
-            change.add_device.as_ref().map(|keys| Device::parse(DeviceIndex(change.version), keys)).transpose()?;
+        let added_device = change.add_device.as_ref().map(|keys| Device::parse(&change, keys)).transpose()?;
         let recovery_key = (!change.recovery_key.is_empty()).then(|| parse_key(&change.recovery_key)).transpose()?;
         let revoked_index = (change.revoke_device_index != 0).then_some(DeviceIndex(change.revoke_device_index));
         if added_device.is_none() && revoked_index.is_none() && recovery_key.is_none() {
@@ -226,9 +227,10 @@ impl Device {
         DeviceId::derive(&self.signing_key, &self.identity_key)
     }
 
-    fn parse(index: DeviceIndex, keys: &DeviceKeys) -> Result<Self, DeviceListError> {
+    fn parse(change: &DeviceListChange, keys: &DeviceKeys) -> Result<Self, DeviceListError> {
         let (signing_key, identity_key) = (parse_key(&keys.signing_key)?, parse_key(&keys.identity_key)?);
-        Ok(Self { index, signing_key, identity_key, revoked: false })
+        let (index, is_recovered) = (DeviceIndex(change.version), change.signer_device_index == 0);
+        Ok(Self { index, signing_key, identity_key, is_recovered, revoked: false })
     }
 }
 

@@ -40,6 +40,8 @@ pub struct LoginKeys {
     pub signing_key: [u8; 32],
     /// The unclaimed one-time keys of the login's incarnation.
     pub one_time_key_count: u32,
+    /// That of the last publication in the login's incarnation.
+    pub publication_sequence: u64,
     /// The value for the login's `Fence.replaced_login_id`.
     pub change_login_id: u64,
 }
@@ -113,11 +115,12 @@ impl Shard {
 
     /// Reads the keys for a login of the active `device` in `incarnation`.
     pub fn read_login_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<LoginKeys, StorageError> {
-        let KeyRecord { signing_key, one_time_key_count, change_login_id, .. } = self.read_keys(device, incarnation)?;
+        let KeyRecord { signing_key, one_time_key_count, publication_sequence, change_login_id, .. } =
+            self.read_keys(device, incarnation)?;
         let signing_key = signing_key[..].try_into();
         let signing_key =
             signing_key.map_err(|_| StorageError::corrupt(format!("device {device} has no signing key")))?;
-        Ok(LoginKeys { signing_key, one_time_key_count, change_login_id })
+        Ok(LoginKeys { signing_key, one_time_key_count, publication_sequence, change_login_id })
     }
 
     pub(crate) fn execute_request(&mut self, request: ShardRequest) -> Result<Response, StorageError> {
