@@ -36,7 +36,7 @@ pub enum Error {
     StoreNotEncrypted { directory: PathBuf },
     #[error("a store key must be 32 bytes, or 64 hexadecimal digits")]
     InvalidStoreKey,
-    #[error("another process held {} for {timeout:?}", path.display())]
+    #[error("another client, in this process or another one, held {} for {timeout:?}; close it first", path.display())]
     StoreLocked { path: PathBuf, timeout: Duration },
     #[error("{} has no device; create an account, request a link or recover an account first", directory.display())]
     NoDevice { directory: PathBuf },
@@ -84,6 +84,10 @@ pub enum Error {
     InvalidResponse { name: &'static str },
     #[error("the SDK or the app's listener panicked")]
     Panicked,
+    #[error("process {process_id} had this device open when it forked; open each device in the process that uses it")]
+    Forked { process_id: u32 },
+    #[error("the call was cancelled")]
+    Cancelled,
     #[error("the connection was closed during the call")]
     Disconnected,
     #[error("the relay did not complete the call within {timeout:?}")]
@@ -141,6 +145,8 @@ impl Error {
             Self::Refused(_) => "refused",
             Self::IncompatibleRelay(_) | Self::InvalidResponse { .. } => "incompatible_relay",
             Self::Panicked => "internal_error",
+            Self::Forked { .. } => "forked",
+            Self::Cancelled => "cancelled",
             Self::Disconnected => "disconnected",
         }
     }

@@ -20,6 +20,7 @@ mod event;
 pub mod history_store;
 mod link;
 mod notification;
+mod process;
 mod profile;
 mod recovery;
 mod safety_number;
@@ -28,7 +29,9 @@ pub mod store;
 #[cfg(test)]
 mod test_sender;
 
-pub use client::{Client, PendingAccount, Subscription, SyncReport, fetch_notification};
+pub use client::{
+    CancellationGuard, Client, Deadline, PendingAccount, PendingRecovery, Subscription, SyncReport, fetch_notification,
+};
 pub use device::{Conversation, Delivery, DeviceInfo, Message, MessageState, Receipt, SyncProgress};
 pub use error::{Error, Result, TimeoutCause};
 pub use event::Event;

@@ -1,16 +1,16 @@
 //! A device: its lifetime, its connection and its account's other devices.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use ruvo_client::{self as sdk, AccountId, DeviceId, LinkCode};
+use ruvo_client::{self as sdk, AccountId, Deadline, DeviceId, LinkCode};
 use tokio::sync::broadcast;
 
+use crate::blocking_call::run_on_thread;
 use crate::error::{Result, RuvoError};
 use crate::events::{EVENT_CAPACITY, Event, Subscription, publish_event};
 use crate::records::{DeviceInfo, Receipt, SyncProgress, SyncReport};
-use crate::scalars::{Timeout, parse_config, resolve_timeout};
+use crate::scalars::{Timeout, parse_config};
 
 /// One device of an account. Any number of threads may share it.
 ///
@@ -159,14 +159,14 @@ impl Client {
         Ok(call(&*self.get_sdk_client()?)?)
     }
 
-    /// Makes a blocking call on a pooled thread. If the future is dropped, a call that has started continues.
+    /// Makes a blocking call on another thread, and cancels it if the future is dropped.
     pub async fn call_on_thread<T: Send + 'static>(
         &self,
         timeout: Option<Timeout>,
-        call: impl FnOnce(&sdk::Client, Duration) -> sdk::Result<T> + Send + 'static,
+        call: impl FnOnce(&sdk::Client, Deadline) -> sdk::Result<T> + Send + 'static,
     ) -> Result<T> {
         let client = self.get_sdk_client()?;
-        Ok(blocking::unblock(move || call(&client, resolve_timeout(timeout))).await?)
+        run_on_thread(timeout, move |deadline| call(&client, deadline)).await
     }
 
     fn get_sdk_client(&self) -> Result<Arc<sdk::Client>> {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use blocking::unblock;
 use ruvo_client::{self as sdk, LinkCode, RecoveryKey};
 
+use crate::blocking_call::run_on_thread;
 use crate::client::Client;
 use crate::error::Result;
 use crate::scalars::{Directory, Timeout, parse_config, resolve_timeout};
@@ -21,8 +21,7 @@ pub struct NewAccount {
 /// Creates an account and its first device. `config` is the text of `client.toml`, and `token` overrides its sign-up
 /// token. `store_key` is 32 random bytes that encrypt the directory.
 ///
-/// After a failure or a timeout, the same call continues with the same account. So it does after a cancellation, unless
-/// that arrives during the last local commit, whose result uniffi then discards along with the recovery key.
+/// After a failure, a timeout or a cancellation, the same call continues with the same account.
 #[uniffi::export(default(token = None, store_key = None, timeout = None))]
 pub async fn create_account(
     directory: Directory,
@@ -32,9 +31,10 @@ pub async fn create_account(
     timeout: Option<Timeout>,
 ) -> Result<NewAccount> {
     let options = directory.with_key(store_key)?;
-    let (config, timeout) = (parse_config(&config)?, resolve_timeout(timeout));
-    let account = unblock(move || sdk::Client::prepare_account(options, &config, token.as_deref(), timeout)).await?;
-    let (client, recovery_key) = account.complete()?;
+    let config = parse_config(&config)?;
+    let prepare = move |deadline| sdk::Client::prepare_account(options, &config, token.as_deref(), deadline);
+    // The last commit follows the last suspension, so that no cancellation can separate it from its result.
+    let (client, recovery_key) = run_on_thread(timeout, prepare).await?.complete()?;
     Ok(NewAccount { client: Arc::new(Client::new(client)), recovery_key })
 }
 
@@ -48,7 +48,7 @@ pub async fn request_link(
 ) -> Result<LinkCode> {
     let options = directory.with_key(store_key)?;
     let config = parse_config(&config)?;
-    Ok(unblock(move || sdk::Client::request_link(options, &config, resolve_timeout(timeout))).await?)
+    run_on_thread(timeout, move |deadline| sdk::Client::request_link(options, &config, deadline)).await
 }
 
 /// Opens a device after `request_link`. It waits for the approval, and fails with `LinkPending` after `timeout`. The
@@ -60,7 +60,7 @@ pub async fn complete_link(
     timeout: Option<Timeout>,
 ) -> Result<Client> {
     let options = directory.with_key(store_key)?;
-    open_on_thread(move || sdk::Client::wait_for_link(options, resolve_timeout(timeout))).await
+    run_on_thread(timeout, move |deadline| sdk::Client::wait_for_link(options, deadline)).await.map(Client::new)
 }
 
 /// Creates a device and adds it to the account of `recovery_key`. Revoke the lost devices afterwards.
@@ -73,8 +73,9 @@ pub async fn recover_account(
     timeout: Option<Timeout>,
 ) -> Result<Client> {
     let options = directory.with_key(store_key)?;
-    let (config, timeout) = (parse_config(&config)?, resolve_timeout(timeout));
-    open_on_thread(move || sdk::Client::recover_account(options, &config, &recovery_key, timeout)).await
+    let config = parse_config(&config)?;
+    let prepare = move |deadline| sdk::Client::prepare_recovery(options, &config, &recovery_key, deadline);
+    Ok(Client::new(run_on_thread(timeout, prepare).await?.complete()?))
 }
 
 /// Opens an existing device without connecting. It waits for another client to release the directory. `store_key` must
@@ -82,9 +83,5 @@ pub async fn recover_account(
 #[uniffi::export(default(store_key = None, timeout = None))]
 pub async fn open_device(directory: Directory, store_key: Option<Vec<u8>>, timeout: Option<Timeout>) -> Result<Client> {
     let options = directory.with_key(store_key)?;
-    open_on_thread(move || sdk::Client::open(options, resolve_timeout(timeout))).await
-}
-
-async fn open_on_thread(open: impl FnOnce() -> sdk::Result<sdk::Client> + Send + 'static) -> Result<Client> {
-    Ok(Client::new(unblock(open).await?))
+    run_on_thread(timeout, move |_| sdk::Client::open(options, resolve_timeout(timeout))).await.map(Client::new)
 }

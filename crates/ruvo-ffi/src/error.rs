@@ -39,6 +39,8 @@ define_errors! {
     RateLimited = "rate_limited",
     /// The client was disconnected or closed during the call.
     Disconnected = "disconnected",
+    /// The device was open in the parent process at a `fork`.
+    Forked = "forked",
     /// The device's files cannot be read or written.
     IoFailure = "io_failure",
     /// A stored record is damaged.

@@ -2,9 +2,10 @@
 
 use ruvo_client::{self as sdk, ConversationId};
 
+use crate::blocking_call::run_on_thread;
 use crate::error::Result;
 use crate::records::{Content, MessageReference};
-use crate::scalars::{Directory, Timeout, resolve_timeout};
+use crate::scalars::{Directory, Timeout};
 
 /// What a wake-up means for the user.
 #[derive(uniffi::Enum)]
@@ -34,7 +35,7 @@ pub async fn fetch_notification(
     timeout: Option<Timeout>,
 ) -> Result<Notification> {
     let options = directory.with_key(store_key)?;
-    Ok(match blocking::unblock(move || sdk::fetch_notification(options, sequence, resolve_timeout(timeout))).await? {
+    Ok(match run_on_thread(timeout, move |deadline| sdk::fetch_notification(options, sequence, deadline)).await? {
         sdk::Notification::Message { conversation_id, identity, content } => {
             let (text, content) = Content::split_text(content);
             Notification::NewMessage { conversation_id, message: identity, text, content }

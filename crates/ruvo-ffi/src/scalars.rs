@@ -87,6 +87,7 @@ impl Directory {
     }
 }
 
+#[derive(Clone, Copy)]
 pub struct Timeout(Duration);
 
 uniffi::custom_newtype!(

@@ -1,28 +1,25 @@
 //! What the relay does for the account: push wake-ups, blocking, and deletion.
 
-use std::time::Duration;
-
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{DeleteAccount, ListBlockedAccounts, SetBlocked, SetPushToken, request, response};
 
-use super::Client;
-use super::connection::Deadline;
+use super::{Client, Deadline};
 use crate::{Error, Result};
 
 impl Client {
     /// Replaces or removes the token by which the operator's push gateway wakes this device: up to 512 bytes. Call it
     /// at each start of the app, since the relay forgets a token that the gateway reports as invalid.
-    pub fn set_push_token(&self, token: Option<&str>, timeout: Duration) -> Result<()> {
+    pub fn set_push_token(&self, token: Option<&str>, timeout: impl Into<Deadline>) -> Result<()> {
         let request = request::Kind::SetPushToken(SetPushToken { token: token.unwrap_or_default().to_owned() });
-        self.send_request(request, Deadline::start(timeout)).map(drop)
+        self.send_request(request, &timeout.into()).map(drop)
     }
 
     /// Makes the relay withhold everything that `account_id` sends from all devices of this account, without telling
     /// the sender, or ends that. What was withheld can still arrive by sync: from another member of a group at any time,
     /// and from the sender afterwards.
-    pub fn set_blocked(&self, account_id: AccountId, is_blocked: bool, timeout: Duration) -> Result<()> {
+    pub fn set_blocked(&self, account_id: AccountId, is_blocked: bool, timeout: impl Into<Deadline>) -> Result<()> {
         let request = request::Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked });
-        self.send_request(request, Deadline::start(timeout))?;
+        self.send_request(request, &timeout.into())?;
         self.change_device(|device| {
             device.invalidate_blocked_accounts();
             Ok(())
@@ -30,9 +27,9 @@ impl Client {
     }
 
     /// Returns the accounts that this account blocks, ascending.
-    pub fn list_blocked_accounts(&self, timeout: Duration) -> Result<Vec<AccountId>> {
+    pub fn list_blocked_accounts(&self, timeout: impl Into<Deadline>) -> Result<Vec<AccountId>> {
         let request = request::Kind::ListBlockedAccounts(ListBlockedAccounts {});
-        let account_ids = match self.send_request(request, Deadline::start(timeout))? {
+        let account_ids = match self.send_request(request, &timeout.into())? {
             Some(response::Kind::BlockedAccounts(blocked)) => {
                 blocked.account_ids.iter().map(|account_id| account_id[..].try_into().ok()).collect()
             }
@@ -43,8 +40,8 @@ impl Client {
 
     /// Deletes the account from the relay for good; the recovery key cannot undo it. Its devices then fail with
     /// [`Error::AccountDeleted`], and keep their directories until the app removes them. The call may be repeated.
-    pub fn delete_account(&self, timeout: Duration) -> Result<()> {
-        match self.send_request(request::Kind::DeleteAccount(DeleteAccount {}), Deadline::start(timeout)) {
+    pub fn delete_account(&self, timeout: impl Into<Deadline>) -> Result<()> {
+        match self.send_request(request::Kind::DeleteAccount(DeleteAccount {}), &timeout.into()) {
             Ok(_) | Err(Error::AccountDeleted) => Ok(()),
             Err(error) => Err(error),
         }

@@ -15,7 +15,7 @@ use ruvo_session::transport::{Connector, Driver};
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::Shared;
+use super::{Deadline, Shared};
 use crate::device::{DecryptedBatch, Device, Receipt, StepInput, THREAD_POOL};
 use crate::{Error, Event, Result, TimeoutCause};
 
@@ -39,7 +39,7 @@ type Reply = SyncSender<Result<Option<response::Kind>>>;
 enum Command {
     Call {
         call: Call,
-        deadline: Instant,
+        deadline: Deadline,
         reply: Reply,
     },
     Subscribe,
@@ -87,7 +87,7 @@ impl Connection {
     /// to sync.
     pub fn start(shared: Arc<Shared>, is_subscribed: bool) -> Result<Self> {
         let (connector, mut session, session_number) = {
-            let mut device = shared.lock_device();
+            let mut device = shared.lock_device()?;
             (Connector::new(device.config())?, device.start_session(Instant::now())?, device.session_number())
         };
         if is_subscribed {
@@ -140,7 +140,7 @@ impl ConnectionHandle {
     }
 
     /// Blocks until `call` completes, and returns its response if it is a request.
-    pub fn wait_for_call(&self, call: Call, deadline: Deadline) -> Result<Option<response::Kind>> {
+    pub fn wait_for_call(&self, call: Call, deadline: &Deadline) -> Result<Option<response::Kind>> {
         self.poll_call(call, deadline, Duration::MAX, &mut || ())
     }
 
@@ -148,17 +148,17 @@ impl ConnectionHandle {
     pub fn poll_call(
         &self,
         call: Call,
-        deadline: Deadline,
+        deadline: &Deadline,
         interval: Duration,
         report: &mut dyn FnMut(),
     ) -> Result<Option<response::Kind>> {
         let (reply, result) = sync_channel(1);
         let is_request = matches!(call, Call::Request(_));
-        self.send_command(Command::Call { call, deadline: deadline.instant, reply });
+        self.send_command(Command::Call { call, deadline: deadline.clone(), reply });
         loop {
-            match result.recv_timeout(deadline.compute_remaining_time().min(interval)) {
+            match result.recv_timeout(deadline.compute_sleep_time().min(interval)) {
                 Ok(result) => return result,
-                Err(_) if deadline.compute_remaining_time().is_zero() => {
+                Err(_) if deadline.has_passed() => {
                     return Err(deadline.build_error(self.status.lock().find_timeout_cause(is_request)));
                 }
                 Err(RecvTimeoutError::Timeout) => report(),
@@ -172,28 +172,6 @@ impl ConnectionHandle {
     fn send_command(&self, command: Command) {
         // If the thread has ended, a call's caller notices that its reply channel is closed.
         let _ = self.commands.send(command);
-    }
-}
-
-/// The end of a timeout that several calls share.
-#[derive(Clone, Copy)]
-pub struct Deadline {
-    instant: Instant,
-    timeout: Duration,
-}
-
-impl Deadline {
-    pub fn start(timeout: Duration) -> Self {
-        const CENTURY: Duration = Duration::from_hours(100 * 365 * 24);
-        Self { instant: Instant::now() + timeout.min(CENTURY), timeout }
-    }
-
-    pub fn compute_remaining_time(self) -> Duration {
-        self.instant.saturating_duration_since(Instant::now())
-    }
-
-    pub fn build_error(self, source: Option<TimeoutCause>) -> Error {
-        Error::Timeout { timeout: self.timeout, source }
     }
 }
 
@@ -215,7 +193,7 @@ pub fn spawn_network_thread<T: Send + 'static>(
 
 struct PendingCall {
     call: Call,
-    deadline: Instant,
+    deadline: Deadline,
     reply: Reply,
     /// The current session's request ID or check ID.
     session_id: u64,
@@ -389,10 +367,9 @@ impl Worker {
         Ok(())
     }
 
-    /// Forgets the calls whose callers have timed out. A retry of such a request could undo a later one.
+    /// Forgets the calls that have timed out or are cancelled. A retry of such a request could undo a later one.
     fn cancel_expired_calls(&mut self) {
-        let now = Instant::now();
-        for pending in self.calls.extract_if(.., |pending| pending.deadline <= now) {
+        for pending in self.calls.extract_if(.., |pending| pending.deadline.has_passed()) {
             if matches!(pending.call, Call::Request(_)) {
                 self.session.cancel_request(pending.session_id);
             }

@@ -62,17 +62,17 @@ impl Client {
 
     /// Returns the first `limit` entries of [`Self::list_conversations`], and loads no others. Use it to fill a screen.
     pub fn list_recent_conversations(&self, limit: usize) -> Result<Vec<Conversation>> {
-        self.shared.lock_device().run_query(|device| device.list_conversations(limit))
+        self.shared.lock_device()?.run_query(|device| device.list_conversations(limit))
     }
 
     /// Returns one conversation. An unknown one is an error, unless all of its operations may be in a gap.
     pub fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation> {
-        self.shared.lock_device().get_conversation(conversation_id)
+        self.shared.lock_device()?.get_conversation(conversation_id)
     }
 
     /// Returns the current members, by ascending account ID.
     pub fn list_members(&self, conversation_id: ConversationId) -> Result<Vec<Member>> {
-        self.shared.lock_device().list_members(conversation_id)
+        self.shared.lock_device()?.list_members(conversation_id)
     }
 
     /// Returns a page of at most `limit` messages in `direction`. It starts beyond `after`, which is usually the last
@@ -84,22 +84,22 @@ impl Client {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Message>> {
-        self.shared.lock_device().run_query(|device| device.read_messages(conversation_id, direction, after, limit))
+        self.shared.lock_device()?.run_query(|device| device.read_messages(conversation_id, direction, after, limit))
     }
 
     /// Returns the message that an event or a `relates_to` names, or `None` if this device does not show it.
     pub fn get_message(&self, conversation_id: ConversationId, identity: Identity) -> Result<Option<Message>> {
-        self.shared.lock_device().get_message(conversation_id, identity)
+        self.shared.lock_device()?.get_message(conversation_id, identity)
     }
 
     /// Returns which recipients have sent a delivery receipt for one of the account's messages.
     pub fn get_delivery(&self, conversation_id: ConversationId, message_id: OperationId) -> Result<Delivery> {
-        self.shared.lock_device().get_delivery(conversation_id, message_id)
+        self.shared.lock_device()?.get_delivery(conversation_id, message_id)
     }
 
     /// Returns the value that [`Change::SetState`] wrote last, if any.
     pub fn get_state(&self, conversation_id: ConversationId, scope: StateScope, key: &str) -> Result<Option<Bytes>> {
-        self.shared.lock_device().get_state(conversation_id, scope, key)
+        self.shared.lock_device()?.get_state(conversation_id, scope, key)
     }
 
     /// Erases from this device the messages that were sent before `before_ms`, in Unix milliseconds on the relay's clock,
@@ -107,7 +107,7 @@ impl Client {
     ///
     /// Other devices keep the messages, and the digest does not change. Messages with an unacknowledged operation stay.
     pub fn prune_history(&self, conversation_id: impl Into<Option<ConversationId>>, before_ms: u64) -> Result<u64> {
-        let mut pruning = self.shared.lock_device().start_pruning(conversation_id.into(), before_ms)?;
+        let mut pruning = self.shared.lock_device()?.start_pruning(conversation_id.into(), before_ms)?;
         while !self.change_device(|device| device.continue_pruning(&mut pruning))? {}
         Ok(pruning.message_count)
     }

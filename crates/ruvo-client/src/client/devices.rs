@@ -1,16 +1,16 @@
 //! Lists, adds and revokes the account's devices.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
     AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, Prekey, PutLinkRecord, request,
     response,
 };
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
 
-use super::Client;
-use super::connection::{Call, Deadline};
+use super::connection::Call;
+use super::{Client, Deadline};
 use crate::crypto::identity::PublicKeys;
 use crate::profile::Membership;
 use crate::{DeviceInfo, Error, LinkCode, Result, SafetyNumber};
@@ -21,28 +21,31 @@ const CONCURRENT_REQUEST_COUNT: usize = 32;
 impl Client {
     /// Returns every device that the account ever had, oldest first, as of the last connection.
     pub fn list_devices(&self) -> Result<Vec<DeviceInfo>> {
-        self.shared.lock_device().list_devices()
+        self.shared.lock_device()?.list_devices()
     }
 
     /// Adds the device that shows `code` to the account. It can then read everything that the account can. The call
     /// may be repeated until the code expires.
-    pub fn approve_link(&self, code: &LinkCode, timeout: Duration) -> Result<()> {
-        let deadline = Deadline::start(timeout);
-        self.wait_for_call(Call::Login, timeout)?;
-        if self.shared.lock_device().relay_time_ms() >= code.expires_at_ms {
+    pub fn approve_link(&self, code: &LinkCode, timeout: impl Into<Deadline>) -> Result<()> {
+        let deadline = &timeout.into();
+        self.wait_for_call(Call::Login, deadline)?;
+        if self.shared.lock_device()?.relay_time_ms() >= code.expires_at_ms {
             return Err(Error::LinkExpired);
         }
         let device_index = self.edit_own_list(deadline, |editor| editor.add_device(code.keys, &code.fallback_key))?;
         let address = DeviceAddress { account_id: self.account_id(), device_index };
         let record = code.seal_record(&Membership { address, ..self.membership });
-        self.send_request(request::Kind::PutLinkRecord(PutLinkRecord { link_id: code.link_id(), record }), deadline)
-            .map(drop)
+        let request = request::Kind::PutLinkRecord(PutLinkRecord { link_id: code.link_id(), record });
+        // The device is in the list, and is of no use without its record.
+        let deadline = &deadline.ignore_cancellation();
+        self.fetch_device_list(self.account_id(), deadline)?;
+        self.send_request(request, deadline).map(drop)
     }
 
     /// Revokes a device of the account, which may be this one but not the last. The relay then refuses it, and senders
     /// replace their keys when they learn of it. The call may be repeated.
-    pub fn revoke_device(&self, device_id: DeviceId, timeout: Duration) -> Result<()> {
-        let deadline = Deadline::start(timeout);
+    pub fn revoke_device(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
+        let deadline = &timeout.into();
         // After a device revokes itself, the relay closes its connection, perhaps before it answers.
         self.fetch_device_list(self.account_id(), deadline)?;
         match self.edit_own_list(deadline, |editor| editor.revoke_device(device_id)) {
@@ -53,27 +56,27 @@ impl Client {
 
     /// Fetches the device lists of this account and of `account_id`, and returns the number that both users see if
     /// their account IDs are genuine and the relay hides no device or revocation from either.
-    pub fn compute_safety_number(&self, account_id: AccountId, timeout: Duration) -> Result<SafetyNumber> {
-        let deadline = Deadline::start(timeout);
+    pub fn compute_safety_number(&self, account_id: AccountId, timeout: impl Into<Deadline>) -> Result<SafetyNumber> {
+        let deadline = &timeout.into();
         let own_list = self.fetch_device_list(self.account_id(), deadline)?;
         Ok(SafetyNumber::derive([&own_list, &*self.fetch_device_list(account_id, deadline)?]))
     }
 
     /// After [`Error::AccountLost`], creates the account again with all of its devices, using the sign-up `token`. Any
     /// of its devices may do that. Lost links and revocations need no call: each device restores them when it connects.
-    pub fn register_again(&self, token: &str, timeout: Duration) -> Result<()> {
+    pub fn register_again(&self, token: &str, timeout: impl Into<Deadline>) -> Result<()> {
         self.disconnect();
-        self.shared.lock_device().allow_registration(token.parse()?);
+        self.shared.lock_device()?.allow_registration(token.parse()?);
         self.wait_for_call(Call::Login, timeout)
     }
 
     /// Fails with [`Error::UnknownAccount`] unless all of `account_ids` exist. Call it before adding accounts that a
     /// user typed, because operations for an account that does not exist are acknowledged without reaching anyone.
-    pub fn verify_accounts(&self, account_ids: &[AccountId], timeout: Duration) -> Result<()> {
-        let deadline = Deadline::start(timeout);
+    pub fn verify_accounts(&self, account_ids: &[AccountId], timeout: impl Into<Deadline>) -> Result<()> {
+        let deadline = &timeout.into();
         let verify_chunk = |account_ids: &[AccountId]| {
             for &account_id in account_ids {
-                let known_version = self.shared.lock_device().load_device_list(account_id)?.version();
+                let known_version = self.shared.lock_device()?.load_device_list(account_id)?.version();
                 if known_version == 0 {
                     self.fetch_device_list(account_id, deadline)?;
                 }
@@ -89,17 +92,18 @@ impl Client {
         })
     }
 
-    fn edit_own_list<T>(&self, deadline: Deadline, edit: impl FnOnce(&ListEditor<'_>) -> Result<T>) -> Result<T> {
+    fn edit_own_list<T>(&self, deadline: &Deadline, edit: impl FnOnce(&ListEditor<'_>) -> Result<T>) -> Result<T> {
+        let signer = self.shared.lock_device()?.identity().build_login(self.membership.address).signer;
         edit(&ListEditor {
             signer_index: Some(self.membership.address.device_index),
-            sign_text: &|text| self.shared.lock_device().identity().sign_text(text),
+            sign_text: &*signer,
             fetch_list: &|| self.fetch_device_list(self.account_id(), deadline),
             send_request: &|kind| self.send_request(kind, deadline),
         })
     }
 
-    fn fetch_device_list(&self, account_id: AccountId, deadline: Deadline) -> Result<Arc<DeviceList>> {
-        let known_version = self.shared.lock_device().load_device_list(account_id)?.version();
+    fn fetch_device_list(&self, account_id: AccountId, deadline: &Deadline) -> Result<Arc<DeviceList>> {
+        let known_version = self.shared.lock_device()?.load_device_list(account_id)?.version();
         let request = request::Kind::GetDeviceList(GetDeviceList { account_id: account_id.to_bytes(), known_version });
         let entries = decode_list_entries(account_id, self.send_request(request, deadline))?;
         self.change_device(|device| {
@@ -108,7 +112,7 @@ impl Client {
         })
     }
 
-    pub(super) fn send_request(&self, kind: request::Kind, deadline: Deadline) -> Result<Option<response::Kind>> {
+    pub(super) fn send_request(&self, kind: request::Kind, deadline: &Deadline) -> Result<Option<response::Kind>> {
         self.open_connection(false)?.wait_for_call(Call::Request(kind), deadline)
     }
 }
@@ -130,9 +134,17 @@ impl ListEditor<'_> {
             if let Some(device) = list.active_devices().find(|device| PublicKeys::from(*device) == keys) {
                 return Ok(device.index);
             }
-            let change =
+            let mut change =
                 DeviceListChange { add_device: Some(keys.to_wire()), ..list.prepare_change(self.signer_index) };
-            self.append_change(&list, &change, Some(fallback_key.clone()))?;
+            // The holder of the recovery key may have no device with which to revoke one. Repeated reinstallations
+            // leave recovered devices behind, whereas the account's first device may have the only whole history.
+            if self.signer_index.is_none() && list.active_devices().count() == MAX_DEVICE_COUNT {
+                let replaced = list.active_devices().min_by_key(|device| (!device.is_recovered, device.index));
+                change.revoke_device_index = replaced.map_or(0, |device| device.index.0);
+            }
+            if self.append_change(&list, &change, Some(fallback_key.clone()))? {
+                return Ok(DeviceIndex(change.version));
+            }
         }
     }
 
@@ -153,8 +165,13 @@ impl ListEditor<'_> {
         }
     }
 
-    /// Also succeeds if another device changed the list first. The caller fetches the list again to find out.
-    fn append_change(&self, list: &DeviceList, change: &DeviceListChange, fallback_key: Option<Prekey>) -> Result<()> {
+    /// Returns false if another device changed the list first.
+    fn append_change(
+        &self,
+        list: &DeviceList,
+        change: &DeviceListChange,
+        fallback_key: Option<Prekey>,
+    ) -> Result<bool> {
         let entry = change.sign(self.sign_text);
         list.clone().append(&entry)?;
         match (self.send_request)(request::Kind::AppendDeviceList(AppendDeviceList {
@@ -164,9 +181,9 @@ impl ListEditor<'_> {
             Err(Error::Refused(error))
                 if error.code() == ErrorCode::DeviceListConflict && (self.fetch_list)()?.version() > list.version() =>
             {
-                Ok(())
+                Ok(false)
             }
-            result => result.map(drop),
+            result => result.map(|_| true),
         }
     }
 }

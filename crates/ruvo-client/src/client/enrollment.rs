@@ -12,10 +12,9 @@ use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceIndex, DeviceL
 use ruvo_session::Credentials;
 use ruvo_session::transport::Connector;
 
-use super::Client;
-use super::connection::Deadline;
 use super::devices::{ListEditor, decode_list_entries};
 use super::single_request::{SingleResponse, run_single_request, send_single_request};
+use super::{Client, Deadline};
 use crate::crypto::identity::Identity;
 use crate::device::{Device, open_enrollment_gap};
 use crate::directory::Directory;
@@ -55,6 +54,20 @@ impl PendingAccount {
     }
 }
 
+/// A device that the recovery key has added to its account, and whose store does not record that yet.
+pub struct PendingRecovery {
+    device: NewDevice,
+    membership: Membership,
+}
+
+impl PendingRecovery {
+    /// Opens the device, without waiting for the relay.
+    pub fn complete(self) -> Result<Client> {
+        let account_id = self.membership.address.account_id;
+        self.device.complete(self.membership, |store, progress| open_enrollment_gap(store, progress, account_id, true))
+    }
+}
+
 impl Client {
     /// Creates an account and its first device in the store of `options`. `token` overrides the configuration's sign-up token.
     ///
@@ -64,7 +77,7 @@ impl Client {
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         token: Option<&str>,
-        timeout: Duration,
+        timeout: impl Into<Deadline>,
     ) -> Result<(Self, RecoveryKey)> {
         Self::prepare_account(options, config, token, timeout)?.complete()
     }
@@ -75,11 +88,11 @@ impl Client {
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         token: Option<&str>,
-        timeout: Duration,
+        timeout: impl Into<Deadline>,
     ) -> Result<PendingAccount> {
-        let deadline = Deadline::start(timeout);
+        let deadline = &timeout.into();
         let token: SignUpToken = token.or(config.sign_up_token.as_deref()).ok_or(Error::MissingToken)?.parse()?;
-        let mut device = NewDevice::open(&options.into(), config, timeout)?;
+        let mut device = NewDevice::open(&options.into(), config, deadline.compute_remaining_time())?;
         let recovery_secret = match &device.profile.enrollment {
             Enrollment::SigningUp { recovery_secret } => recovery_secret.clone(),
             _ => RecoverySecret::generate(),
@@ -117,10 +130,10 @@ impl Client {
     pub fn request_link(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
-        timeout: Duration,
+        timeout: impl Into<Deadline>,
     ) -> Result<LinkCode> {
-        let deadline = Deadline::start(timeout);
-        let mut device = NewDevice::open(&options.into(), config, timeout)?;
+        let deadline = &timeout.into();
+        let mut device = NewDevice::open(&options.into(), config, deadline.compute_remaining_time())?;
         let (mut link_secret, mut expires_at_ms) = match device.profile.enrollment {
             Enrollment::Linking { link_secret, expires_at_ms } => (link_secret, expires_at_ms),
             _ => (rand::random(), 0),
@@ -135,10 +148,10 @@ impl Client {
     }
 
     /// Repeats [`Self::complete_link`] until the link is approved. Fails with [`Error::LinkPending`] after `timeout`.
-    pub fn wait_for_link(options: impl Into<StoreOptions>, timeout: Duration) -> Result<Self> {
-        let (options, deadline, mut is_pending) = (options.into(), Deadline::start(timeout), false);
+    pub fn wait_for_link(options: impl Into<StoreOptions>, timeout: impl Into<Deadline>) -> Result<Self> {
+        let (options, deadline, mut is_pending) = (options.into(), &timeout.into(), false);
         loop {
-            match Self::complete_link(&options, deadline.compute_remaining_time()) {
+            match Self::complete_link(&options, deadline) {
                 Err(Error::LinkPending) => is_pending = true,
                 Err(Error::Timeout { .. }) if is_pending => return Err(Error::LinkPending),
                 result => return result,
@@ -150,10 +163,10 @@ impl Client {
     /// Opens the device in the store of `options`, and first completes its link if that is pending. Fails with
     /// [`Error::LinkPending`] until the link is approved, and with [`Error::LinkExpired`] once it no longer can be. The
     /// device's next sync requests the account's history.
-    pub fn complete_link(options: impl Into<StoreOptions>, timeout: Duration) -> Result<Self> {
-        let deadline = Deadline::start(timeout);
+    pub fn complete_link(options: impl Into<StoreOptions>, timeout: impl Into<Deadline>) -> Result<Self> {
+        let deadline = &timeout.into();
         let options = options.into();
-        let (store, profile) = open_profile(&options, timeout)?;
+        let (store, profile) = open_profile(&options, deadline.compute_remaining_time())?;
         let Enrollment::Linking { link_secret, expires_at_ms } = profile.enrollment else {
             return Self::open_enrolled(&options.directory, store, profile);
         };
@@ -176,14 +189,27 @@ impl Client {
 
     /// Creates a device in the store of `options` and adds it to the account of `recovery_key`. Its next sync requests the history
     /// from the account's other devices and from its correspondents. Revoke the devices that were lost.
+    ///
+    /// If the account already has 16 devices, the new one replaces the oldest that was itself recovered, or else the oldest.
     pub fn recover_account(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         recovery_key: &RecoveryKey,
-        timeout: Duration,
+        timeout: impl Into<Deadline>,
     ) -> Result<Self> {
-        let deadline = Deadline::start(timeout);
-        let mut device = NewDevice::open(&options.into(), config, timeout)?;
+        Self::prepare_recovery(options, config, recovery_key, timeout)?.complete()
+    }
+
+    /// The part of [`Self::recover_account`] that waits for the relay, for a caller that can be cancelled. If the result
+    /// is dropped, the next call continues with the same device.
+    pub fn prepare_recovery(
+        options: impl Into<StoreOptions>,
+        config: &ClientConfig,
+        recovery_key: &RecoveryKey,
+        timeout: impl Into<Deadline>,
+    ) -> Result<PendingRecovery> {
+        let deadline = &timeout.into();
+        let mut device = NewDevice::open(&options.into(), config, deadline.compute_remaining_time())?;
         device.save(Enrollment::Recovering, |_, _| Ok(()))?;
 
         let (account_id, signing_key) = (recovery_key.account_id, recovery_key.secret.derive_signing_key());
@@ -199,7 +225,7 @@ impl Client {
         let device_index = editor.add_device(device.identity.public_keys(), &device.identity.sign_fallback_key())?;
         let address = DeviceAddress { account_id, device_index };
         let membership = Membership { address, recovery_record_key: recovery_key.secret.derive_record_key() };
-        device.complete(membership, |store, progress| open_enrollment_gap(store, progress, account_id, true))
+        Ok(PendingRecovery { device, membership })
     }
 
     /// Opens the device in the store of `options`, without connecting. It waits up to `lock_timeout` for another process to close
@@ -279,7 +305,7 @@ impl NewDevice {
     }
 
     /// Returns the sealed record if `code` is approved, and the relay's time.
-    fn fetch_link_record(&self, code: &LinkCode, deadline: Deadline) -> Result<(Option<Bytes>, u64)> {
+    fn fetch_link_record(&self, code: &LinkCode, deadline: &Deadline) -> Result<(Option<Bytes>, u64)> {
         let request = request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() });
         let SingleResponse { result, relay_time_ms } =
             run_single_request(&self.profile.config, None, request, deadline)?;

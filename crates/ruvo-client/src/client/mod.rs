@@ -3,6 +3,7 @@
 mod account;
 mod connection;
 mod conversations;
+mod deadline;
 mod devices;
 mod enrollment;
 mod peek;
@@ -12,10 +13,10 @@ mod subscription;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
-use connection::{Call, Connection, ConnectionHandle, Deadline};
-pub use enrollment::PendingAccount;
+use connection::{Call, Connection, ConnectionHandle};
+pub use deadline::{CancellationGuard, Deadline};
+pub use enrollment::{PendingAccount, PendingRecovery};
 use parking_lot::{Mutex, MutexGuard};
 pub use peek::fetch_notification;
 pub use progress::SyncReport;
@@ -25,6 +26,7 @@ use subscription::Subscriber;
 pub use subscription::Subscription;
 
 use crate::device::Device;
+use crate::process::{ProcessId, reseed_after_fork};
 use crate::profile::Membership;
 use crate::{Event, Receipt, Result, SyncProgress};
 
@@ -32,7 +34,10 @@ use crate::{Event, Receipt, Result, SyncProgress};
 ///
 /// Calls without a timeout use only the local store, and work offline. Calls with a timeout block until the relay has
 /// answered: they connect if necessary, and the client then stays connected until [`Self::disconnect`] or until it is
-/// dropped. It receives operations only after [`Self::connect`] or [`Self::sync`].
+/// dropped. It receives operations only after [`Self::connect`] or [`Self::sync`]. A timeout is a [`Duration`](std::time::Duration),
+/// or a [`Deadline`] that can be cancelled.
+///
+/// In the child of a `fork`, its calls fail with [`Error::Forked`](crate::Error::Forked).
 pub struct Client {
     // Declared first, so that its thread has ended when the store's lock is released.
     connection: Mutex<Option<Connection>>,
@@ -45,6 +50,7 @@ type Listener = Arc<dyn Fn(Event) + Send + Sync>;
 
 /// What the app's threads share with the connection thread.
 struct Shared {
+    process_id: ProcessId,
     device: Mutex<Device>,
     /// The threads in [`Self::lock_device`].
     waiting_caller_count: Arc<AtomicUsize>,
@@ -62,6 +68,7 @@ impl Client {
             membership: device.membership(),
             device_id: device.identity().public_keys().device_id(),
             shared: Arc::new(Shared {
+                process_id: ProcessId::current(),
                 device: Mutex::new(device),
                 waiting_caller_count: Arc::default(),
                 listener: Mutex::new(None),
@@ -103,19 +110,21 @@ impl Client {
 
     /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox.
     pub fn disconnect(&self) {
-        let connection = self.connection.lock().take();
-        drop(connection);
+        if self.shared.process_id.is_current() {
+            let connection = self.connection.lock().take();
+            drop(connection);
+        }
     }
 
     /// Waits until the operations of `receipt` are durable in every recipient's mailbox. After a timeout they stay in
     /// the outbox, and are uploaded whenever the client is connected.
-    pub fn wait_for_acknowledgement(&self, receipt: &Receipt, timeout: Duration) -> Result<()> {
+    pub fn wait_for_acknowledgement(&self, receipt: &Receipt, timeout: impl Into<Deadline>) -> Result<()> {
         self.wait_for_call(Call::Acknowledgement(receipt.clone()), timeout)
     }
 
     /// Waits until the relay has accepted everything that the device can send, including keys for devices that its
     /// last operations omitted. Call it before the app exits or is suspended.
-    pub fn flush(&self, timeout: Duration) -> Result<()> {
+    pub fn flush(&self, timeout: impl Into<Deadline>) -> Result<()> {
         self.wait_for_call(Call::UploadIdle, timeout)
     }
 
@@ -147,13 +156,14 @@ impl Client {
         self.change_device(Device::schedule_audit)
     }
 
-    fn wait_for_call(&self, call: Call, timeout: Duration) -> Result<()> {
-        let deadline = Deadline::start(timeout);
+    fn wait_for_call(&self, call: Call, timeout: impl Into<Deadline>) -> Result<()> {
+        let deadline = &timeout.into();
         self.open_connection(false)?.wait_for_call(call, deadline).map(drop)
     }
 
     /// `is_subscribed` applies only to a connection that this call starts.
     fn open_connection(&self, is_subscribed: bool) -> Result<ConnectionHandle> {
+        self.shared.process_id.require_current()?;
         let mut slot = self.connection.lock();
         let stopped_connection = slot.take_if(|connection| connection.handle().has_stopped());
         let connection = match &mut *slot {
@@ -170,7 +180,7 @@ impl Client {
     /// Runs a local change, and tells the connection and the listener about it.
     fn change_device<T>(&self, change: impl FnOnce(&mut Device) -> Result<T>) -> Result<T> {
         let (result, events) = {
-            let mut device = self.shared.lock_device();
+            let mut device = self.shared.lock_device()?;
             let result = change(&mut device);
             // The change is committed, so a failure to count must not make it look failed.
             if let Ok(progress) = device.measure_progress() {
@@ -186,13 +196,24 @@ impl Client {
     }
 }
 
+impl Drop for Client {
+    fn drop(&mut self) {
+        // In a child, closing the store would release the parent's lock and delete its log, and the thread does not exist.
+        if !self.shared.process_id.is_current() {
+            std::mem::forget((self.connection.get_mut().take(), Arc::clone(&self.shared)));
+        }
+    }
+}
+
 impl Shared {
     /// Locks the device for an app's thread. The connection thread ends its current step early.
-    fn lock_device(&self) -> MutexGuard<'_, Device> {
+    fn lock_device(&self) -> Result<MutexGuard<'_, Device>> {
+        self.process_id.require_current()?;
+        reseed_after_fork();
         self.waiting_caller_count.fetch_add(1, Ordering::Relaxed);
         let device = self.device.lock();
         self.waiting_caller_count.fetch_sub(1, Ordering::Relaxed);
-        device
+        Ok(device)
     }
 
     fn publish_events(&self, events: Vec<Event>) {

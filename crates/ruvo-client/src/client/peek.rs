@@ -1,11 +1,9 @@
 //! Fetches the envelope that a push wake-up names, beside the process that owns the device.
 
-use std::time::Duration;
-
 use ruvo_protocol::wire::{ErrorCode, PeekEnvelope, request, response};
 use ruvo_session::Credentials;
 
-use super::connection::Deadline;
+use super::Deadline;
 use super::single_request::send_single_request;
 use crate::crypto::identity::Identity;
 use crate::notification::open_device_snapshot;
@@ -13,8 +11,12 @@ use crate::{Error, Notification, Result, StoreOptions, decrypt_notification};
 
 /// Fetches and decrypts the envelope with the `sequence` of a push wake-up. It changes neither the store nor the
 /// mailbox, and works while another process has the device open and connected.
-pub fn fetch_notification(options: impl Into<StoreOptions>, sequence: u64, timeout: Duration) -> Result<Notification> {
-    let (options, deadline) = (options.into(), Deadline::start(timeout));
+pub fn fetch_notification(
+    options: impl Into<StoreOptions>,
+    sequence: u64,
+    timeout: impl Into<Deadline>,
+) -> Result<Notification> {
+    let (options, deadline) = (options.into(), &timeout.into());
     let (store, config, membership) = open_device_snapshot(&options)?;
     let login = Identity::load(&store)?.build_login(membership.address);
     // An open snapshot delays the app's erasures.

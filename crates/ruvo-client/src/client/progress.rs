@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::Client;
-use super::connection::{Call, Deadline};
+use super::connection::Call;
+use super::{Client, Deadline};
 use crate::device::Counters;
 use crate::{Result, SyncProgress};
 
@@ -27,17 +27,17 @@ pub struct SyncReport {
 impl Client {
     /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
     /// devices. Whatever is done when it times out stays done.
-    pub fn sync(&self, timeout: Duration) -> Result<SyncReport> {
+    pub fn sync(&self, timeout: impl Into<Deadline>) -> Result<SyncReport> {
         self.sync_with_progress(timeout, |_| ())
     }
 
     /// Like [`Self::sync`], and calls `report_progress` on this thread ten times a second, and once more on success.
     pub fn sync_with_progress(
         &self,
-        timeout: Duration,
+        timeout: impl Into<Deadline>,
         mut report_progress: impl FnMut(SyncProgress),
     ) -> Result<SyncReport> {
-        let (deadline, old_counters) = (Deadline::start(timeout), self.shared.lock_device().counters());
+        let (deadline, old_counters) = (&timeout.into(), self.shared.lock_device()?.counters());
         let mut report = || report_progress(self.get_sync_progress());
         self.open_connection(true)?.poll_call(Call::Sync, deadline, PROGRESS_INTERVAL, &mut report)?;
         report();
@@ -55,7 +55,7 @@ impl Client {
     }
 
     fn build_sync_report(&self, old_counters: Counters) -> Result<SyncReport> {
-        let mut device = self.shared.lock_device();
+        let mut device = self.shared.lock_device()?;
         Ok(SyncReport {
             applied_count: device.counters().applied_count - old_counters.applied_count,
             pending_count: device.count_pending_operations()?,

@@ -1,5 +1,7 @@
 //! A request on a connection of its own, for a device that does not belong to an account yet.
 
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Instant;
 
 use ruvo_protocol::ClientConfig;
@@ -7,7 +9,8 @@ use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::transport::{Connector, Driver};
 use ruvo_session::{Credentials, DisconnectReason, Event as SessionEvent, Session};
 
-use super::connection::{Deadline, spawn_network_thread};
+use super::Deadline;
+use super::connection::spawn_network_thread;
 use crate::device::build_session_config;
 use crate::{Result, TimeoutCause};
 
@@ -22,7 +25,7 @@ pub fn send_single_request(
     config: &ClientConfig,
     credentials: Credentials,
     kind: request::Kind,
-    deadline: Deadline,
+    deadline: &Deadline,
 ) -> Result<Option<response::Kind>> {
     Ok(run_single_request(config, Some(credentials), kind, deadline)?.result?)
 }
@@ -32,7 +35,7 @@ pub fn run_single_request(
     config: &ClientConfig,
     credentials: Option<Credentials>,
     kind: request::Kind,
-    deadline: Deadline,
+    deadline: &Deadline,
 ) -> Result<SingleResponse> {
     let (session_config, now, seed) = (build_session_config(config), Instant::now(), rand::random());
     let mut session = match credentials {
@@ -42,11 +45,21 @@ pub fn run_single_request(
     session.send_request(kind);
     session.connect(now);
     let mut driver = Driver::new(Connector::new(config)?);
+    let deadline = deadline.clone();
     let thread = spawn_network_thread(async move {
         let mut disconnect_reason = None;
-        while let Ok(event) =
-            tokio::time::timeout(deadline.compute_remaining_time(), driver.next_event(&mut session)).await
-        {
+        while !deadline.has_passed() {
+            // The driver transmits whenever it is polled.
+            let next_event = poll_fn(|context| {
+                if deadline.has_passed() {
+                    Poll::Ready(None)
+                } else {
+                    driver.poll_event(&mut session, context).map(Some)
+                }
+            });
+            let Ok(Some(event)) = tokio::time::timeout(deadline.compute_sleep_time(), next_event).await else {
+                continue;
+            };
             match event {
                 SessionEvent::Response { result, .. } => {
                     let relay_time_ms = session.estimate_relay_time_ms(Instant::now()).unwrap_or(0);

@@ -3,6 +3,7 @@
 mod background;
 #[cfg(test)]
 mod fixture_tests;
+mod lock;
 mod migration;
 mod open;
 mod options;
@@ -12,7 +13,6 @@ pub mod tests;
 mod transaction;
 
 use std::cell::RefCell;
-use std::fs::File;
 
 pub use options::{StoreKey, StoreOptions};
 pub(crate) use payload_file::Location;
@@ -43,7 +43,7 @@ pub struct Store {
     /// The operations' contents. They have a file of their own, so that erasing many frees whole blocks.
     pub(crate) contents: RefCell<PayloadFile>,
     // Declared last, so that the database closes before the lock is released.
-    _lock_file: Option<File>,
+    _lock: Option<lock::DirectoryLock>,
 }
 
 impl Store {

@@ -1,20 +1,20 @@
 //! Creates, locks and opens a store's files.
 
 use std::cell::RefCell;
-use std::fs::{DirBuilder, File, TryLockError};
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::fs::{DirBuilder, File};
+use std::path::Path;
+use std::time::Duration;
 
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
+use super::lock::DirectoryLock;
 use super::migration::OLDEST_FORMAT_VERSION;
 use super::{
     CONTENT_FILE_NAME, DATABASE_FILE_NAME, FORMAT_VERSION, HEADER_FILE_NAME, PayloadFile, Store, StoreOptions,
 };
+use crate::process::reseed_after_fork;
 use crate::{Error, Result};
 
-const LOCK_FILE_NAME: &str = "lock";
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How long the owner of a store and a process that only reads it wait for each other.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 const STATEMENT_CACHE_CAPACITY: usize = 256;
@@ -50,6 +50,7 @@ impl Store {
     /// complete an erasure until the result is dropped.
     pub(crate) fn open_snapshot(options: StoreOptions) -> Result<Self> {
         let options = require_database(options)?;
+        DirectoryLock::refuse_inherited(&options.directory)?;
         let connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         connection.execute_batch("BEGIN")?;
         if read_format_version(&connection)?.is_none() {
@@ -59,7 +60,8 @@ impl Store {
     }
 
     fn open_for_writing(options: StoreOptions, lock_timeout: Duration) -> Result<Self> {
-        let lock_file = acquire_lock(options.directory.join(LOCK_FILE_NAME), lock_timeout)?;
+        reseed_after_fork();
+        let lock = DirectoryLock::acquire(&options.directory, lock_timeout)?;
         // SQLite gives the log the database's permissions, and syncs the directory when it creates the log.
         for path in [DATABASE_FILE_NAME, HEADER_FILE_NAME, CONTENT_FILE_NAME].map(|name| options.directory.join(name)) {
             // Closing a file would release the locks of this process's other connections to it.
@@ -73,7 +75,7 @@ impl Store {
         if version.is_none() {
             create_schema(&mut connection, options.key.is_some())?;
         }
-        let store = Self::open_payload_files(options, connection, Some(lock_file))?;
+        let store = Self::open_payload_files(options, connection, Some(lock))?;
         store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION))?;
         // A process that was killed may have left erased text, and commits that have not reached the disk.
         store.log.borrow_mut().is_unsynced = !store.is_log_empty()?;
@@ -81,14 +83,14 @@ impl Store {
         Ok(store)
     }
 
-    fn open_payload_files(options: StoreOptions, connection: Connection, lock_file: Option<File>) -> Result<Self> {
+    fn open_payload_files(options: StoreOptions, connection: Connection, lock: Option<DirectoryLock>) -> Result<Self> {
         let open_file = |name: &str| {
             let sql = "SELECT length, key FROM payload_files WHERE name = ?";
             let (length, key) = connection.query_row(sql, [name], |row| row.try_into())?;
-            PayloadFile::open(options.directory.join(name), lock_file.is_some(), length, key).map(RefCell::new)
+            PayloadFile::open(options.directory.join(name), lock.is_some(), length, key).map(RefCell::new)
         };
         let (headers, contents) = (open_file(HEADER_FILE_NAME)?, open_file(CONTENT_FILE_NAME)?);
-        Ok(Self { log: RefCell::default(), connection, options, headers, contents, _lock_file: lock_file })
+        Ok(Self { log: RefCell::default(), connection, options, headers, contents, _lock: lock })
     }
 }
 
@@ -150,22 +152,9 @@ fn create_schema(connection: &mut Connection, is_encrypted: bool) -> Result<()> 
     Ok(transaction.commit()?)
 }
 
-fn open_private_file(path: &Path) -> Result<File> {
+pub(super) fn open_private_file(path: &Path) -> Result<File> {
     let mut options = File::options();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
     options.create(true).append(true).open(path).map_err(Error::build_io(path))
-}
-
-fn acquire_lock(path: PathBuf, timeout: Duration) -> Result<File> {
-    let file = open_private_file(&path)?;
-    let started_at = Instant::now();
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::WouldBlock) if started_at.elapsed() < timeout => std::thread::sleep(LOCK_POLL_INTERVAL),
-            Err(TryLockError::WouldBlock) => return Err(Error::StoreLocked { path, timeout }),
-            Err(TryLockError::Error(source)) => return Err(Error::Io { path, source: source.into() }),
-        }
-    }
 }

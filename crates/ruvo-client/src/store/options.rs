@@ -56,6 +56,7 @@ pub struct StoreKey(Zeroizing<[u8; 32]>);
 impl StoreKey {
     /// Returns a new random key.
     pub fn generate() -> Self {
+        crate::process::reseed_after_fork();
         Self(Zeroizing::new(rand::random()))
     }
 
