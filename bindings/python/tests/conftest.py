@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import re
+import socket
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -18,6 +20,18 @@ def config_path() -> Path:
 @pytest.fixture
 def config(config_path: Path) -> str:
     return config_path.read_text()
+
+
+@pytest.fixture
+def listener() -> Iterator[socket.socket]:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        yield server
+
+
+@pytest.fixture
+def unresponsive_config(config: str, listener: socket.socket) -> str:
+    """A configuration whose only address is `listener`, which never answers."""
+    return re.sub(r"addresses = \[[^]]*\]", f'addresses = ["127.0.0.1:{listener.getsockname()[1]}"]', config)
 
 
 @pytest.fixture

@@ -2,10 +2,7 @@
 
 import asyncio
 import contextlib
-import re
-import socket
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -15,13 +12,6 @@ from ruvo import Client, Direction, Event, RuvoError
 
 # Bounds every wait. It is far above any expected duration, so that a loaded machine passes.
 TIMEOUT = 120
-
-
-@pytest.fixture
-def unresponsive_config(config: str) -> Iterator[str]:
-    """A configuration whose only address accepts connections and never answers."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        yield re.sub(r"addresses = \[[^]]*\]", f'addresses = ["127.0.0.1:{listener.getsockname()[1]}"]', config)
 
 
 async def test_bad_input_raises_the_class_of_its_cause(
