@@ -1,6 +1,7 @@
 //! The SQLite implementation of [`HistoryStore`].
 
 mod dots;
+mod header_item;
 mod keys;
 mod operations;
 mod sql;

@@ -2,12 +2,14 @@
 
 mod apply;
 mod create;
+mod damage;
 mod outbox;
 mod prune;
 mod query;
 mod state;
 mod sync;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 pub use create::{Change, Created, Draft, StateScope};
@@ -40,6 +42,8 @@ pub struct History<'a> {
     local_device: LocalDevice,
     working_set: WorkingSet,
     changes: Changes,
+    /// Queries add to it.
+    damaged_handles: RefCell<Vec<OperationHandle>>,
 }
 
 /// The device that owns the store.
@@ -66,6 +70,9 @@ pub struct Changes {
     pub conflicts: Vec<Conflict>,
     /// Whether content was erased, so that the store's log must be truncated after the commit.
     pub has_erased_content: bool,
+    /// The operations that were returned without their content, because it is damaged. Such a message looks deleted:
+    /// call [`History::discard_damaged_contents`], and repeat the query.
+    pub damaged_handles: Vec<OperationHandle>,
 }
 
 /// An account created two different operations where there can be only one.
@@ -84,12 +91,19 @@ impl<'a> History<'a> {
         membership_cache: &'a mut MembershipCache,
         local_device: LocalDevice,
     ) -> Self {
-        Self { store, membership_cache, local_device, working_set: WorkingSet::default(), changes: Changes::default() }
+        Self {
+            store,
+            membership_cache,
+            local_device,
+            working_set: WorkingSet::default(),
+            changes: Changes::default(),
+            damaged_handles: RefCell::default(),
+        }
     }
 
     /// Returns and resets the record of changes.
     pub fn take_changes(&mut self) -> Changes {
-        std::mem::take(&mut self.changes)
+        Changes { damaged_handles: self.damaged_handles.take(), ..std::mem::take(&mut self.changes) }
     }
 
     fn local_account_id(&self) -> AccountId {

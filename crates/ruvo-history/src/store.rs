@@ -60,7 +60,7 @@ pub trait HistoryStore {
     /// Replaces a record's resolution.
     fn put_resolution(&mut self, handle: OperationHandle, resolution: Resolution) -> Result<(), StoreError>;
 
-    /// Returns a record's content.
+    /// Returns a record's content, unless it has none or the store finds it damaged.
     fn get_content(&self, handle: OperationHandle) -> Result<Option<Bytes>, StoreError>;
 
     /// Adds content to a record that has none.

@@ -8,7 +8,9 @@ use rusqlite::{OptionalExtension, Params, Row, params};
 use ruvo_history::{Header, OperationHandle, Record, Resolution, Status, StoreError, SubjectKey};
 
 use super::dots::{DotEntry, Dots};
+use super::header_item::{decode_header, encode_header};
 use super::sql::{Database, to_integer};
+use crate::Error;
 use crate::store::{Location, Store};
 
 /// The rows of one `INSERT`, which opens the table and its indexes once for all of them.
@@ -146,11 +148,12 @@ impl<'a> Operations<'a> {
         self.database.execute(sql, (encode_resolution(resolution), encode_digest_term(resolution), handle.0))
     }
 
+    /// Returns `None` also if the content fails its authentication in an encrypted store.
     pub fn get_content(&mut self, handle: OperationHandle) -> Result<Option<Bytes>, StoreError> {
-        self.find_content(handle)?
-            .map(|location| self.store.contents.borrow().read(location))
-            .transpose()
-            .map_err(StoreError::new)
+        match self.find_content(handle)?.map(|location| self.store.contents.borrow().read(location)).transpose() {
+            Err(Error::CorruptStore { .. }) => Ok(None),
+            result => result.map_err(StoreError::new),
+        }
     }
 
     /// Erases the record's content, if any, and stores `content` instead.
@@ -240,13 +243,11 @@ impl<'a> Operations<'a> {
         Ok(self.database.query_value(sql, [handle.0])?.map(Location))
     }
 
-    /// Stores the length of the signature, the signature and the encoded header.
     fn append_header(&mut self, keys: HeaderKeys, header: &Header) -> Result<Location, StoreError> {
         if self.unused_subject_keys.contains(&keys.subject_key.0) {
             self.unused_subject_keys.start = keys.subject_key.0 + 1;
         }
-        let parts = [&[header.signature.len() as u8][..], &header.signature, &header.encoded];
-        self.store.headers.borrow_mut().append(&parts).map_err(StoreError::new)
+        encode_header(header, |parts| self.store.headers.borrow_mut().append(parts)).map_err(StoreError::new)
     }
 
     fn append_content(&self, content: &[u8]) -> Result<Location, StoreError> {
@@ -288,14 +289,11 @@ impl<'a> Operations<'a> {
     }
 
     fn build_record(&mut self, row: &StoredRow) -> Result<Record, StoreError> {
-        let build_error = || StoreError::new(format!("the row of operation {} is invalid", row.handle.0));
+        let build_error = || StoreError::new(format!("the row or the header of operation {} is damaged", row.handle.0));
         let bytes = self.store.headers.borrow().read(row.header_location).map_err(StoreError::new)?;
-        let signature_end = bytes.first().map(|&length| 1 + usize::from(length));
-        let signature_end = signature_end.filter(|&end| end <= bytes.len()).ok_or_else(build_error)?;
-        let header = Header::decode(bytes.slice(signature_end..), bytes.slice(1..signature_end));
         Ok(Record {
             handle: row.handle,
-            header: Arc::new(header.map_err(StoreError::new)?),
+            header: Arc::new(decode_header(bytes).ok_or_else(build_error)?),
             has_content: row.content_location.is_some(),
             resolution: Resolution {
                 status: Status::from_number(row.resolution >> 4).ok_or_else(build_error)?,

@@ -159,7 +159,7 @@ impl History<'_> {
     }
 
     pub(super) fn build_operation(&self, record: Record) -> Result<Operation, StoreError> {
-        let content = if record.has_content { self.store.get_content(record.handle)? } else { None };
+        let content = self.load_content(&record)?;
         Ok(Operation { header: record.header, content, is_pruned: record.resolution.is_pruned })
     }
 
@@ -181,11 +181,11 @@ impl History<'_> {
     fn build_message(&mut self, record: &Record) -> Result<Message, StoreError> {
         let Record { handle, ref header, resolution, .. } = *record;
         let revision = match resolution.status {
-            Status::Original => Some(handle),
-            Status::Edited => self.find_latest(&Subject::from_payload(&header.payload))?.map(|edit| edit.handle),
+            Status::Original => Some(record.clone()),
+            Status::Edited => self.find_latest(&Subject::from_payload(&header.payload))?,
             _ => None,
         };
-        let content = revision.map(|handle| self.store.get_content(handle)).transpose()?.flatten();
+        let content = revision.map(|revision| self.load_content(&revision)).transpose()?.flatten();
         Ok(Message {
             id: header.payload.identity.id,
             author: header.payload.identity.author,
