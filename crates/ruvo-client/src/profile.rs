@@ -9,6 +9,9 @@ use crate::crypto::inbound_megolm::PendingAdvances;
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
 
+/// The bits of a send ID that hold the operation count. The other 40 stay random, and reveal clones.
+pub const SEND_ID_COUNT_MASK: u64 = (1 << 24) - 1;
+
 /// The device's relay and account.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Profile {
@@ -84,6 +87,12 @@ pub struct Incarnation {
 impl Incarnation {
     pub fn generate(replaced_id: u64) -> Self {
         Self { id: rand::random_range(1..=u64::MAX), replaced_id, ..Self::default() }
+    }
+
+    /// Returns the ID of the next send, which is never 0.
+    pub fn generate_send_id(&self) -> u64 {
+        let random_bits = rand::random_range(SEND_ID_COUNT_MASK + 1..=u64::MAX) & !SEND_ID_COUNT_MASK;
+        random_bits | (self.shared_operation_count & SEND_ID_COUNT_MASK)
     }
 }
 

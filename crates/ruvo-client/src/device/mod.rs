@@ -4,93 +4,84 @@
 //! The caller owns the [`Session`](ruvo_session::Session) and its transport. After each round of inputs it calls
 //! [`Device::step`], which handles them atomically. The session transmits nothing during the call, so no send
 //! and no acknowledgement leaves before the state behind it is durable.
+//!
+//! [`Device`] owns the transactions and sequences these components, each of which may call only later ones:
+//!
+//! - [`Inbox`] stores the mailbox's envelopes.
+//! - [`HistorySync`] records and repairs gaps.
+//! - [`Outbox`] seals and uploads own operations.
+//! - [`Uplink`](uplink::Uplink) gives the session sends and requests.
+//! - [`Context`] has the store and its caches.
 
 mod accept;
+mod context;
 mod decryption;
 mod delivery_receipts;
-mod download;
 mod history_access;
-mod key_distribution;
+mod inbox;
 mod login;
 mod outbox;
+mod prekeys;
 mod progress;
 mod prune;
 mod query;
+mod recovery_record;
 mod registration;
 mod requests;
-mod sends;
 mod step;
 mod sync;
 #[cfg(test)]
 pub mod tests;
 mod transaction;
+mod uplink;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use context::Context;
 pub use decryption::{DecryptedBatch, THREAD_POOL};
 pub use delivery_receipts::Delivery;
-use download::Inbox;
 use history_access::HistoryAccess;
+use inbox::Inbox;
 pub use login::build_session_config;
+use outbox::Outbox;
 pub use outbox::Receipt;
 pub use progress::SyncProgress;
 pub use query::{Conversation, DeviceInfo, Message, MessageState};
-use requests::Requests;
-use ruvo_history::LocalDevice;
+use recovery_record::RecordUpdate;
+use ruvo_history::{Draft, LocalDevice};
 use ruvo_protocol::wire::DeviceListEntry;
-use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceList, Now};
-use sends::SendWindow;
+use ruvo_protocol::{AccountId, ClientConfig, DeviceList, Now};
 pub use step::{Counters, StepInput};
+use sync::HistorySync;
 pub use sync::open_enrollment_gap;
+use uplink::UplinkState;
 
 use crate::crypto::identity::Identity;
-use crate::crypto::olm::OlmChannel;
-use crate::directory::{Directory, list_active_addresses};
+use crate::directory::Directory;
 use crate::profile::{Membership, Progress};
 use crate::store::Store;
 use crate::{Event, Result};
 
 /// A device of an account, with its store.
 pub struct Device {
-    store: Store,
+    context: Context,
     config: ClientConfig,
-    membership: Membership,
-    identity: Identity,
-    progress: Progress,
-    directory: Directory,
-    history: HistoryAccess,
-    session_state: SessionState,
     session_number: u64,
-    /// The relay's wall clock at the start of the current step.
-    relay_time_ms: u64,
     counters: Counters,
     transaction: Option<transaction::OpenTransaction>,
-    /// The events of committed transactions, followed by those of the open one.
-    events: Vec<Event>,
     /// Whether the files may still contain erased text.
     has_erasures: bool,
-
     registration: registration::Registration,
-}
 
-/// What the device keeps in memory about its current session. A new session starts again from the store.
-#[derive(Default)]
-struct SessionState {
+    // The rest belongs to the current session. A new one starts again from the store.
     inbox: Inbox,
-    requests: Requests,
-    send_window: SendWindow,
-    outbox_hold: outbox::OutboxHold,
+    outbox: Outbox,
+    sync: HistorySync,
+    uplink_state: UplinkState,
+    record_update: RecordUpdate,
     backlog: progress::Backlog,
-    sync: sync::SyncState,
-    /// The relay's count at login, adjusted for later publications.
-    one_time_key_count: usize,
-    /// The devices for which the relay had no valid prekey. They get no keys, and so start a sync if they exist.
-    unreachable_devices: BTreeSet<DeviceAddress>,
     last_step_at: Option<Now>,
-    /// Whether the last step stopped at a limit on its duration.
-    has_more_work: bool,
     /// Why the transaction that held the session's envelopes was rolled back outside a step.
     failure: Option<crate::Error>,
 }
@@ -98,26 +89,35 @@ struct SessionState {
 impl Device {
     pub fn open(store: Store, config: ClientConfig, membership: Membership) -> Result<Self> {
         let progress = Progress::load(&store)?;
+        let local_device = LocalDevice { address: membership.address, incarnation: progress.incarnation.id };
         let mut device = Self {
             has_erasures: !store.is_log_empty()?,
-            identity: Identity::load(&store)?,
-            history: HistoryAccess::new(LocalDevice {
-                address: membership.address,
-                incarnation: progress.incarnation.id,
-            }),
-            store,
+            context: Context {
+                identity: Identity::load(&store)?,
+                store,
+                membership,
+                progress,
+                directory: Directory::default(),
+                history: HistoryAccess::new(local_device),
+                prekeys: Default::default(),
+                relay_time_ms: 0,
+                events: Vec::new(),
+                has_more_work: false,
+                correspondent_version: 0,
+            },
             config,
-            membership,
-            progress,
-            directory: Directory::default(),
-            session_state: SessionState::default(),
             session_number: 0,
-            relay_time_ms: 0,
             counters: Counters::default(),
             transaction: None,
-            events: Vec::new(),
-
             registration: registration::Registration::default(),
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            sync: HistorySync::default(),
+            uplink_state: UplinkState::default(),
+            record_update: RecordUpdate::default(),
+            backlog: 0..0,
+            last_step_at: None,
+            failure: None,
         };
         // The history must stay readable on a full disk.
         if let Err(error) = device.discard_used_keys() {
@@ -136,21 +136,21 @@ impl Device {
     }
 
     pub fn membership(&self) -> Membership {
-        self.membership
+        self.context.membership
     }
 
     pub fn identity(&self) -> &Identity {
-        &self.identity
+        &self.context.identity
     }
 
     /// The relay's wall clock at the last step.
     pub fn relay_time_ms(&self) -> u64 {
-        self.relay_time_ms
+        self.context.relay_time_ms
     }
 
     /// Returns the stored device list of `account_id`, which has version 0 if there is none.
     pub fn load_device_list(&mut self, account_id: AccountId) -> Result<Arc<DeviceList>> {
-        self.directory.load_list(&self.store, account_id)
+        self.context.directory.load_list(&self.context.store, account_id)
     }
 
     /// Verifies and stores the entries that follow `known_version` in the device list of `account_id`.
@@ -161,48 +161,78 @@ impl Device {
         entries: &[DeviceListEntry],
     ) -> Result<()> {
         self.run_transaction(|device| {
-            device.directory.append_entries(&device.store, account_id, known_version, entries)
+            device.context.directory.append_entries(&device.context.store, account_id, known_version, entries)
         })
     }
 
-    fn address(&self) -> DeviceAddress {
-        self.membership.address
+    /// Applies `drafts` locally and adds them to the outbox, all or none.
+    pub fn submit(&mut self, drafts: impl IntoIterator<Item = Draft>, wall_time_ms: u64) -> Result<Vec<Receipt>> {
+        self.run_transaction(|device| {
+            drafts.into_iter().map(|draft| outbox::add_draft(&mut device.context, draft, wall_time_ms)).collect()
+        })
     }
 
-    fn account_id(&self) -> AccountId {
-        self.address().account_id
+    /// Whether the relay has acknowledged all operations of `receipt`. Fails if it refused one.
+    pub fn is_acknowledged(&self, receipt: &Receipt) -> Result<bool> {
+        receipt.is_acknowledged(&self.context.store)
     }
 
-    fn open_channel(&self, peer: DeviceAddress) -> OlmChannel<'_> {
-        OlmChannel { store: &self.store, own_address: self.address(), peer }
+    /// Returns the number of own operations that are not acknowledged.
+    pub fn count_pending_operations(&self) -> Result<u64> {
+        self.context.store.outbox().count_entries()
     }
 
-    /// Returns the active devices in `list`, without this one.
-    fn list_peers(&self, list: &DeviceList) -> Vec<DeviceAddress> {
-        list_active_addresses(list).filter(|address| *address != self.address()).collect()
+    /// Returns the jobs to run. The result of each is an input of a later step.
+    pub fn take_decryption_jobs(&mut self) -> Vec<decryption::DecryptionJob> {
+        self.inbox.take_decryption_jobs()
+    }
+
+    pub fn set_delivery_receipts(&mut self, is_enabled: bool) -> Result<()> {
+        self.run_transaction(|device| delivery_receipts::enable_receipts(&mut device.context, is_enabled))
+    }
+
+    /// Makes the next sync compare version vectors and digests with the account's other devices.
+    pub fn schedule_audit(&mut self) -> Result<()> {
+        self.run_transaction(|device| {
+            device.sync.schedule_audit(&mut device.context);
+            Ok(())
+        })
+    }
+
+    /// Examines the due sync requests again, after this device has changed the blocked accounts.
+    pub fn invalidate_blocked_accounts(&mut self) {
+        self.sync.invalidate_blocked_accounts();
+    }
+
+    fn reset_session_state(&mut self) {
+        (self.inbox, self.outbox, self.sync, self.uplink_state, self.record_update) = Default::default();
+        (self.backlog, self.last_step_at, self.failure) = Default::default();
+        (self.context.prekeys, self.context.has_more_work) = Default::default();
     }
 
     /// Reacts to what the history's calls in this transaction have changed.
     fn absorb_history_changes(&mut self) -> Result<()> {
-        let changes = self.history.take_changes();
+        let changes = self.context.history.take_changes();
         self.counters.applied_count += changes.applied_count;
         if changes.has_erased_content {
             self.has_erasures = true;
-            self.discard_backfill_keys()?;
+            outbox::discard_backfill_keys(&mut self.context)?;
         }
         if changes.has_control_operation {
-            self.invalidate_recovery_record();
+            self.context.invalidate_recovery_record();
         }
-        self.session_state.sync.changed_conversations.extend(&changes.conversations);
+        self.sync.record_changes(&changes.conversations);
         for (conversation_id, mut messages) in changes.messages {
             messages.sort_unstable();
             messages.dedup();
-            self.schedule_delivery_receipts(conversation_id, &messages)?;
-            self.events.push(Event::MessagesChanged { conversation_id, messages });
+            delivery_receipts::schedule_delivery_receipts(&mut self.context, conversation_id, &messages)?;
+            self.context.events.push(Event::MessagesChanged { conversation_id, messages });
         }
-        self.events.extend(self.directory.take_changed_accounts().into_iter().map(Event::DevicesChanged));
-        self.events.extend(changes.conversations.into_iter().map(Event::ConversationChanged));
-        self.events.extend(changes.conflicts.into_iter().map(Event::Conflict));
+        self.context
+            .events
+            .extend(self.context.directory.take_changed_accounts().into_iter().map(Event::DevicesChanged));
+        self.context.events.extend(changes.conversations.into_iter().map(Event::ConversationChanged));
+        self.context.events.extend(changes.conflicts.into_iter().map(Event::Conflict));
         Ok(())
     }
 }

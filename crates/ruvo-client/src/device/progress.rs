@@ -24,13 +24,18 @@ pub type Backlog = Range<u64>;
 
 impl Device {
     pub fn measure_progress(&self) -> Result<SyncProgress> {
-        let backlog = &self.session_state.backlog;
+        let backlog = &self.backlog;
         let backlog_count = backlog.end.saturating_sub(backlog.start);
         Ok(SyncProgress {
             backlog_count,
-            downloaded_count: self.progress.stored_sequence().saturating_sub(backlog.start).min(backlog_count),
+            downloaded_count: self.context.progress.stored_sequence().saturating_sub(backlog.start).min(backlog_count),
             applied_count: self.counters.applied_count,
-            pending_count: self.find_outbox_bounds()?.map_or(0, |(first, last)| last.abs_diff(first) + 1),
+            pending_count: self
+                .context
+                .store
+                .outbox()
+                .find_bounds()?
+                .map_or(0, |(first, last)| last.abs_diff(first) + 1),
         })
     }
 }

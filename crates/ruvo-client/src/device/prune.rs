@@ -1,6 +1,6 @@
 //! Prunes conversations in several transactions, between which other callers can use the device.
 
-use ruvo_history::{ConversationId, OperationHandle, Position};
+use ruvo_history::{ConversationId, Position};
 
 use super::Device;
 use crate::Result;
@@ -23,7 +23,7 @@ impl Device {
     pub fn start_pruning(&mut self, conversation_id: Option<ConversationId>, before_ms: u64) -> Result<Pruning> {
         let conversation_ids = match conversation_id {
             Some(id) => vec![id],
-            None => self.history.run(&self.store, |history| history.list_conversation_ids())?,
+            None => self.context.history.run(&self.context.store, |history| history.list_conversation_ids())?,
         };
         Ok(Pruning { before_ms, conversation_ids, position: None, message_count: 0 })
     }
@@ -42,11 +42,9 @@ impl Device {
 
     fn prune_page(&mut self, pruning: &mut Pruning) -> Result<()> {
         let Some(&conversation_id) = pruning.conversation_ids.last() else { return Ok(()) };
-        let is_in_outbox = |handle: OperationHandle| {
-            let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE handle = ?)";
-            self.store.query_value(sql, [handle.0]).map_err(ruvo_history::StoreError::new)
-        };
-        let page = self.history.run(&self.store, |history| {
+        let outbox = self.context.store.outbox();
+        let is_in_outbox = |handle| outbox.contains_operation(handle).map_err(ruvo_history::StoreError::new);
+        let page = self.context.history.run(&self.context.store, |history| {
             history.prune_messages(conversation_id, pruning.before_ms, pruning.position, is_in_outbox)
         })?;
         pruning.message_count += page.message_count;

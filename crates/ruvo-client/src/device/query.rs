@@ -8,7 +8,7 @@ use ruvo_history::{
 use ruvo_protocol::{AccountId, DeviceId};
 
 use super::Device;
-use super::delivery_receipts::{Delivery, Receipts};
+use super::delivery_receipts::{Delivery, Receipts, find_delivery, load_receipts};
 use crate::history_store::SqliteHistoryStore;
 use crate::{Error, Result};
 
@@ -96,8 +96,9 @@ pub struct DeviceInfo {
 impl Device {
     /// Returns at most `limit` conversations, the one with the latest message first.
     pub fn list_conversations(&mut self, limit: usize) -> Result<Vec<Conversation>> {
-        let ids =
-            SqliteHistoryStore::new(&self.store).list_recent_conversation_ids(limit).map_err(HistoryError::from)?;
+        let ids = SqliteHistoryStore::new(&self.context.store)
+            .list_recent_conversation_ids(limit)
+            .map_err(HistoryError::from)?;
         self.describe_conversations(ids)
     }
 
@@ -105,20 +106,21 @@ impl Device {
         if self.find_summary(conversation_id)?.is_some() {
             return Ok(self.describe_conversations(vec![conversation_id])?.remove(0));
         }
-        let digest = self.history.run(&self.store, |history| history.compute_digest(conversation_id))?;
+        let digest =
+            self.context.history.run(&self.context.store, |history| history.compute_digest(conversation_id))?;
         Ok(Conversation {
             id: conversation_id,
             direct_peer: None,
             unread_count: 0,
             last_message: None,
             has_gap: true,
-            has_private_gap: self.load_gap_view()?.has_private_gap,
+            has_private_gap: self.sync.load_gap_view(&self.context)?.has_private_gap,
             digest,
         })
     }
 
     pub fn list_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>> {
-        self.history.run(&self.store, |history| history.list_members(conversation_id))
+        self.context.history.run(&self.context.store, |history| history.list_members(conversation_id))
     }
 
     pub fn read_messages(
@@ -131,22 +133,26 @@ impl Device {
         if self.find_summary(conversation_id)?.is_none() {
             return Ok(Vec::new());
         }
-        let messages =
-            self.history.run(&self.store, |history| history.read_messages(conversation_id, direction, after, limit))?;
+        let messages = self
+            .context
+            .history
+            .run(&self.context.store, |history| history.read_messages(conversation_id, direction, after, limit))?;
         self.describe_messages(conversation_id, messages)
     }
 
     pub fn get_message(&mut self, conversation_id: ConversationId, identity: Identity) -> Result<Option<Message>> {
-        let message = self.history.run(&self.store, |history| history.find_message(conversation_id, identity))?;
+        let message =
+            self.context.history.run(&self.context.store, |history| history.find_message(conversation_id, identity))?;
         Ok(self.describe_messages(conversation_id, Vec::from_iter(message))?.pop())
     }
 
     pub fn get_delivery(&mut self, conversation_id: ConversationId, message_id: OperationId) -> Result<Delivery> {
-        let identity = Identity { author: self.account_id(), id: message_id };
-        let message = self.history.run(&self.store, |history| {
+        let identity = Identity { author: self.context.account_id(), id: message_id };
+        let message = self.context.history.run(&self.context.store, |history| {
             history.find_message(conversation_id, identity)?.ok_or(HistoryError::UnknownMessage { message_id })
         })?;
-        self.find_delivery(&self.load_receipts(conversation_id)?, &message)
+        let receipts = load_receipts(&self.context, conversation_id)?;
+        find_delivery(&mut self.context, &receipts, &message)
     }
 
     pub fn get_state(
@@ -155,7 +161,7 @@ impl Device {
         scope: StateScope,
         key: &str,
     ) -> Result<Option<Bytes>> {
-        self.history.run(&self.store, |history| {
+        self.context.history.run(&self.context.store, |history| {
             history.get_conversation(conversation_id)?;
             history.get_state(conversation_id, scope, key)
         })
@@ -163,16 +169,16 @@ impl Device {
 
     /// Returns the number of operations that wait for a dependency.
     pub fn count_buffered_operations(&mut self) -> Result<u64> {
-        let buffered_count = self.history.run(&self.store, |history| history.count_buffered_operations())?;
-        let unverified_count: u64 = self.store.query_value("SELECT count(*) FROM unverified_operations", ())?;
-        Ok(buffered_count + unverified_count)
+        let buffered_count =
+            self.context.history.run(&self.context.store, |history| history.count_buffered_operations())?;
+        Ok(buffered_count + self.context.store.unverified().count_operations()?)
     }
 
     pub fn list_devices(&mut self) -> Result<Vec<DeviceInfo>> {
-        let list = self.load_device_list(self.account_id())?;
+        let list = self.load_device_list(self.context.account_id())?;
         let describe_device = |device: &ruvo_protocol::Device| DeviceInfo {
             id: device.id(),
-            is_current: device.index == self.address().device_index,
+            is_current: device.index == self.context.address().device_index,
             is_revoked: device.revoked,
         };
         Ok(list.devices().iter().map(describe_device).collect())
@@ -180,10 +186,10 @@ impl Device {
 
     /// Returns `None` for an unknown conversation that may be entirely in a gap, and fails for any other unknown one.
     fn find_summary(&mut self, conversation_id: ConversationId) -> Result<Option<ConversationSummary>> {
-        match self.history.run(&self.store, |history| history.get_conversation(conversation_id)) {
+        match self.context.history.run(&self.context.store, |history| history.get_conversation(conversation_id)) {
             Err(Error::History(error))
                 if matches!(*error, HistoryError::UnknownConversation { .. })
-                    && self.load_gap_view()?.may_hide_conversation(conversation_id) =>
+                    && self.sync.load_gap_view(&self.context)?.may_hide_conversation(conversation_id) =>
             {
                 Ok(None)
             }
@@ -192,9 +198,9 @@ impl Device {
     }
 
     fn describe_conversations(&mut self, ids: Vec<ConversationId>) -> Result<Vec<Conversation>> {
-        let gaps = self.load_gap_view()?;
+        let gaps = self.sync.load_gap_view(&self.context)?;
         let describe_conversation = |id| {
-            let (conversation, last_messages) = self.history.run(&self.store, |history| {
+            let (conversation, last_messages) = self.context.history.run(&self.context.store, |history| {
                 let ConversationSummary { direct_peer, unread_count, has_gap, .. } = history.get_conversation(id)?;
                 let has_gap = has_gap || gaps.affects_conversation(history, id)?;
                 let digest = history.compute_digest(id)?;
@@ -215,8 +221,8 @@ impl Device {
     }
 
     fn describe_messages(&mut self, id: ConversationId, messages: Vec<ruvo_history::Message>) -> Result<Vec<Message>> {
-        let has_own_message = messages.iter().any(|message| message.author == self.account_id());
-        let receipts = if has_own_message { self.load_receipts(id)? } else { Receipts::default() };
+        let has_own_message = messages.iter().any(|message| message.author == self.context.account_id());
+        let receipts = if has_own_message { load_receipts(&self.context, id)? } else { Receipts::default() };
         let describe_message = |message: ruvo_history::Message| {
             let state = self.find_message_state(&receipts, &message)?;
             let ruvo_history::Message { id, author, position, content, is_edited, is_unread, .. } = message;
@@ -226,13 +232,17 @@ impl Device {
     }
 
     fn find_message_state(&mut self, receipts: &Receipts, message: &ruvo_history::Message) -> Result<MessageState> {
-        if message.author != self.account_id() {
+        if message.author != self.context.account_id() {
             return Ok(MessageState::Acknowledged);
         }
-        if self.store.query_value("SELECT EXISTS (SELECT 1 FROM outbox WHERE handle = ?)", [message.handle.0])? {
+        if self.context.store.outbox().contains_operation(message.handle)? {
             return Ok(MessageState::Pending);
         }
-        let delivery = if receipts.is_empty() { Delivery::default() } else { self.find_delivery(receipts, message)? };
+        let delivery = if receipts.is_empty() {
+            Delivery::default()
+        } else {
+            find_delivery(&mut self.context, receipts, message)?
+        };
         let is_delivered = delivery.unconfirmed_accounts.is_empty() && !delivery.delivered_accounts.is_empty();
         Ok(if is_delivered { MessageState::Delivered } else { MessageState::Acknowledged })
     }

@@ -35,7 +35,7 @@ impl Device {
 
     /// Prepares a login that offers the entries after `relay_version`, and returns false if there are no more.
     pub(super) fn offer_entries(&mut self, relay_version: u32, token: Option<SignUpToken>) -> Result<bool> {
-        let entries = load_entries(&self.store, self.account_id())?;
+        let entries = load_entries(&self.context.store, self.context.account_id())?;
         let known_version = self.registration.offered_version.max(relay_version as usize);
         if known_version >= entries.len() {
             self.registration = Registration::default();
@@ -48,7 +48,7 @@ impl Device {
         });
         let later_entries: Vec<_> = later_entries.cloned().collect();
         self.registration.offered_version = first_index + later_entries.len();
-        let (first_entry, fallback_key) = (entries.first().cloned(), Some(self.identity.sign_fallback_key()));
+        let (first_entry, fallback_key) = (entries.first().cloned(), Some(self.context.identity.sign_fallback_key()));
         self.registration.sign_up = Some(Box::new(SignUp { token, first_entry, fallback_key, later_entries }));
         Ok(true)
     }

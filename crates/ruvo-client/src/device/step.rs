@@ -7,7 +7,9 @@ use std::time::Instant;
 use ruvo_protocol::Now;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 
-use super::{DecryptedBatch, Device};
+use super::delivery_receipts::upload_delivery_receipts;
+use super::uplink::Uplink;
+use super::{DecryptedBatch, Device, outbox};
 use crate::store::Durability;
 use crate::{Error, Event, Result};
 
@@ -40,35 +42,42 @@ pub(super) enum SessionEnd {
     Failure(Error),
 }
 
+/// What a step requires of its transaction and its session.
+struct StepOutcome {
+    durability: Durability,
+    end: Option<SessionEnd>,
+}
+
+impl StepOutcome {
+    fn require(&mut self, durability: Durability) {
+        self.durability = self.durability.max(durability);
+    }
+}
+
 impl Device {
     /// Handles `input` and continues all pending work. Returns false if the caller must start a new session. After an
     /// error the caller must drop `session` without transmitting.
     pub fn step(&mut self, session: &mut Session, input: StepInput, clocks: Now) -> Result<bool> {
         let now = clocks.instant;
-        self.relay_time_ms = session.estimate_relay_time_ms(now).unwrap_or(self.relay_time_ms);
-        self.session_state.has_more_work = false;
-        if let Some(error) = self.session_state.failure.take() {
+        self.context.relay_time_ms = session.estimate_relay_time_ms(now).unwrap_or(self.context.relay_time_ms);
+        self.context.has_more_work = false;
+        if let Some(error) = self.failure.take() {
             return Err(error);
         }
         // The estimate of the relay's time is too early, and the connection has probably timed out.
-        if self.session_state.last_step_at.replace(clocks).is_some_and(|last| was_suspended(last, clocks)) {
+        if self.last_step_at.replace(clocks).is_some_and(|last| was_suspended(last, clocks)) {
             return Ok(false);
         }
-        let durability =
-            if self.session_state.inbox.has_backlog() { Durability::Deferred } else { Durability::Immediate };
-        let old_effects = self.observe_effects(session);
-        let end = self.extend_transaction(durability, |device| device.run_step(session, input, now))?;
-        let inbox = &self.session_state.inbox;
-        let must_sync = end.is_some()
-            || self.observe_effects(session) != old_effects
-            || !inbox.is_in_progress()
-            || inbox.pacing.must_acknowledge();
-        if must_sync || inbox.pacing.must_commit(self.count_uncommitted_operations(), now) {
+        let durability = if self.inbox.has_backlog() { Durability::Deferred } else { Durability::Immediate };
+        let StepOutcome { durability, end } =
+            self.extend_transaction(durability, |device| device.run_step(session, input, now))?;
+        let must_sync = durability == Durability::Immediate || end.is_some();
+        if must_sync || self.inbox.must_commit(self.count_uncommitted_operations(), now) {
             self.commit_transaction()?;
         }
         if must_sync {
-            self.store.sync_log()?;
-            self.session_state.inbox.pacing.acknowledge(session, now);
+            self.context.store.sync_log()?;
+            self.inbox.acknowledge(session, now);
             self.complete_erasures_if_due();
         }
         match end {
@@ -80,11 +89,11 @@ impl Device {
 
     /// Returns when the next step is due if there is no input.
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        if self.session_state.has_more_work {
+        if self.context.has_more_work {
             return Some(now);
         }
-        let review_at = self.session_state.sync.next_review_at.filter(|review_at| *review_at > now);
-        [self.session_state.inbox.stall_deadline(), review_at].into_iter().flatten().min()
+        let review_at = self.sync.next_review_at().filter(|review_at| *review_at > now);
+        [self.inbox.stall_deadline(), review_at].into_iter().flatten().min()
     }
 
     /// Whether the relay has accepted everything that the device can send, and has answered all of its requests.
@@ -92,19 +101,19 @@ impl Device {
         session.is_established()
             && session.accepted_sequence() == session.last_sequence()
             && session.request_count() == 0
-            && self.session_state.send_window.has_room_for_operation(session)
-            && !self.session_state.has_more_work
-            && !self.session_state.outbox_hold.is_active
+            && self.uplink_state.has_operation_capacity(session)
+            && !self.context.has_more_work
+            && !self.outbox.is_waiting_for_mailbox()
     }
 
     /// Whether the outbox has an operation. The session gets those only while it is logged in.
     pub fn has_unacknowledged_operations(&self) -> Result<bool> {
-        Ok(self.find_outbox_bounds()?.is_some())
+        Ok(self.context.store.outbox().find_bounds()?.is_some())
     }
 
     /// Whether every send is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
     pub fn is_synced(&self, session: &Session, check_id: u64) -> bool {
-        self.session_state.inbox.has_passed_check(check_id)
+        self.inbox.has_passed_check(check_id)
             && self.is_upload_idle(session)
             && session.completed_sequence() == session.last_sequence()
     }
@@ -113,70 +122,86 @@ impl Device {
         self.counters
     }
 
-    /// Returns a value that changes with each step whose effects others can observe: it has changed a row outside the
-    /// mailbox's pipeline, from which a send or a request may follow, or it has completed a check of the mailbox.
-    fn observe_effects(&self, session: &Session) -> (u64, u64, Option<u64>) {
-        let inbox = &self.session_state.inbox;
-        (
-            self.store.connection().total_changes() - inbox.changed_row_count,
-            session.last_sequence(),
-            inbox.passed_check_id(),
-        )
-    }
-
-    fn run_step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<Option<SessionEnd>> {
+    fn run_step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<StepOutcome> {
+        let mut outcome = StepOutcome { durability: Durability::Deferred, end: None };
         for event in input.session_events {
-            if let Some(end) = self.handle_session_event(session, event)? {
-                return Ok(Some(end));
+            self.handle_session_event(session, event, &mut outcome)?;
+            if outcome.end.is_some() {
+                return Ok(outcome);
             }
         }
-        self.confirm_sends(session)?;
-        self.session_state.inbox.add_decrypted_batches(input.decrypted_batches);
+        outcome.require(self.confirm_sends(session)?);
+        self.inbox.add_decrypted_batches(input.decrypted_batches);
         let has_waiting_caller = || input.waiting_caller_count.load(Ordering::Relaxed) > 0;
-        let old_row_count = self.store.connection().total_changes();
-        let end = self.download(session, now, &has_waiting_caller)?;
+        outcome.require(self.inbox.download(&mut self.context, &mut self.sync, session, now, &has_waiting_caller)?);
+        if let Some(resync) = self.inbox.take_resync(&mut self.context) {
+            outcome.end = self.handle_resync(session, &resync)?;
+        }
         self.absorb_history_changes()?;
-        self.session_state.inbox.changed_row_count += self.store.connection().total_changes() - old_row_count;
-        if end.is_some() {
-            return Ok(end);
+        if outcome.end.is_some() {
+            return Ok(outcome);
         }
         if session.is_established() {
-            self.upload_backfills(session)?;
-            self.upload_outbox(session, input.is_subscribed)?;
-            self.run_sync(session, now)?;
+            outcome.require(self.upload(session, input.is_subscribed, now)?);
             self.absorb_history_changes()?;
-            self.upload_delivery_receipts(session)?;
         }
-        self.send_requests(session)?;
-        Ok(None)
+        outcome.require(self.send_requests(session)?);
+        Ok(outcome)
     }
 
-    fn handle_session_event(&mut self, session: &mut Session, event: SessionEvent) -> Result<Option<SessionEnd>> {
+    fn upload(&mut self, session: &mut Session, is_subscribed: bool, now: Instant) -> Result<Durability> {
+        let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
+        self.outbox.upload(context, &mut uplink, is_subscribed && !self.inbox.has_caught_up())?;
+        if self.inbox.has_caught_up() {
+            self.sync.run(context, &mut uplink, self.inbox.is_drained(), now)?;
+            upload_delivery_receipts(context, &mut uplink)?;
+        }
+        Ok(uplink.finish())
+    }
+
+    fn confirm_sends(&mut self, session: &mut Session) -> Result<Durability> {
+        let mut uplink = Uplink::new(session, &mut self.uplink_state);
+        uplink.confirm_sends(&mut self.context).map(|()| uplink.finish())
+    }
+
+    fn handle_session_event(
+        &mut self,
+        session: &mut Session,
+        event: SessionEvent,
+        outcome: &mut StepOutcome,
+    ) -> Result<()> {
         match event {
             SessionEvent::LoggedIn(welcome) => {
                 let relay_version = welcome.device_list_version;
                 self.handle_welcome(*welcome)?;
                 if self.offer_entries(relay_version, None)? {
-                    return Ok(Some(SessionEnd::Restart));
+                    outcome.end = Some(SessionEnd::Restart);
                 }
             }
             SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
-            SessionEvent::Disconnected(reason) => self.events.push(Event::Disconnected(reason)),
+            SessionEvent::Disconnected(reason) => self.context.events.push(Event::Disconnected(reason)),
             SessionEvent::Stopped(reason) => {
-                self.confirm_sends(session)?;
-                return Ok(Some(self.handle_stop(reason)?.map_or(SessionEnd::Restart, SessionEnd::Failure)));
+                outcome.require(self.confirm_sends(session)?);
+                outcome.end = Some(self.handle_stop(reason)?.map_or(SessionEnd::Restart, SessionEnd::Failure));
             }
-            SessionEvent::Envelopes { envelopes, cursor, .. } => self.queue_envelopes(envelopes, &cursor)?,
-            SessionEvent::CaughtUp { sequence, check_id } => self.session_state.inbox.add_check(sequence, check_id),
-            SessionEvent::ResyncRequired(resync) => self.session_state.inbox.add_resync(*resync),
+            SessionEvent::Envelopes { envelopes, cursor, .. } => {
+                self.inbox.queue_envelopes(&mut self.context, envelopes, &cursor)?
+            }
+            SessionEvent::CaughtUp { sequence, check_id } => self.inbox.add_check(sequence, check_id),
+            SessionEvent::ResyncRequired(resync) => self.inbox.add_resync(*resync),
             SessionEvent::SendCompleted { send_sequence, result } => {
-                self.handle_send_completion(session, send_sequence, result.map(|result| *result).unwrap_or_default())?;
+                let mut uplink = Uplink::new(session, &mut self.uplink_state);
+                let result = result.map(|result| *result).unwrap_or_default();
+                outbox::handle_send_completion(&mut self.context, &mut uplink, send_sequence, result)?;
+                outcome.require(uplink.finish());
             }
             SessionEvent::SendDeferred(error) => tracing::debug!(%error, "the relay deferred a send"),
-            SessionEvent::Response { request_id, result } => self.handle_response(session, request_id, result)?,
+            SessionEvent::Response { request_id, result } => {
+                outcome.require(self.handle_response(session, request_id, result)?)
+            }
             SessionEvent::DeviceListChanged { version } => self.handle_own_list_version(version)?,
         }
-        Ok(None)
+        Ok(())
     }
 }
 

@@ -14,7 +14,7 @@ use ruvo_protocol::wire::{
     RecipientResult, Request, Response, Send, SendAck, SendResult, ServerFrame, ServerMessage, Welcome, client_message,
     request, server_message,
 };
-use ruvo_protocol::{ClusterId, DeviceIndex, Now, PROTOCOL_VERSION};
+use ruvo_protocol::{ClusterId, DeviceAddress, DeviceIndex, Now, PROTOCOL_VERSION};
 use ruvo_session::{Action, Session};
 
 use super::*;
@@ -77,7 +77,7 @@ impl ScriptedDevice {
         let Profile { config, enrollment } = Profile::load(&store).unwrap().unwrap();
         let Enrollment::Complete(membership) = enrollment else { panic!("the device has no account") };
         let (mut device, now) = (Device::open(store, config, membership).unwrap(), Instant::now());
-        let conversation_id = ConversationId::derive_direct(device.account_id(), device.account_id());
+        let conversation_id = ConversationId::derive_direct(device.context.account_id(), device.context.account_id());
         Self {
             session: device.start_session(now).unwrap(),
             device,
@@ -128,7 +128,7 @@ impl ScriptedDevice {
     /// Delivers envelopes, and steps until they are stored.
     pub fn store_envelopes(&mut self, deliver: Deliver) {
         self.receive(server_message::Kind::Deliver(deliver));
-        while !self.device.session_state.inbox.is_drained() {
+        while !self.device.inbox.is_drained() {
             self.run_step();
         }
     }
@@ -183,6 +183,11 @@ impl ScriptedDevice {
         sends
     }
 
+    fn handle_device_message(&mut self, peer: DeviceAddress, sequence: u64, message: Option<device_message::Kind>) {
+        let Device { inbox, context, sync, .. } = &mut self.device;
+        inbox.handle_device_message(context, sync, peer, sequence, message).unwrap();
+    }
+
     /// Returns the cursor that the next process would find.
     fn read_committed_sequence(&self) -> u64 {
         let connection = rusqlite::Connection::open(self.directory.path().join("device.sqlite")).unwrap();
@@ -191,7 +196,7 @@ impl ScriptedDevice {
     }
 
     fn count_backfill_keys(&self) -> u32 {
-        self.device.store.query_value("SELECT count(megolm_key) FROM sends", ()).unwrap()
+        self.device.context.store.query_value("SELECT count(megolm_key) FROM sends", ()).unwrap()
     }
 }
 
@@ -226,7 +231,7 @@ fn refused_message_is_undone_and_a_no_op_fills_its_dot() {
     assert_eq!(device.device.count_pending_operations().unwrap(), 0);
     assert!(!device.device.get_conversation(device.conversation_id).unwrap().has_gap);
 
-    let reopened = ScriptedDevice::open(device.device.store, device.directory);
+    let reopened = ScriptedDevice::open(device.device.context.store, device.directory);
     assert!(matches!(reopened.device.is_acknowledged(&refused), Err(Error::Refused(_))));
 }
 
@@ -248,13 +253,13 @@ fn unavailable_device_list_delays_the_mailbox_only_until_its_timeout() {
     let envelope =
         Envelope { sender_account_id: vec![9; 16].into(), sender_device_index: 1, body, ..Envelope::default() };
     device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes: vec![envelope; 3] }));
-    assert_eq!(device.device.progress.stored_sequence(), 0);
+    assert_eq!(device.device.context.progress.stored_sequence(), 0);
 
     let deadline = device.device.poll_timeout(device.now).unwrap();
     assert!(deadline - device.now <= Duration::from_secs(10));
     device.now = deadline;
     device.run_step();
-    assert_eq!(device.device.progress.stored_sequence(), 3);
+    assert_eq!(device.device.context.progress.stored_sequence(), 3);
 }
 
 #[test]
@@ -263,15 +268,15 @@ fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
     let mut device = ScriptedDevice::new();
     device.log_in();
     let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
-    let sender_account_id = device.device.account_id().to_bytes();
+    let sender_account_id = device.device.context.account_id().to_bytes();
     let envelope = Envelope { sender_account_id, sender_device_index: 1, body, ..Envelope::default() };
     let envelopes = vec![envelope; ENVELOPE_COUNT as usize];
     device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes }));
 
     let mut uncommitted_step_count = 0;
-    while device.device.progress.stored_sequence() < ENVELOPE_COUNT {
+    while device.device.context.progress.stored_sequence() < ENVELOPE_COUNT {
         let (stored_sequence, committed_sequence) =
-            (device.device.progress.stored_sequence(), device.read_committed_sequence());
+            (device.device.context.progress.stored_sequence(), device.read_committed_sequence());
         assert!(device.acknowledged_sequence <= committed_sequence);
         uncommitted_step_count += u32::from(committed_sequence < stored_sequence);
         if committed_sequence < stored_sequence && uncommitted_step_count == 3 {
@@ -321,11 +326,11 @@ fn session_ends_after_a_system_suspension_before_it_dates_a_message() {
 #[test]
 fn version_that_the_relay_reports_is_fetched_although_it_was_once_unavailable() {
     let mut device = ScriptedDevice::new();
-    let account_id = device.device.account_id();
+    let account_id = device.device.context.account_id();
     let sends = device.log_in();
     device.answer_requests();
     let request_missing_version = |device: &mut ScriptedDevice| {
-        let Device { directory, store, .. } = &mut device.device;
+        let Context { directory, store, .. } = &mut device.device.context;
         assert!(directory.resolve_list(store, account_id, u32::MAX).unwrap().is_none());
         device.run_step();
     };
@@ -344,7 +349,7 @@ fn version_that_the_relay_reports_is_fetched_although_it_was_once_unavailable() 
     let envelope = Envelope { sender_account_id: account_id.to_bytes(), sender_device_index: 2, ..Envelope::default() };
     device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes: vec![envelope] }));
     assert_eq!(device.answer_requests(), [account_id; 2]);
-    assert_eq!(device.device.progress.stored_sequence(), 1);
+    assert_eq!(device.device.context.progress.stored_sequence(), 1);
 }
 
 #[test]
@@ -372,7 +377,8 @@ fn upload_is_not_idle_while_operations_wait_for_the_send_window() {
 #[test]
 fn empty_receipt_waits_for_the_earlier_operation_with_its_effect() {
     let mut device = ScriptedDevice::new();
-    let receipt = device.device.submit([Draft::OpenDirect { peer: device.device.account_id() }], 0).unwrap().remove(0);
+    let receipt =
+        device.device.submit([Draft::OpenDirect { peer: device.device.context.account_id() }], 0).unwrap().remove(0);
     assert!(receipt.is_empty() && !device.device.is_acknowledged(&receipt).unwrap());
     let sends = device.log_in();
     device.acknowledge(&sends[0], Vec::new());
@@ -384,7 +390,7 @@ fn interrupted_catch_up_keeps_no_key_of_a_stored_message() {
     for is_killed in [false, true] {
         let mut device = ScriptedDevice::new();
         let mut sender = TestSender::new(&mut device, true);
-        let conversation_id = sender.history.open_direct(device.device.account_id());
+        let conversation_id = sender.history.open_direct(device.device.context.account_id());
         let message = sender.history.send_text(conversation_id, "text", 1);
         let session = InboundSessionId { sender: sender.history.local_device.address, session_id: 1 };
         // The mailbox stalls at the second envelope, until its sender's device list arrives.
@@ -396,23 +402,24 @@ fn interrupted_catch_up_keeps_no_key_of_a_stored_message() {
         assert_eq!(device.read_committed_sequence(), 1);
 
         if is_killed {
-            let ScriptedDevice { device: Device { store, config, membership, .. }, .. } = device;
+            let ScriptedDevice { device: Device { context: Context { store, membership, .. }, config, .. }, .. } =
+                device;
             device.device = Device::open(store, config, membership).unwrap();
         } else {
             device.device.end_session().unwrap();
         }
-        assert_eq!(session.load(&device.device.store).unwrap().unwrap().ratchet.first_known_index(), 1);
+        assert_eq!(session.load(&device.device.context.store).unwrap().unwrap().ratchet.first_known_index(), 1);
     }
 }
 
 #[test]
 fn batch_of_malformed_operations_is_reported_once_and_keeps_the_valid_ones() {
     let (mut device, mut peer) = (ScriptedDevice::new(), TestDevice::new(1, 1));
-    let conversation_id = peer.open_direct(device.device.account_id());
+    let conversation_id = peer.open_direct(device.device.context.account_id());
     let mut operations = vec![bytes::Bytes::new(); 60_000];
     operations.push(peer.send_text(conversation_id, "text", 1).encode());
     let message = device_message::Kind::Operations(OperationBatch { operations });
-    device.device.handle_sync_message(peer.local_device.address, 1, Some(message)).unwrap();
+    device.handle_device_message(peer.local_device.address, 1, Some(message));
     let events = device.device.take_events();
     assert_eq!(events.iter().filter(|event| matches!(event, Event::InvalidEnvelope { .. })).count(), 1);
     assert!(device.device.get_conversation(conversation_id).unwrap().last_message.is_some());
@@ -439,13 +446,13 @@ fn mutated_envelopes_do_not_stop_the_mailbox() {
         device.log_in().iter().map(|send| send.body.to_vec()).chain([olm_body.encode_to_vec()]).collect();
     for sequence in 1..=500 {
         let envelope = Envelope {
-            sender_account_id: device.device.account_id().to_bytes(),
+            sender_account_id: device.device.context.account_id().to_bytes(),
             sender_device_index: 1,
             body: mutate_sample(&bodies, &mut rng),
             header: mutate_sample(&headers, &mut rng),
         };
         device.receive(server_message::Kind::Deliver(Deliver { first_sequence: sequence, envelopes: vec![envelope] }));
-        assert_eq!(device.device.progress.stored_sequence(), sequence);
+        assert_eq!(device.device.context.progress.stored_sequence(), sequence);
     }
 }
 
@@ -453,7 +460,7 @@ fn mutated_envelopes_do_not_stop_the_mailbox() {
 #[test]
 fn mutated_device_messages_cause_no_error() {
     let (mut device, mut rng, mut peer) = (ScriptedDevice::new(), StdRng::seed_from_u64(0), TestDevice::new(1, 1));
-    let conversation_id = peer.open_direct(device.device.account_id());
+    let conversation_id = peer.open_direct(device.device.context.account_id());
     let operations = vec![peer.send_text(conversation_id, "text", 1).encode()];
     let version = ConversationVersion {
         conversation_id: conversation_id.0.to_vec().into(),
@@ -476,7 +483,7 @@ fn mutated_device_messages_cause_no_error() {
     device.log_in();
     for sequence in 1..=1_000 {
         let kind = DeviceMessage::decode(mutate_sample(&samples, &mut rng)).ok().and_then(|message| message.kind);
-        device.device.handle_sync_message(peer.local_device.address, sequence, kind).unwrap();
+        device.handle_device_message(peer.local_device.address, sequence, kind);
         device.run_step();
     }
 }

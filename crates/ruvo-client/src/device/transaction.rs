@@ -24,30 +24,30 @@ impl Device {
     pub fn take_events(&mut self) -> Vec<Event> {
         let event_count = match &mut self.transaction {
             Some(transaction) => std::mem::take(&mut transaction.event_count),
-            None => self.events.len(),
+            None => self.context.events.len(),
         };
-        self.events.drain(..event_count).collect()
+        self.context.events.drain(..event_count).collect()
     }
 
     /// Commits what the session has received, and forgets the session.
     pub fn end_session(&mut self) -> Result<()> {
         let result = self.commit_transaction();
-        self.session_state = Default::default();
+        self.reset_session_state();
         result?;
         self.discard_used_keys()?;
-        self.store.sync_log()?;
+        self.context.store.sync_log()?;
         self.complete_erasures_if_due();
         Ok(())
     }
 
     /// Discards the keys of the messages that an interrupted catch-up has stored.
     pub(super) fn discard_used_keys(&mut self) -> Result<()> {
-        if self.progress.pending_advances.is_empty() {
+        if self.context.progress.pending_advances.is_empty() {
             return Ok(());
         }
         // The log has the old keys, and the catch-up may have applied deletes.
         self.has_erasures = true;
-        self.run_transaction(Self::advance_ratchets)
+        self.run_transaction(|device| device.inbox.advance_ratchets(&mut device.context))
     }
 
     /// Runs `change` atomically and durably. After a failure the device again matches its store.
@@ -63,7 +63,7 @@ impl Device {
         durability: Durability,
         change: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        self.commit_transaction().inspect_err(|error| self.session_state.failure = Some(error.clone()))?;
+        self.commit_transaction().inspect_err(|error| self.failure = Some(error.clone()))?;
         let value = self.extend_transaction(durability, change)?;
         self.commit_transaction().map(|()| value)
     }
@@ -73,9 +73,9 @@ impl Device {
         if self.transaction.is_some() {
             return query(self);
         }
-        self.store.execute("BEGIN", ())?;
+        self.context.store.begin_query()?;
         let result = query(self);
-        self.store.roll_back().and(result)
+        self.context.store.roll_back().and(result)
     }
 
     /// Runs `change` in the open transaction, or in a new one with `durability`. A failure or a panic rolls all of it
@@ -86,8 +86,9 @@ impl Device {
         change: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         if self.transaction.is_none() {
-            self.store.begin(durability)?;
-            let (progress, counters, event_count) = (self.progress.clone(), self.counters, self.events.len());
+            self.context.store.begin(durability)?;
+            let (progress, counters, event_count) =
+                (self.context.progress.clone(), self.counters, self.context.events.len());
             self.transaction = Some(OpenTransaction { progress, counters, event_count });
         }
         let run_change = || change(self).and_then(|value| self.absorb_history_changes().map(|()| value));
@@ -104,8 +105,12 @@ impl Device {
     /// Commits the open transaction, if there is one.
     pub(super) fn commit_transaction(&mut self) -> Result<()> {
         let Some(transaction) = &self.transaction else { return Ok(()) };
-        let saved = if self.progress == transaction.progress { Ok(()) } else { self.progress.save(&self.store) };
-        let result = saved.and_then(|()| self.store.commit());
+        let saved = if self.context.progress == transaction.progress {
+            Ok(())
+        } else {
+            self.context.progress.save(&self.context.store)
+        };
+        let result = saved.and_then(|()| self.context.store.commit());
         self.roll_back_on_error(result)?;
         self.transaction = None;
         Ok(())
@@ -114,14 +119,14 @@ impl Device {
     /// The operations that the open transaction has applied, or its envelopes if they are more.
     pub(super) fn count_uncommitted_operations(&self) -> u64 {
         let Some(OpenTransaction { progress, counters, .. }) = &self.transaction else { return 0 };
-        let envelope_count = self.progress.stored_sequence().saturating_sub(progress.stored_sequence());
+        let envelope_count = self.context.progress.stored_sequence().saturating_sub(progress.stored_sequence());
         envelope_count.max(self.counters.applied_count - counters.applied_count)
     }
 
     /// Removes erased text from the files. One pass at the end of a catch-up serves all of its deletes.
     pub(super) fn complete_erasures_if_due(&mut self) {
-        if self.has_erasures && self.session_state.inbox.is_drained() {
-            match self.store.complete_erasures() {
+        if self.has_erasures && self.inbox.is_drained() {
+            match self.context.store.complete_erasures() {
                 Ok(is_complete) => self.has_erasures = !is_complete,
                 Err(error) => {
                     tracing::warn!(%error, "cannot overwrite erased text; the next transaction retries")
@@ -132,12 +137,12 @@ impl Device {
 
     fn roll_back_on_error<T>(&mut self, result: Result<T>) -> Result<T> {
         if let Some(transaction) = self.transaction.take_if(|_| result.is_err()) {
-            self.history.reset(transaction.progress.incarnation.id);
-            (self.progress, self.counters) = (transaction.progress, transaction.counters);
-            self.events.truncate(transaction.event_count);
-            self.directory.clear_cache();
-            self.store.roll_back()?;
-            self.identity = Identity::load(&self.store)?;
+            self.context.history.reset(transaction.progress.incarnation.id);
+            (self.context.progress, self.counters) = (transaction.progress, transaction.counters);
+            self.context.events.truncate(transaction.event_count);
+            self.context.directory.clear_cache();
+            self.context.store.roll_back()?;
+            self.context.identity = Identity::load(&self.context.store)?;
         }
         result
     }

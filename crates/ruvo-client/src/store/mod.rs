@@ -8,6 +8,7 @@ mod migration;
 mod open;
 mod options;
 mod payload_file;
+pub(crate) mod tables;
 #[cfg(test)]
 pub mod tests;
 mod transaction;

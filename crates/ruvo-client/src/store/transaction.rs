@@ -16,13 +16,13 @@ const MAX_LOG_FRAME_COUNT: i64 = 12_288;
 const ERASURE_PAGE_LENGTH: u32 = 65_536;
 
 /// When a transaction reaches the disk. Either kind survives the end of the process.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Durability {
+    /// No later than the next [`Store::sync_log`].
+    Deferred,
     /// At its commit, along with all earlier ones.
     #[default]
     Immediate,
-    /// No later than the next [`Store::sync_log`].
-    Deferred,
 }
 
 /// What the store knows about its write-ahead log.
@@ -49,6 +49,11 @@ impl Store {
             self.connection.pragma_update(None, "synchronous", level)?;
             self.log.borrow_mut().durability = durability;
         }
+        self.execute("BEGIN", ()).map(drop)
+    }
+
+    /// Starts a transaction that only reads, and ends with [`Self::roll_back`].
+    pub fn begin_query(&self) -> Result<()> {
         self.execute("BEGIN", ()).map(drop)
     }
 

@@ -6,9 +6,11 @@
 use std::collections::BTreeSet;
 
 use ruvo_protocol::AccountId;
-use ruvo_session::Session;
+use ruvo_protocol::wire::{ListBlockedAccounts, request};
 
-use crate::device::Device;
+use super::HistorySync;
+use crate::device::context::Context;
+use crate::device::uplink::{Purpose, Uplink};
 
 /// The relay's list. Any device of the account can change it, so it is fetched for each series of requests.
 #[derive(Default)]
@@ -19,33 +21,39 @@ pub enum BlockedAccounts {
     Known(BTreeSet<AccountId>),
 }
 
-impl Device {
+impl HistorySync {
     /// Examines the due requests again, after this device has changed the blocked accounts.
     pub fn invalidate_blocked_accounts(&mut self) {
         self.discard_blocked_accounts();
-        self.session_state.sync.has_due_requests = true;
+        self.has_due_requests = true;
     }
 
     pub(in crate::device) fn handle_blocked_accounts(&mut self, account_ids: BTreeSet<AccountId>) {
-        self.session_state.sync.blocked_accounts = BlockedAccounts::Known(account_ids);
-        self.session_state.sync.has_due_requests = true;
+        self.blocked_accounts = BlockedAccounts::Known(account_ids);
+        self.has_due_requests = true;
     }
 
     /// Returns whether `account_id` is blocked, or `None` until the list that this requests has arrived.
-    pub(super) fn check_block(&mut self, session: &mut Session, account_id: AccountId) -> Option<bool> {
-        match &self.session_state.sync.blocked_accounts {
-            _ if account_id == self.account_id() => Some(false),
+    pub(super) fn check_block(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        account_id: AccountId,
+    ) -> Option<bool> {
+        match &self.blocked_accounts {
+            _ if account_id == context.account_id() => Some(false),
             BlockedAccounts::Known(account_ids) => Some(account_ids.contains(&account_id)),
             BlockedAccounts::Requested => None,
             BlockedAccounts::Unknown => {
-                self.session_state.requests.fetch_blocked_accounts(session);
-                self.session_state.sync.blocked_accounts = BlockedAccounts::Requested;
+                uplink
+                    .send_request(request::Kind::ListBlockedAccounts(ListBlockedAccounts {}), Purpose::BlockedAccounts);
+                self.blocked_accounts = BlockedAccounts::Requested;
                 None
             }
         }
     }
 
     pub(super) fn discard_blocked_accounts(&mut self) {
-        self.session_state.sync.blocked_accounts = BlockedAccounts::Unknown;
+        self.blocked_accounts = BlockedAccounts::Unknown;
     }
 }

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruvo_history::{ConversationId, History, HistoryError, SyncFilter};
 use ruvo_protocol::AccountId;
 
+use super::HistorySync;
 use super::peers::load_peers;
 use super::{list_suppliers, select_filter};
 use crate::Result;
-use crate::device::{Device, parse_ids};
+use crate::device::context::Context;
+use crate::device::parse_ids;
 use crate::profile::OwnGap;
 use crate::store::read_account_id;
 use crate::wire::ReportedGaps;
@@ -64,25 +66,25 @@ impl GapView {
     }
 }
 
-impl Device {
-    pub(in crate::device) fn load_gap_view(&self) -> Result<GapView> {
-        let own_account_id = self.account_id();
+impl HistorySync {
+    pub(in crate::device) fn load_gap_view(&self, context: &Context) -> Result<GapView> {
+        let own_account_id = context.account_id();
         let mut view = GapView {
             own_account_id,
-            gap_accounts: self.list_other_gap_accounts()?,
+            gap_accounts: self.list_other_gap_accounts(context)?,
             complete_groups: BTreeMap::new(),
             own_gap_suppliers: None,
-            has_private_gap: self.progress.has_lost_private_operations,
-            unrecoverable_conversations: self.list_unrecoverable_conversations()?,
+            has_private_gap: context.progress.has_lost_private_operations,
+            unrecoverable_conversations: self.list_unrecoverable_conversations(context)?,
         };
-        let own_gap = self.find_own_gap()?;
+        let own_gap = self.find_own_gap(context)?;
         view.has_private_gap |= own_gap.is_some() || view.gap_accounts.contains_key(&own_account_id);
         if own_gap.is_none() && view.gap_accounts.is_empty() {
             return Ok(view);
         }
-        let peers = load_peers(&self.store)?;
+        let peers = load_peers(&context.store)?;
         // An answer's operations by third accounts take effect only once their signatures are verified.
-        if !self.has_unverified_operations()? {
+        if context.store.unverified().is_empty()? {
             for (address, peer) in &peers {
                 for id in parse_ids(&peer.reported_gaps.complete_group_ids) {
                     view.complete_groups.entry(id).or_default().push((address.account_id, peer.answered_at));
@@ -94,47 +96,53 @@ impl Device {
     }
 
     /// Returns what a device of `account_id` is told about this device's gaps.
-    pub(super) fn report_gaps(&mut self, account_id: AccountId) -> Result<ReportedGaps> {
-        let own_account_id = self.account_id();
+    pub(super) fn report_gaps(&mut self, context: &mut Context, account_id: AccountId) -> Result<ReportedGaps> {
+        let own_account_id = context.account_id();
         // The own account's gap no longer concerns a correspondent that has supplied its part, however long others take.
-        let is_own_gap_relevant = match self.find_own_gap()? {
-            Some(gap) => account_id == own_account_id || !gap.is_supplied_by(&load_peers(&self.store)?, account_id),
+        let is_own_gap_relevant = match self.find_own_gap(context)? {
+            Some(gap) => account_id == own_account_id || !gap.is_supplied_by(&load_peers(&context.store)?, account_id),
             None => false,
         };
-        let mut account_ids: BTreeSet<_> = self.list_other_gap_accounts()?.into_keys().collect();
+        let mut account_ids: BTreeSet<_> = self.list_other_gap_accounts(context)?.into_keys().collect();
         account_ids.extend(is_own_gap_relevant.then_some(own_account_id));
         account_ids.retain(|id| account_id == own_account_id || [account_id, own_account_id].contains(id));
         let OwnGap { is_unbounded, is_restored, .. } =
-            if is_own_gap_relevant { self.progress.own_gap } else { OwnGap::default() };
-        let unrecoverable_ids =
-            if account_id == own_account_id { self.list_unrecoverable_conversations()? } else { BTreeSet::new() };
+            if is_own_gap_relevant { context.progress.own_gap } else { OwnGap::default() };
+        let unrecoverable_ids = if account_id == own_account_id {
+            self.list_unrecoverable_conversations(context)?
+        } else {
+            BTreeSet::new()
+        };
         let unrecoverable_conversation_ids: Vec<_> =
             unrecoverable_ids.into_iter().take(MAX_REPORTED_GAP_COUNT).map(ConversationId::to_bytes).collect();
         let max_account_count = MAX_REPORTED_GAP_COUNT - unrecoverable_conversation_ids.len();
         let is_truncated = account_ids.len() > max_account_count;
         let account_ids = account_ids.into_iter().take(max_account_count).map(AccountId::to_bytes).collect();
-        let device_list_version = self.directory.load_list(&self.store, own_account_id)?.version();
+        let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
         let complete_group_ids =
-            self.list_complete_groups(account_id)?.into_iter().map(ConversationId::to_bytes).collect();
+            self.list_complete_groups(context, account_id)?.into_iter().map(ConversationId::to_bytes).collect();
         Ok(ReportedGaps {
             account_ids,
             is_unbounded: is_unbounded || is_truncated,
             is_restored,
             device_list_version,
             complete_group_ids,
-            has_lost_private_operations: account_id == own_account_id && self.progress.has_lost_private_operations,
+            has_lost_private_operations: account_id == own_account_id && context.progress.has_lost_private_operations,
             unrecoverable_conversation_ids,
         })
     }
 
     /// Returns the groups in which an answer supplies everything that any author addressed to `requester`.
-    fn list_complete_groups(&mut self, requester: AccountId) -> Result<Vec<ConversationId>> {
-        let own_account_id = self.account_id();
-        if requester == own_account_id || self.find_own_gap()?.is_some() || self.has_unverified_operations()? {
+    fn list_complete_groups(&mut self, context: &mut Context, requester: AccountId) -> Result<Vec<ConversationId>> {
+        let own_account_id = context.account_id();
+        if requester == own_account_id
+            || self.find_own_gap(context)?.is_some()
+            || !context.store.unverified().is_empty()?
+        {
             return Ok(Vec::new());
         }
-        let view = self.load_gap_view()?;
-        self.history.run(&self.store, |history| {
+        let view = self.load_gap_view(context)?;
+        context.history.run(&context.store, |history| {
             let mut group_ids = Vec::new();
             for summary in history.list_conversations()? {
                 if group_ids.len() < MAX_REPORTED_GAP_COUNT
@@ -153,12 +161,12 @@ impl Device {
 
     /// Returns the other accounts with a gap, each with its `opened_at`. The senders of undecryptable messages have
     /// the greatest time, because no third account's answer covers them.
-    fn list_other_gap_accounts(&self) -> Result<BTreeMap<AccountId, u64>> {
+    fn list_other_gap_accounts(&self, context: &Context) -> Result<BTreeMap<AccountId, u64>> {
         let sql = "SELECT account_id, opened_at FROM gaps WHERE account_id != ?";
         let mut gap_accounts: BTreeMap<_, _> =
-            self.store.query_all(sql, [self.account_id().0], |row| Ok((read_account_id(row)?, row.get(1)?)))?;
+            context.store.query_all(sql, [context.account_id().0], |row| Ok((read_account_id(row)?, row.get(1)?)))?;
         let senders: Vec<_> =
-            self.store.query_all("SELECT DISTINCT account_id FROM undecryptable_messages", (), read_account_id)?;
+            context.store.query_all("SELECT DISTINCT account_id FROM undecryptable_messages", (), read_account_id)?;
         gap_accounts.extend(senders.into_iter().map(|account_id| (account_id, u64::MAX)));
         Ok(gap_accounts)
     }

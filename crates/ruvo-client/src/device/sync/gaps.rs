@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use ruvo_protocol::wire::ResyncRequired;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
+use super::HistorySync;
 use super::peers::{Peer, Peers};
-use crate::device::{Device, parse_ids};
+use crate::Result;
+use crate::device::context::Context;
+use crate::device::parse_ids;
 use crate::profile::{OwnGap, Progress};
 use crate::store::{Store, read_account_id};
-use crate::{Event, Result};
 
 /// A row of `gaps`.
 #[derive(Clone, Copy)]
@@ -90,35 +92,36 @@ fn insert_gap(store: &Store, account_id: AccountId, opened_at: u64, is_unbounded
     Ok(changed_count > 0)
 }
 
-impl Device {
-    pub(in crate::device) fn open_resync_gaps(&mut self, resync: &ResyncRequired) -> Result<()> {
+impl HistorySync {
+    pub(in crate::device) fn open_resync_gaps(&mut self, context: &mut Context, resync: &ResyncRequired) -> Result<()> {
         if resync.senders_incomplete {
-            self.open_unbounded_gap(false)?;
+            self.open_unbounded_gap(context, false)?;
         }
         // A newly linked device would otherwise keep waiting for its account's devices.
-        self.progress.own_gap.asks_correspondents |= self.progress.own_gap.is_unbounded;
-        let opened_at = self.progress.advance_sync_clock(self.relay_time_ms);
-        self.open_gaps(parse_ids(&resync.sender_account_ids), opened_at, false)
+        context.progress.own_gap.asks_correspondents |= context.progress.own_gap.is_unbounded;
+        let opened_at = context.progress.advance_sync_clock(context.relay_time_ms);
+        self.open_gaps(context, parse_ids(&resync.sender_account_ids), opened_at, false)
     }
 
     /// Records that operations of any author may be missing, and with `is_restored` also this device's own.
-    pub(in crate::device) fn open_unbounded_gap(&mut self, is_restored: bool) -> Result<()> {
-        let is_restored = is_restored || self.progress.own_gap.is_restored;
-        self.progress.own_gap =
-            OwnGap { is_unbounded: true, is_restored, asks_correspondents: true, ..self.progress.own_gap };
-        self.invalidate_recovery_record();
-        let opened_at = self.progress.advance_sync_clock(self.relay_time_ms);
-        self.open_gaps([self.account_id()], opened_at, true)
+    pub(in crate::device) fn open_unbounded_gap(&mut self, context: &mut Context, is_restored: bool) -> Result<()> {
+        let is_restored = is_restored || context.progress.own_gap.is_restored;
+        context.progress.own_gap =
+            OwnGap { is_unbounded: true, is_restored, asks_correspondents: true, ..context.progress.own_gap };
+        context.invalidate_recovery_record();
+        let opened_at = context.progress.advance_sync_clock(context.relay_time_ms);
+        self.open_gaps(context, [context.account_id()], opened_at, true)
     }
 
     /// Extends the own account's gap to `account_ids`, if it concerns other accounts.
     pub(in crate::device) fn open_correspondent_gaps(
         &mut self,
+        context: &mut Context,
         account_ids: impl IntoIterator<Item = AccountId>,
     ) -> Result<()> {
-        match self.find_own_gap()? {
-            Some(gap) if self.progress.own_gap != OwnGap::default() => {
-                self.open_gaps(account_ids, gap.opened_at, gap.is_unbounded)
+        match self.find_own_gap(context)? {
+            Some(gap) if context.progress.own_gap != OwnGap::default() => {
+                self.open_gaps(context, account_ids, gap.opened_at, gap.is_unbounded)
             }
             _ => Ok(()),
         }
@@ -126,64 +129,60 @@ impl Device {
 
     /// Extends the answered unbounded gaps to all correspondents. An answer may have revealed a new member, whose
     /// messages its sender lacks too.
-    pub(super) fn extend_unbounded_gaps(&mut self, peers: &Peers) -> Result<()> {
-        let own_account_id = self.account_id();
+    pub(super) fn extend_unbounded_gaps(&mut self, context: &mut Context, peers: &Peers) -> Result<()> {
+        let own_account_id = context.account_id();
         let is_answered = |gap: &Gap| {
             gap.list_answers(peers, gap.account_id).next().is_some() || gap.has_complete_answer(peers, own_account_id)
         };
-        let gaps = self.load_gaps()?.into_iter().filter(|gap| gap.is_unbounded && gap.account_id != own_account_id);
+        let gaps =
+            self.load_gaps(context)?.into_iter().filter(|gap| gap.is_unbounded && gap.account_id != own_account_id);
         let Some(gap) = gaps.filter(is_answered).max_by_key(|gap| gap.opened_at) else { return Ok(()) };
-        let mut account_ids = self.history.run(&self.store, |history| history.list_correspondents())?;
+        let mut account_ids = context.history.run(&context.store, |history| history.list_correspondents())?;
         account_ids.retain(|&account_id| !Gap { account_id, ..gap }.has_complete_answer(peers, own_account_id));
-        self.open_gaps(account_ids, gap.opened_at, true)
+        self.open_gaps(context, account_ids, gap.opened_at, true)
     }
 
-    pub(super) fn load_gaps(&self) -> Result<Vec<Gap>> {
-        self.store.query_all("SELECT account_id, opened_at, caught_up_version, is_unbounded FROM gaps", (), read_gap)
+    pub(super) fn load_gaps(&self, context: &Context) -> Result<Vec<Gap>> {
+        context.store.query_all("SELECT account_id, opened_at, caught_up_version, is_unbounded FROM gaps", (), read_gap)
     }
 
-    pub(super) fn has_gap(&self, account_id: AccountId) -> Result<bool> {
-        self.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE account_id = ?)", [account_id.0])
+    pub(super) fn has_gap(&self, context: &Context, account_id: AccountId) -> Result<bool> {
+        context.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE account_id = ?)", [account_id.0])
     }
 
-    pub(super) fn has_any_gap(&self) -> Result<bool> {
-        self.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps)", ())
+    pub(super) fn has_any_gap(&self, context: &Context) -> Result<bool> {
+        context.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps)", ())
     }
 
-    pub(super) fn find_own_gap(&self) -> Result<Option<Gap>> {
+    pub(super) fn find_own_gap(&self, context: &Context) -> Result<Option<Gap>> {
         let sql = "SELECT account_id, opened_at, caught_up_version, is_unbounded FROM gaps WHERE account_id = ?";
-        self.store.query_optional(sql, [self.account_id().0], read_gap)
+        context.store.query_optional(sql, [context.account_id().0], read_gap)
     }
 
-    pub(in crate::device) fn report_gap_change(&mut self) {
-        if !matches!(self.events.last(), Some(Event::GapsChanged)) {
-            self.events.push(Event::GapsChanged);
-        }
-    }
-
-    pub(super) fn close_gap(&mut self, gap: Gap) -> Result<()> {
-        let is_own = gap.account_id == self.account_id();
+    pub(super) fn close_gap(&mut self, context: &mut Context, gap: Gap) -> Result<()> {
+        let is_own = gap.account_id == context.account_id();
         if is_own {
-            self.progress.own_gap = OwnGap::default();
+            context.progress.own_gap = OwnGap::default();
         }
-        self.report_gap_change();
-        self.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0])?;
+        context.report_gap_change();
+        context.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0])?;
         // An exchange after every gap would multiply the traffic by the number of accounts with a gap.
-        if is_own || !self.has_any_gap()? { self.repeat_incomplete_answers() } else { Ok(()) }
+        if is_own || !self.has_any_gap(context)? { self.repeat_incomplete_answers(context) } else { Ok(()) }
     }
 
     fn open_gaps(
         &mut self,
+        context: &mut Context,
         account_ids: impl IntoIterator<Item = AccountId>,
         opened_at: u64,
         is_unbounded: bool,
     ) -> Result<()> {
         for account_id in account_ids {
-            if insert_gap(&self.store, account_id, opened_at, is_unbounded)? {
-                self.report_gap_change();
+            if insert_gap(&context.store, account_id, opened_at, is_unbounded)? {
+                context.report_gap_change();
             }
         }
-        self.session_state.sync.must_review = true;
+        self.must_review = true;
         Ok(())
     }
 }

@@ -31,13 +31,11 @@ use std::time::{Duration, Instant};
 pub use gaps::open_enrollment_gap;
 use ruvo_history::{ConversationId, History, HistoryError, Member, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
-use ruvo_session::Session;
 
-use super::Device;
+use super::context::Context;
 use super::decryption::DecryptedMessage;
-use super::key_distribution::build_recipient;
+use super::uplink::Uplink;
 use crate::Result;
-use crate::wire::{body, device_message};
 
 /// How often a connected device looks for requests that are due for a retry.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(600);
@@ -47,11 +45,11 @@ const MAX_SMALL_GROUP_MEMBER_COUNT: usize = 32;
 
 /// The part of the sync state that is not stored. A new session examines everything once.
 #[derive(Default)]
-pub struct SyncState {
-    pub must_review: bool,
-    pub next_review_at: Option<Instant>,
+pub struct HistorySync {
+    must_review: bool,
+    next_review_at: Option<Instant>,
     /// The conversations that may have a new hole.
-    pub changed_conversations: BTreeSet<ConversationId>,
+    changed_conversations: BTreeSet<ConversationId>,
     /// False once the store is known to have no unsent request, except to blocked accounts.
     has_due_requests: bool,
     /// False once the store is known to have no transfer.
@@ -71,100 +69,90 @@ enum Reachability {
     Unreachable,
 }
 
-impl Device {
-    /// Continues all exchanges, once the mailbox has delivered what it holds.
-    pub(super) fn run_sync(&mut self, session: &mut Session, now: Instant) -> Result<()> {
-        if !self.session_state.inbox.has_caught_up() {
-            return Ok(());
+impl HistorySync {
+    /// Continues all exchanges. The mailbox must have delivered what it held at the login.
+    pub(super) fn run(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        is_inbox_drained: bool,
+        now: Instant,
+    ) -> Result<()> {
+        if self.next_review_at.is_none_or(|review_at| review_at <= now) {
+            self.next_review_at = Some(now + REVIEW_INTERVAL);
+            (self.must_review, self.has_due_requests, self.has_transfers) = (true, true, true);
+            self.run_periodic_tasks(context, is_inbox_drained)?;
         }
-        let state = &mut self.session_state.sync;
-        if state.next_review_at.is_none_or(|review_at| review_at <= now) {
-            state.next_review_at = Some(now + REVIEW_INTERVAL);
-            (state.must_review, state.has_due_requests, state.has_transfers) = (true, true, true);
-            self.run_periodic_tasks()?;
+        if std::mem::take(&mut self.must_review) {
+            self.review_gaps(context)?;
         }
-        if std::mem::take(&mut self.session_state.sync.must_review) {
-            self.review_gaps()?;
-        }
-        self.review_holes()?;
-        if self.progress.stored_sequence() >= self.session_state.sync.last_request_sequence {
-            self.upload_sync_requests(session)?;
-            self.upload_transfers(session)?;
+        self.review_holes(context)?;
+        if context.progress.stored_sequence() >= self.last_request_sequence {
+            self.upload_sync_requests(context, uplink)?;
+            self.upload_transfers(context, uplink)?;
         }
         Ok(())
     }
 
-    /// Handles the Olm body of envelope `sequence`, which is `None` if it could not be decrypted.
-    pub(super) fn handle_sync_message(
-        &mut self,
-        peer: DeviceAddress,
-        sequence: u64,
-        message: Option<device_message::Kind>,
-    ) -> Result<()> {
-        match message {
-            Some(device_message::Kind::SyncRequestFragment(fragment)) => {
-                self.session_state.sync.last_request_sequence = sequence;
-                self.handle_request_fragment(peer, &fragment)
-            }
-            Some(device_message::Kind::Operations(batch)) => self.handle_supplied_operations(peer, batch),
-            Some(device_message::Kind::SyncComplete(complete)) => self.handle_sync_complete(peer, complete),
-            Some(device_message::Kind::MegolmKey(key)) => self.install_key(peer, &key),
-            Some(device_message::Kind::DeliveryReceipt(receipt)) => self.handle_delivery_receipt(peer, receipt),
-            None => self.handle_undecryptable_sync_message(peer),
-        }
+    /// Makes the next run examine the open gaps.
+    pub(super) fn schedule_review(&mut self) {
+        self.must_review = true;
+    }
+
+    /// Makes the next run look for new holes in `conversation_ids`.
+    pub(super) fn record_changes(&mut self, conversation_ids: &BTreeSet<ConversationId>) {
+        self.changed_conversations.extend(conversation_ids);
+    }
+
+    pub(super) fn next_review_at(&self) -> Option<Instant> {
+        self.next_review_at
     }
 
     /// Prepares a new session to continue the stored transfers.
-    pub(super) fn resume_transfers(&mut self) -> Result<()> {
-        for peer in self.list_transfer_peers()? {
-            self.session_state.sync.delivered_dots.add_request(peer, self.progress.olm_sequence);
+    pub(super) fn resume_transfers(&mut self, context: &mut Context) -> Result<()> {
+        for peer in self.list_transfer_peers(context)? {
+            self.delivered_dots.add_request(peer, context.progress.olm_sequence);
         }
         Ok(())
     }
 
     /// Takes note of the Megolm messages that follow the stored cursor, before they are applied.
-    pub(super) fn record_delivered_operations(&mut self, messages: &[DecryptedMessage]) {
+    pub(super) fn record_delivered_operations(&mut self, context: &mut Context, messages: &[DecryptedMessage]) {
         let headers = messages.iter().flat_map(|message| {
             let headers = message.result.iter().flatten().flatten().map(|operation| &*operation.header);
             headers.filter(|header| header.device() == message.session.sender)
         });
-        self.session_state.sync.delivered_dots.add_operations(self.progress.stored_sequence() + 1, headers);
+        self.delivered_dots.add_operations(context.progress.stored_sequence() + 1, headers);
     }
 
     /// Starts the exchanges again whose messages were discarded with an incarnation's sends. The rest of an answer
     /// would claim to be complete, so it is dropped, and the peer's reply to a new request replaces its old request.
-    pub(super) fn restart_sync_exchanges(&mut self) -> Result<()> {
-        for peer in self.list_transfer_peers()? {
-            self.schedule_exchange(peer)?;
+    pub(super) fn restart_sync_exchanges(&mut self, context: &mut Context) -> Result<()> {
+        for peer in self.list_transfer_peers(context)? {
+            self.schedule_exchange(context, peer)?;
         }
-        self.store.execute("DELETE FROM sync_transfers", ())?;
-        peers::repeat_unanswered_requests(&self.store)
+        context.store.execute("DELETE FROM sync_transfers", ())?;
+        peers::repeat_unanswered_requests(&context.store)
     }
 
-    fn check_reachability(&mut self, session: &mut Session, peer: DeviceAddress) -> Result<Reachability> {
-        let Some(list) = self.directory.resolve_device(&self.store, peer)? else { return Ok(Reachability::Waiting) };
+    fn check_reachability(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        peer: DeviceAddress,
+    ) -> Result<Reachability> {
+        let Some(list) = context.directory.resolve_device(&context.store, peer)? else {
+            return Ok(Reachability::Waiting);
+        };
         Ok(if list.find_device(peer.device_index).is_none_or(|device| device.revoked) {
             Reachability::Unreachable
-        } else if !self.prepare_channels(session, &[peer])? {
+        } else if !uplink.prepare_channels(context, &[peer])? {
             Reachability::Waiting
-        } else if self.open_channel(peer).can_encrypt()? {
+        } else if context.open_channel(peer).can_encrypt()? {
             Reachability::Ready
         } else {
             Reachability::Unreachable
         })
-    }
-
-    /// Sends `message` to `peer`, unless it has no Olm session.
-    pub(super) fn send_olm_message(
-        &mut self,
-        session: &mut Session,
-        peer: DeviceAddress,
-        message: device_message::Kind,
-    ) -> Result<()> {
-        let Some(ciphertext) = self.open_channel(peer).encrypt(message)? else { return Ok(()) };
-        let header = ruvo_protocol::wire::DeviceHeader { device_index: peer.device_index.0, ..Default::default() };
-        let recipient = build_recipient(&*self.directory.load_list(&self.store, peer.account_id)?, vec![header], true);
-        self.queue_send(session, vec![recipient], Some(body::Kind::Olm(ciphertext)), None).map(drop)
     }
 }
 

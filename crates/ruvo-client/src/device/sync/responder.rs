@@ -6,11 +6,12 @@ use bytes::Bytes;
 use prost::Message;
 use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, Operation, SyncCursor, VersionVector};
 use ruvo_protocol::{DeviceAddress, Schema};
-use ruvo_session::Session;
 
+use super::HistorySync;
 use super::{Reachability, select_filter};
 use crate::crypto::outbound_megolm;
-use crate::device::Device;
+use crate::device::context::Context;
+use crate::device::uplink::Uplink;
 use crate::store::{bind_address, decode_message, read_address};
 use crate::wire::{
     ConversationVersion, OperationBatch, SyncComplete, SyncRequest, SyncRequestFragment, device_message,
@@ -38,34 +39,43 @@ enum Transfer {
     Completion(Vec<u8>),
 }
 
-impl Device {
-    pub(super) fn handle_request_fragment(
+impl HistorySync {
+    /// Handles a fragment that arrived in envelope `sequence`.
+    pub(in crate::device) fn handle_request_fragment(
         &mut self,
+        context: &mut Context,
         peer: DeviceAddress,
+        sequence: u64,
         fragment: &SyncRequestFragment,
     ) -> Result<()> {
-        let Some(request) = self.assemble_request(peer, fragment)? else { return Ok(()) };
+        self.last_request_sequence = sequence;
+        let Some(request) = self.assemble_request(context, peer, fragment)? else { return Ok(()) };
         match decode_request(request) {
-            Ok(request) => self.handle_request(peer, &request)?,
-            Err(reason) => self.report_invalid_envelope(peer, reason),
+            Ok(request) => self.handle_request(context, peer, &request)?,
+            Err(reason) => context.report_invalid_envelope(peer, reason),
         }
         Ok(())
     }
 
     /// Stores `fragment`, and returns the request if it is complete. One whose earlier fragments expired is dropped.
-    fn assemble_request(&mut self, peer: DeviceAddress, fragment: &SyncRequestFragment) -> Result<Option<Bytes>> {
+    fn assemble_request(
+        &mut self,
+        context: &mut Context,
+        peer: DeviceAddress,
+        fragment: &SyncRequestFragment,
+    ) -> Result<Option<Bytes>> {
         let delete_sql = "DELETE FROM sync_request_fragments WHERE account_id = ? AND device_index = ?";
         if fragment.offset == 0 {
-            self.store.execute(delete_sql, bind_address(peer))?;
+            context.store.execute(delete_sql, bind_address(peer))?;
         }
         let sql =
             "SELECT coalesce(max(end_offset), 0) FROM sync_request_fragments WHERE account_id = ? AND device_index = ?";
-        let stored_bytes: u64 = self.store.query_value(sql, bind_address(peer))?;
+        let stored_bytes: u64 = context.store.query_value(sql, bind_address(peer))?;
         let end_offset = stored_bytes + fragment.data.len() as u64;
         if fragment.offset != stored_bytes || fragment.data.is_empty() || end_offset > MAX_REQUEST_BYTES {
-            return self.store.execute(delete_sql, bind_address(peer)).map(|_| None);
+            return context.store.execute(delete_sql, bind_address(peer)).map(|_| None);
         }
-        self.store.execute(
+        context.store.execute(
             "INSERT INTO sync_request_fragments (account_id, device_index, end_offset, data) VALUES (?, ?, ?, ?)",
             (peer.account_id.0, peer.device_index.0, end_offset, &fragment.data[..]),
         )?;
@@ -74,47 +84,47 @@ impl Device {
         }
         let sql =
             "SELECT data FROM sync_request_fragments WHERE account_id = ? AND device_index = ? ORDER BY end_offset";
-        let fragments: Vec<Vec<u8>> = self.store.query_all(sql, bind_address(peer), |row| row.get(0))?;
-        self.store.execute(delete_sql, bind_address(peer))?;
+        let fragments: Vec<Vec<u8>> = context.store.query_all(sql, bind_address(peer), |row| row.get(0))?;
+        context.store.execute(delete_sql, bind_address(peer))?;
         Ok(Some(fragments.concat().into()))
     }
 
     /// Stores the request. Its answer is planned only when the earlier envelopes are applied, which may still be in the
     /// pipeline and start a conversation. [`Self::upload_transfers`] discards it if the peer turns out to be revoked.
-    fn handle_request(&mut self, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
-        self.delete_transfers(peer)?;
-        self.store.execute(
+    fn handle_request(&mut self, context: &mut Context, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
+        self.delete_transfers(context, peer)?;
+        context.store.execute(
             "INSERT INTO sync_transfers (account_id, device_index, request) VALUES (?, ?, ?)",
             (peer.account_id.0, peer.device_index.0, request.encode_to_vec()),
         )?;
-        let state = &mut self.session_state.sync;
-        state.delivered_dots.add_request(peer, state.last_request_sequence);
-        state.has_transfers = true;
+        self.delivered_dots.add_request(peer, self.last_request_sequence);
+        self.has_transfers = true;
         if !request.is_reply {
-            outbound_megolm::mark_keys_lost(&self.store, peer)?;
-            self.schedule_reply(peer)?;
+            outbound_megolm::mark_keys_lost(&context.store, peer)?;
+            self.schedule_reply(context, peer)?;
         }
         Ok(())
     }
 
     /// Replaces the peer's transfers with the answer to `request`.
-    fn plan_answer(&mut self, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
-        self.delete_transfers(peer)?;
+    fn plan_answer(&mut self, context: &mut Context, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
+        self.delete_transfers(context, peer)?;
         let versions: BTreeMap<&[u8], &ConversationVersion> =
             request.conversations.iter().map(|version| (&version.conversation_id[..], version)).collect();
         for conversation_id in
-            self.history.run(&self.store, |history| history.list_shared_conversations(peer.account_id))?
+            context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))?
         {
             let version =
                 versions.get(&conversation_id.0[..]).map_or_else(Default::default, |&version| version.clone());
-            if let Some(known) = self.compare_versions(peer, conversation_id, version)? {
-                self.schedule_transfer(peer, conversation_id, &known)?;
+            if let Some(known) = self.compare_versions(context, peer, conversation_id, version)? {
+                self.schedule_transfer(context, peer, conversation_id, &known)?;
             }
         }
-        self.record_incomplete_answer(peer)?;
+        self.record_incomplete_answer(context, peer)?;
         // It reports the current gaps, because the pages may lack the operations that close one during the transfer.
-        let complete = SyncComplete { request_id: request.request_id, gaps: Some(self.report_gaps(peer.account_id)?) };
-        self.store.execute(
+        let complete =
+            SyncComplete { request_id: request.request_id, gaps: Some(self.report_gaps(context, peer.account_id)?) };
+        context.store.execute(
             "INSERT INTO sync_transfers (account_id, device_index, completion) VALUES (?, ?, ?)",
             (peer.account_id.0, peer.device_index.0, complete.encode_to_vec()),
         )?;
@@ -124,23 +134,24 @@ impl Device {
     /// Returns the dots that the peer does not need, or `None` if its version vector is malformed.
     fn compare_versions(
         &mut self,
+        context: &mut Context,
         peer: DeviceAddress,
         conversation_id: ConversationId,
         version: ConversationVersion,
     ) -> Result<Option<VersionVector>> {
         let Ok(known) =
-            VersionVector::decode(version.version_vector).map_err(|error| self.report_invalid_envelope(peer, error))
+            VersionVector::decode(version.version_vector).map_err(|error| context.report_invalid_envelope(peer, error))
         else {
             return Ok(None);
         };
-        let has_diverged = peer.account_id == self.account_id()
+        let has_diverged = peer.account_id == context.account_id()
             && !version.digest.is_empty()
-            && self.history.run(&self.store, |history| {
+            && context.history.run(&context.store, |history| {
                 Ok(history.get_version_vector(conversation_id, peer.account_id)? == known
                     && history.compute_digest(conversation_id)?.0[..] != version.digest)
             })?;
         if has_diverged {
-            self.events.push(Event::DigestMismatch(conversation_id));
+            context.events.push(Event::DigestMismatch(conversation_id));
             return Ok(Some(VersionVector::default()));
         }
         Ok(Some(known))
@@ -150,49 +161,50 @@ impl Device {
     /// its own, older vector.
     pub(super) fn schedule_transfer(
         &mut self,
+        context: &mut Context,
         peer: DeviceAddress,
         conversation_id: ConversationId,
         known: &VersionVector,
     ) -> Result<()> {
-        self.store.execute(
+        context.store.execute(
             "INSERT INTO sync_transfers (account_id, device_index, conversation_id, version_vector) VALUES (?, ?, ?, ?)
              ON CONFLICT DO UPDATE SET cursor = NULL",
             (peer.account_id.0, peer.device_index.0, conversation_id.0, &known.encode()[..]),
         )?;
-        self.session_state.sync.has_transfers = true;
+        self.has_transfers = true;
         Ok(())
     }
 
-    pub(super) fn upload_transfers(&mut self, session: &mut Session) -> Result<()> {
-        if !self.session_state.sync.has_transfers {
+    pub(super) fn upload_transfers(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
+        if !self.has_transfers {
             return Ok(());
         }
-        let peers = self.list_transfer_peers()?;
-        self.session_state.sync.has_transfers = !peers.is_empty();
+        let peers = self.list_transfer_peers(context)?;
+        self.has_transfers = !peers.is_empty();
         let mut page_count = 0;
         for peer in peers {
-            match self.check_reachability(session, peer)? {
+            match self.check_reachability(context, uplink, peer)? {
                 Reachability::Waiting => continue,
-                Reachability::Unreachable => self.delete_transfers(peer)?,
+                Reachability::Unreachable => self.delete_transfers(context, peer)?,
                 Reachability::Ready => {}
             }
-            while let Some((id, transfer)) = self.find_first_transfer(peer)? {
-                if !self.session_state.send_window.has_room_for_sync(session) {
+            while let Some((id, transfer)) = self.find_first_transfer(context, peer)? {
+                if !uplink.has_sync_capacity() {
                     return Ok(());
                 }
                 if page_count == MAX_STEP_PAGE_COUNT {
-                    self.session_state.has_more_work = true;
+                    context.has_more_work = true;
                     return Ok(());
                 }
                 page_count += 1;
-                match self.send_transfer_page(session, peer, transfer)? {
-                    Some(cursor) => self
+                match self.send_transfer_page(context, uplink, peer, transfer)? {
+                    Some(cursor) => context
                         .store
                         .execute("UPDATE sync_transfers SET cursor = ? WHERE id = ?", (&cursor.encode()[..], id))?,
-                    None => self.store.execute("DELETE FROM sync_transfers WHERE id = ?", [id])?,
+                    None => context.store.execute("DELETE FROM sync_transfers WHERE id = ?", [id])?,
                 };
             }
-            self.session_state.sync.delivered_dots.remove_request(peer);
+            self.delivered_dots.remove_request(peer);
         }
         Ok(())
     }
@@ -200,7 +212,8 @@ impl Device {
     /// Returns where the next page starts, or `None` after the last.
     fn send_transfer_page(
         &mut self,
-        session: &mut Session,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
         peer: DeviceAddress,
         transfer: Transfer,
     ) -> Result<Option<SyncCursor>> {
@@ -209,21 +222,21 @@ impl Device {
                 (conversation_id, version_vector, cursor)
             }
             Transfer::Request(request) => {
-                return self.plan_answer(peer, &decode_message("sync request", request)?).map(|()| None);
+                return self.plan_answer(context, peer, &decode_message("sync request", request)?).map(|()| None);
             }
             Transfer::Completion(complete) => {
                 let complete = decode_message("sync completion", complete)?;
-                return self
-                    .send_olm_message(session, peer, device_message::Kind::SyncComplete(complete))
+                return uplink
+                    .send_olm_message(context, peer, device_message::Kind::SyncComplete(complete))
                     .map(|()| None);
             }
         };
         let build_error = |error| Error::build_corruption("sync transfer", error);
         let mut known = VersionVector::decode(version_vector.into()).map_err(build_error)?;
-        self.session_state.sync.delivered_dots.extend_vector(peer, conversation_id, &mut known);
+        self.delivered_dots.extend_vector(peer, conversation_id, &mut known);
         let cursor = cursor.as_deref().map(SyncCursor::decode).transpose().map_err(build_error)?;
-        let own_account_id = self.account_id();
-        let page = self.history.run(&self.store, |history| {
+        let own_account_id = context.account_id();
+        let page = context.history.run(&context.store, |history| {
             let filter = select_filter(history, conversation_id, peer.account_id, own_account_id)?;
             let request =
                 ruvo_history::SyncRequest { conversation_id, account_id: peer.account_id, known: &known, filter };
@@ -231,17 +244,17 @@ impl Device {
         })?;
         if !page.operations.is_empty() {
             let batch = OperationBatch { operations: page.operations.iter().map(Operation::encode).collect() };
-            self.send_olm_message(session, peer, device_message::Kind::Operations(batch))?;
+            uplink.send_olm_message(context, peer, device_message::Kind::Operations(batch))?;
         }
         Ok(page.next_cursor)
     }
 
-    pub(super) fn list_transfer_peers(&self) -> Result<Vec<DeviceAddress>> {
-        self.store.query_all("SELECT DISTINCT account_id, device_index FROM sync_transfers", (), read_address)
+    pub(super) fn list_transfer_peers(&self, context: &Context) -> Result<Vec<DeviceAddress>> {
+        context.store.query_all("SELECT DISTINCT account_id, device_index FROM sync_transfers", (), read_address)
     }
 
-    fn find_first_transfer(&self, peer: DeviceAddress) -> Result<Option<(i64, Transfer)>> {
-        self.store.query_optional(
+    fn find_first_transfer(&self, context: &Context, peer: DeviceAddress) -> Result<Option<(i64, Transfer)>> {
+        context.store.query_optional(
             "SELECT id, request, completion, conversation_id, version_vector, cursor FROM sync_transfers
              WHERE account_id = ? AND device_index = ? ORDER BY id LIMIT 1",
             bind_address(peer),
@@ -260,8 +273,9 @@ impl Device {
         )
     }
 
-    fn delete_transfers(&self, peer: DeviceAddress) -> Result<()> {
-        self.store
+    fn delete_transfers(&self, context: &Context, peer: DeviceAddress) -> Result<()> {
+        context
+            .store
             .execute("DELETE FROM sync_transfers WHERE account_id = ? AND device_index = ?", bind_address(peer))
             .map(drop)
     }

@@ -1,0 +1,65 @@
+//! What all components of the device share.
+
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceList};
+
+use super::history_access::HistoryAccess;
+use super::prekeys::Prekeys;
+use crate::Event;
+use crate::crypto::identity::Identity;
+use crate::crypto::olm::OlmChannel;
+use crate::directory::{Directory, list_active_addresses};
+use crate::profile::{Membership, Progress};
+use crate::store::Store;
+
+/// The store, its caches, and the outputs of the open transaction. It calls no component.
+pub struct Context {
+    pub store: Store,
+    pub membership: Membership,
+    pub identity: Identity,
+    pub progress: Progress,
+    pub directory: Directory,
+    pub history: HistoryAccess,
+    pub prekeys: Prekeys,
+    /// The relay's wall clock at the start of the current step.
+    pub relay_time_ms: u64,
+    /// The events of committed transactions, followed by those of the open one.
+    pub events: Vec<Event>,
+    /// Whether the last step stopped at a limit on its duration.
+    pub has_more_work: bool,
+    /// Increases whenever the account may have a new correspondent.
+    pub correspondent_version: u64,
+}
+
+impl Context {
+    pub fn address(&self) -> DeviceAddress {
+        self.membership.address
+    }
+
+    pub fn account_id(&self) -> AccountId {
+        self.address().account_id
+    }
+
+    pub fn open_channel(&self, peer: DeviceAddress) -> OlmChannel<'_> {
+        OlmChannel { store: &self.store, own_address: self.address(), peer }
+    }
+
+    /// Returns the active devices in `list`, without this one.
+    pub fn list_peers(&self, list: &DeviceList) -> Vec<DeviceAddress> {
+        list_active_addresses(list).filter(|address| *address != self.address()).collect()
+    }
+
+    pub fn invalidate_recovery_record(&mut self) {
+        self.progress.is_recovery_record_stale = true;
+        self.correspondent_version += 1;
+    }
+
+    pub fn report_invalid_envelope(&mut self, sender: DeviceAddress, reason: impl ToString) {
+        self.events.push(Event::InvalidEnvelope { sender, reason: reason.to_string() });
+    }
+
+    pub fn report_gap_change(&mut self) {
+        if !matches!(self.events.last(), Some(Event::GapsChanged)) {
+            self.events.push(Event::GapsChanged);
+        }
+    }
+}

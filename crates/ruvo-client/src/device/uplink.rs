@@ -1,0 +1,219 @@
+//! Everything that the device gives its session: encrypted sends, from their creation to their completion, and requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use prost::Message;
+use ruvo_protocol::limits::SEND_WINDOW;
+use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, DeviceHeader, Recipient, Send, request};
+use ruvo_protocol::{DeviceAddress, DeviceIndex, DeviceList};
+use ruvo_session::Session;
+
+use super::context::Context;
+use crate::Result;
+use crate::directory::ListRequest;
+use crate::store::Durability;
+use crate::wire::{Body, CipherSuite, MegolmKey, body, device_message};
+
+/// The size of the incomplete sends at which the device stops encrypting.
+const MAX_INCOMPLETE_BYTES: usize = 16 << 20;
+/// Sync may fill one part in this many of the window, so that it never delays the user's operations by much.
+const SYNC_WINDOW_DIVISOR: usize = 4;
+
+/// What an [`Uplink`] keeps between the steps of one session.
+#[derive(Default)]
+pub struct UplinkState {
+    /// The sizes of the incomplete sends, by sequence.
+    byte_counts: BTreeMap<u64, usize>,
+    total_bytes: usize,
+    /// The unanswered requests. There is at most one of each kind per account or device.
+    purposes: BTreeMap<u64, Purpose>,
+    claimed_devices: BTreeSet<DeviceAddress>,
+    /// The devices for which the relay had no valid prekey. They get no keys, and so start a sync if they exist.
+    unreachable_devices: BTreeSet<DeviceAddress>,
+}
+
+/// Why the device has made a request.
+pub enum Purpose {
+    DeviceList(ListRequest),
+    Claim(Vec<DeviceAddress>),
+    Publication,
+    ReadRecord,
+    WriteRecord,
+    BlockedAccounts,
+}
+
+impl UplinkState {
+    pub fn has_operation_capacity(&self, session: &Session) -> bool {
+        self.is_below_limit(session, 1)
+    }
+
+    fn is_below_limit(&self, session: &Session, divisor: usize) -> bool {
+        session.last_sequence() - session.completed_sequence() < SEND_WINDOW / divisor as u64
+            && self.total_bytes < MAX_INCOMPLETE_BYTES / divisor
+    }
+}
+
+/// The session during one step. It records whether the step's transaction must be durable before the session transmits.
+pub struct Uplink<'a> {
+    session: &'a mut Session,
+    state: &'a mut UplinkState,
+    durability: Durability,
+}
+
+impl<'a> Uplink<'a> {
+    pub fn new(session: &'a mut Session, state: &'a mut UplinkState) -> Self {
+        Self { session, state, durability: Durability::Deferred }
+    }
+
+    /// Returns the durability that the queued sends and requests need.
+    pub fn finish(self) -> Durability {
+        self.durability
+    }
+
+    pub fn has_operation_capacity(&self) -> bool {
+        self.state.has_operation_capacity(self.session)
+    }
+
+    pub fn has_sync_capacity(&self) -> bool {
+        self.state.is_below_limit(self.session, SYNC_WINDOW_DIVISOR)
+    }
+
+    /// Stores and queues the next send, and returns its sequence. `key` is the Megolm key of its body. An operator can
+    /// follow it by `trace_id`, unless that is 0.
+    pub fn queue_send(
+        &mut self,
+        context: &Context,
+        recipients: Vec<Recipient>,
+        kind: Option<body::Kind>,
+        key: Option<&MegolmKey>,
+        trace_id: u64,
+    ) -> Result<u64> {
+        let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind };
+        let send = Send {
+            send_id: context.progress.incarnation.generate_send_id(),
+            trace_id,
+            ..self.session.build_send(recipients, body.encode_to_vec().into())
+        };
+        context.store.sends().insert(&send, key)?;
+        self.durability = Durability::Immediate;
+        self.queue_stored_send(send)
+    }
+
+    /// Gives a new session the sends of earlier ones.
+    pub fn requeue_sends(&mut self, context: &Context) -> Result<()> {
+        context.store.sends().load_all()?.into_iter().try_for_each(|send| self.queue_stored_send(send).map(drop))
+    }
+
+    /// Sends `message` to `peer`, unless it has no Olm session.
+    pub fn send_olm_message(
+        &mut self,
+        context: &mut Context,
+        peer: DeviceAddress,
+        message: device_message::Kind,
+    ) -> Result<()> {
+        let Some(ciphertext) = context.open_channel(peer).encrypt(message)? else { return Ok(()) };
+        let header = DeviceHeader { device_index: peer.device_index.0, ..Default::default() };
+        let list = context.directory.load_list(&context.store, peer.account_id)?;
+        let recipient = build_recipient(&list, vec![header], true);
+        self.queue_send(context, vec![recipient], Some(body::Kind::Olm(ciphertext)), None, 0).map(drop)
+    }
+
+    /// Releases the capacity of a completed send, and returns whether an earlier one is incomplete.
+    pub fn complete_send(&mut self, send_sequence: u64) -> bool {
+        self.state.total_bytes -= self.state.byte_counts.remove(&send_sequence).unwrap_or(0);
+        // A caller may be told of the completion.
+        self.durability = Durability::Immediate;
+        send_sequence > self.session.completed_sequence()
+    }
+
+    /// Deletes the sends that are complete along with all earlier ones.
+    pub fn confirm_sends(&mut self, context: &mut Context) -> Result<()> {
+        let (sequence, incarnation) = (self.session.completed_sequence(), &mut context.progress.incarnation);
+        if sequence > incarnation.confirmed_sequence {
+            incarnation.confirmed_send_id = context.store.sends().load_send_id(sequence)?;
+            incarnation.confirmed_sequence = sequence;
+            context.store.sends().delete_through(sequence)?;
+            self.session.confirm_sends(sequence);
+            self.durability = Durability::Immediate;
+        }
+        Ok(())
+    }
+
+    pub fn send_request(&mut self, kind: request::Kind, purpose: Purpose) {
+        if matches!(purpose, Purpose::Publication | Purpose::WriteRecord) {
+            self.durability = Durability::Immediate;
+        }
+        self.state.purposes.insert(self.session.send_request(kind), purpose);
+    }
+
+    /// Returns the purpose of an answered request, or `None` if the app made it.
+    pub fn complete_request(&mut self, request_id: u64) -> Option<Purpose> {
+        self.state.purposes.remove(&request_id)
+    }
+
+    /// Returns whether each of `peers`, which belong to one account, has an Olm session or is unreachable. Otherwise
+    /// claims the missing prekeys.
+    pub fn prepare_channels(&mut self, context: &Context, peers: &[DeviceAddress]) -> Result<bool> {
+        let mut is_ready = true;
+        let mut claimed_peers = Vec::new();
+        for &peer in peers {
+            if self.state.claimed_devices.contains(&peer) {
+                is_ready = false;
+            } else if !self.state.unreachable_devices.contains(&peer) && !context.open_channel(peer).can_encrypt()? {
+                claimed_peers.push(peer);
+            }
+        }
+        let Some(first_peer) = claimed_peers.first() else { return Ok(is_ready) };
+        let claim = ClaimPrekeys {
+            account_id: first_peer.account_id.to_bytes(),
+            device_indexes: claimed_peers.iter().map(|peer| peer.device_index.0).collect(),
+        };
+        self.state.claimed_devices.extend(&claimed_peers);
+        self.send_request(request::Kind::ClaimPrekeys(claim), Purpose::Claim(claimed_peers));
+        Ok(false)
+    }
+
+    pub fn handle_claim(
+        &mut self,
+        context: &mut Context,
+        peers: &[DeviceAddress],
+        prekeys: &[ClaimedPrekey],
+    ) -> Result<()> {
+        for &peer in peers {
+            self.state.claimed_devices.remove(&peer);
+            let list = context.directory.load_list(&context.store, peer.account_id)?;
+            let claimed = prekeys.iter().find(|claimed| DeviceIndex(claimed.device_index) == peer.device_index);
+            let is_created =
+                match (list.find_device(peer.device_index), claimed.and_then(|claimed| claimed.prekey.as_ref())) {
+                    (Some(device), Some(prekey)) => {
+                        context.open_channel(peer).create_session(&context.identity, &device.into(), prekey)?
+                    }
+                    _ => false,
+                };
+            if !is_created {
+                self.state.unreachable_devices.insert(peer);
+                // The usual cause is a revocation that this device has not seen.
+                context.directory.resolve_list(&context.store, peer.account_id, list.version() + 1)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn queue_stored_send(&mut self, send: Send) -> Result<u64> {
+        let (send_sequence, byte_count) = (send.send_sequence, send.encoded_len());
+        self.state.byte_counts.insert(send_sequence, byte_count);
+        self.state.total_bytes += byte_count;
+        self.session.queue_send(send)?;
+        Ok(send_sequence)
+    }
+}
+
+pub fn build_recipient(list: &DeviceList, headers: Vec<DeviceHeader>, explicit_devices: bool) -> Recipient {
+    Recipient {
+        account_id: list.account_id().to_bytes(),
+        device_list_version: list.version(),
+        headers,
+        explicit_devices,
+        ..Recipient::default()
+    }
+}

@@ -1,0 +1,8 @@
+//! Typed access to the device's tables. Each is reached through a method of [`Store`](super::Store).
+
+pub mod backfills;
+pub mod outbox;
+pub mod receipts;
+pub mod sends;
+pub mod undecryptable;
+pub mod unverified;

@@ -1,0 +1,114 @@
+//! `outbox` and `refusals`: own operations that are not acknowledged, and those that the relay refused.
+
+use std::ops::Range;
+
+use prost::Message;
+use ruvo_history::{ConversationId, OperationHandle};
+use ruvo_protocol::wire;
+
+use crate::Result;
+use crate::store::{Store, decode_message};
+
+pub struct OutboxTable<'a>(&'a Store);
+
+/// A row of `outbox`.
+pub struct OutboxEntry {
+    pub position: i64,
+    pub handle: OperationHandle,
+    pub conversation_id: ConversationId,
+    pub is_no_op: bool,
+}
+
+impl Store {
+    pub(crate) fn outbox(&self) -> OutboxTable<'_> {
+        OutboxTable(self)
+    }
+}
+
+impl OutboxTable<'_> {
+    pub fn append(&self, handle: OperationHandle, conversation_id: ConversationId) -> Result<()> {
+        let sql = "INSERT INTO outbox (handle, conversation_id) VALUES (?, ?)";
+        self.0.execute(sql, (handle.0, conversation_id.0)).map(drop)
+    }
+
+    pub fn count_entries(&self) -> Result<u64> {
+        self.0.query_value("SELECT count(*) FROM outbox", ())
+    }
+
+    /// Returns the first and the last position, unless the outbox is empty.
+    pub fn find_bounds(&self) -> Result<Option<(i64, i64)>> {
+        let sql = "SELECT position, (SELECT max(position) FROM outbox) FROM outbox ORDER BY position LIMIT 1";
+        self.0.query_optional(sql, (), |row| row.try_into())
+    }
+
+    /// Returns 0 if the outbox is empty.
+    pub fn find_last_position(&self) -> Result<i64> {
+        self.0.query_value("SELECT coalesce(max(position), 0) FROM outbox", ())
+    }
+
+    pub fn contains_operation(&self, handle: OperationHandle) -> Result<bool> {
+        self.0.query_value("SELECT EXISTS (SELECT 1 FROM outbox WHERE handle = ?)", [handle.0])
+    }
+
+    pub fn has_entry_in(&self, positions: &Range<i64>) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE position >= ? AND position < ?)";
+        self.0.query_value(sql, [positions.start, positions.end])
+    }
+
+    pub fn has_entry_before(&self, position: i64, conversation_id: ConversationId) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE position < ? AND conversation_id = ?)";
+        self.0.query_value(sql, (position, conversation_id.0))
+    }
+
+    pub fn list_handles(&self) -> Result<Vec<OperationHandle>> {
+        self.0.query_all("SELECT handle FROM outbox ORDER BY position", (), |row| row.get(0).map(OperationHandle))
+    }
+
+    pub fn find_unsent_entry(&self, after_position: i64) -> Result<Option<OutboxEntry>> {
+        self.0.query_optional(
+            "SELECT position, handle, conversation_id, is_no_op FROM outbox
+             WHERE send_sequence IS NULL AND position > ? ORDER BY position LIMIT 1",
+            [after_position],
+            read_entry,
+        )
+    }
+
+    pub fn find_sent_entry(&self, send_sequence: u64) -> Result<Option<OutboxEntry>> {
+        let sql = "SELECT position, handle, conversation_id, is_no_op FROM outbox WHERE send_sequence = ?";
+        self.0.query_optional(sql, [send_sequence], read_entry)
+    }
+
+    pub fn mark_sent(&self, position: i64, send_sequence: u64) -> Result<()> {
+        self.0.execute("UPDATE outbox SET send_sequence = ? WHERE position = ?", (send_sequence, position)).map(drop)
+    }
+
+    pub fn mark_all_unsent(&self) -> Result<()> {
+        self.0.execute("UPDATE outbox SET send_sequence = NULL WHERE send_sequence NOT NULL", ()).map(drop)
+    }
+
+    /// Records that the entry's operation was replaced with a no-op, which is not sent yet.
+    pub fn mark_no_op(&self, position: i64) -> Result<()> {
+        self.0.execute("UPDATE outbox SET send_sequence = NULL, is_no_op = 1 WHERE position = ?", [position]).map(drop)
+    }
+
+    pub fn delete_entry(&self, position: i64) -> Result<()> {
+        self.0.execute("DELETE FROM outbox WHERE position = ?", [position]).map(drop)
+    }
+
+    pub fn insert_refusal(&self, position: i64, error: &wire::Error) -> Result<()> {
+        let sql = "INSERT INTO refusals (position, error) VALUES (?, ?)";
+        self.0.execute(sql, (position, error.encode_to_vec())).map(drop)
+    }
+
+    pub fn find_first_refusal(&self, positions: &Range<i64>) -> Result<Option<wire::Error>> {
+        let sql = "SELECT error FROM refusals WHERE position >= ? AND position < ? ORDER BY position";
+        let error = self.0.query_optional(sql, [positions.start, positions.end], |row| row.get(0))?;
+        error.map(|error| decode_message("refusal", error)).transpose()
+    }
+}
+
+fn read_entry(row: &rusqlite::Row<'_>) -> rusqlite::Result<OutboxEntry> {
+    let (position, handle, conversation_id, is_no_op) = row.try_into()?;
+    let (handle, conversation_id) = (OperationHandle(handle), ConversationId(conversation_id));
+    Ok(OutboxEntry { position, handle, conversation_id, is_no_op })
+}

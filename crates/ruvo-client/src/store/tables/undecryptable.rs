@@ -1,0 +1,59 @@
+//! `undecryptable_messages`: Megolm messages whose key is missing.
+
+use crate::Result;
+use crate::crypto::inbound_megolm::InboundSessionId;
+use crate::store::Store;
+
+/// The messages that are kept per sending device. Sync recovers the others as well.
+const MAX_MESSAGE_COUNT: u32 = 4_096;
+
+pub struct UndecryptableTable<'a>(&'a Store);
+
+impl Store {
+    pub(crate) fn undecryptable(&self) -> UndecryptableTable<'_> {
+        UndecryptableTable(self)
+    }
+}
+
+impl UndecryptableTable<'_> {
+    /// `received_at` is a reading of the sync clock.
+    pub fn insert(
+        &self,
+        session: InboundSessionId,
+        message_index: u32,
+        ciphertext: &[u8],
+        received_at: u64,
+    ) -> Result<()> {
+        let (account_id, device_index, session_id) = session.bind();
+        // Beyond the limit, one row without a ciphertext, with the IDs 0, stands for all further messages.
+        let is_full = self.0.query_value(
+            "SELECT CASE WHEN EXISTS (SELECT 1 FROM undecryptable_messages
+                 WHERE account_id = ?1 AND device_index = ?2 AND session_id = 0 AND message_index = 0) THEN 1
+             ELSE (SELECT count(*) FROM undecryptable_messages WHERE account_id = ?1 AND device_index = ?2) >= ?3 END",
+            (account_id, device_index, MAX_MESSAGE_COUNT),
+        )?;
+        let (session_id, message_index, ciphertext) =
+            if is_full { (0, 0, None) } else { (session_id, message_index, Some(ciphertext)) };
+        self.0.execute(
+            "REPLACE INTO undecryptable_messages (account_id, device_index, session_id, message_index, received_at, ciphertext)
+             VALUES (?, ?, ?, ?, ?, ?)",
+            (account_id, device_index, session_id, message_index, received_at, ciphertext),
+        )?;
+        Ok(())
+    }
+
+    /// Deletes the first message of `session` from `min_index` on, and returns its index and its ciphertext.
+    pub fn take_first(&self, session: InboundSessionId, min_index: i64) -> Result<Option<(i64, Vec<u8>)>> {
+        let (account_id, device_index, session_id) = session.bind();
+        self.0.query_optional(
+            "DELETE FROM undecryptable_messages WHERE rowid = (
+                 SELECT rowid FROM undecryptable_messages
+                 WHERE account_id = ? AND device_index = ? AND session_id = ? AND message_index >= ?
+                     AND ciphertext NOT NULL
+                 ORDER BY message_index LIMIT 1)
+             RETURNING message_index, ciphertext",
+            (account_id, device_index, session_id, min_index),
+            |row| row.try_into(),
+        )
+    }
+}

@@ -1,0 +1,64 @@
+//! `unverified_operations`: operations that a third account supplied, until their author's device list arrives.
+
+use ruvo_history::{Operation, OperationError};
+use ruvo_protocol::DeviceAddress;
+
+use crate::Result;
+use crate::store::{Store, bind_address, read_address};
+
+/// The operations that are loaded at once.
+const PAGE_LENGTH: u32 = 256;
+
+/// An operation, or the reason why it is malformed, with the device that sent it.
+pub type SuppliedOperation = (DeviceAddress, Result<Operation, OperationError>);
+
+pub struct UnverifiedTable<'a>(&'a Store);
+
+impl Store {
+    pub(crate) fn unverified(&self) -> UnverifiedTable<'_> {
+        UnverifiedTable(self)
+    }
+}
+
+impl UnverifiedTable<'_> {
+    pub fn insert(&self, supplier: DeviceAddress, operation: &Operation) -> Result<()> {
+        let (author, supplier) = (bind_address(operation.header.device()), bind_address(supplier));
+        self.0.execute(
+            "INSERT INTO unverified_operations (account_id, device_index, supplier_account_id, supplier_device_index, operation)
+             VALUES (?, ?, ?, ?, ?)",
+            (author.0, author.1, supplier.0, supplier.1, &operation.encode()[..]),
+        )?;
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> Result<bool> {
+        self.0.query_value("SELECT NOT EXISTS (SELECT 1 FROM unverified_operations)", ())
+    }
+
+    pub fn count_operations(&self) -> Result<u64> {
+        self.0.query_value("SELECT count(*) FROM unverified_operations", ())
+    }
+
+    pub fn list_authors(&self) -> Result<Vec<DeviceAddress>> {
+        self.0.query_all("SELECT DISTINCT account_id, device_index FROM unverified_operations", (), read_address)
+    }
+
+    /// Deletes and returns up to [`PAGE_LENGTH`] operations of `author`.
+    pub fn take_page(&self, author: DeviceAddress) -> Result<Vec<SuppliedOperation>> {
+        self.0.query_all(
+            "DELETE FROM unverified_operations
+             WHERE id IN (SELECT id FROM unverified_operations WHERE account_id = ? AND device_index = ? LIMIT ?)
+             RETURNING supplier_account_id, supplier_device_index, operation",
+            (author.account_id.0, author.device_index.0, PAGE_LENGTH),
+            |row| Ok((read_address(row)?, Operation::decode(row.get::<_, Vec<u8>>(2)?.into()))),
+        )
+    }
+
+    /// Zeroes the root page of an empty table, whose free area may hold copies of the texts.
+    pub fn clear_if_empty(&self) -> Result<()> {
+        if self.is_empty()? {
+            self.0.execute("DELETE FROM unverified_operations", ())?;
+        }
+        Ok(())
+    }
+}
