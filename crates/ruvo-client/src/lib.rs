@@ -29,6 +29,8 @@ pub mod store;
 #[cfg(test)]
 mod test_sender;
 
+#[doc(hidden)]
+pub use client::runtime;
 pub use client::{
     CancellationGuard, Client, Deadline, PendingAccount, PendingRecovery, Subscription, SyncReport, fetch_notification,
 };

@@ -5,18 +5,18 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::task::{Context, Poll};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ruvo_protocol::Now;
 use ruvo_protocol::wire::{self, request, response};
-use ruvo_session::transport::{Connector, Driver};
+use ruvo_session::transport::Connector;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use super::runtime::{self, NetworkTask, Transport};
 use super::{Deadline, Shared};
-use crate::device::{DecryptedBatch, Device, Receipt, StepInput, THREAD_POOL};
+use crate::device::{DecryptedBatch, Device, Receipt, StepInput};
 use crate::{Error, Event, Result, TimeoutCause};
 
 /// The session events of one step. The rest stay in the socket, so that a fast relay cannot postpone the step.
@@ -52,7 +52,7 @@ enum Command {
 /// The app's side of a connection thread. Dropping it closes the connection and waits for the thread.
 pub struct Connection {
     handle: ConnectionHandle,
-    thread: Option<JoinHandle<()>>,
+    task: Option<NetworkTask<()>>,
 }
 
 /// Sends commands to a connection thread without keeping it alive.
@@ -99,15 +99,14 @@ impl Connection {
             shared,
             handle: handle.clone(),
             inputs,
-            driver: Driver::new(connector.clone()),
+            transport: runtime::create_transport(connector.clone()),
             connector,
             session,
             session_number,
             is_subscribed,
             calls: Vec::new(),
         };
-        let thread = spawn_network_thread(worker.run())?;
-        Ok(Self { handle, thread: Some(thread) })
+        Ok(Self { handle, task: Some(NetworkTask::spawn(worker.run())?) })
     }
 
     pub fn handle(&self) -> &ConnectionHandle {
@@ -119,9 +118,9 @@ impl Drop for Connection {
     fn drop(&mut self) {
         self.handle.send_command(Command::Close);
         // The listener runs on the thread, and may hold the last reference to the client.
-        if let Some(thread) = self.thread.take().filter(|thread| thread.thread().id() != std::thread::current().id()) {
+        if let Some(task) = self.task.take().filter(|task| !task.is_current_thread()) {
             // A panic was already printed, and callers got `Error::Disconnected`.
-            let _ = thread.join();
+            let _ = task.join();
         }
     }
 }
@@ -156,7 +155,7 @@ impl ConnectionHandle {
         let is_request = matches!(call, Call::Request(_));
         self.send_command(Command::Call { call, deadline: deadline.clone(), reply });
         loop {
-            match result.recv_timeout(deadline.compute_sleep_time().min(interval)) {
+            match runtime::receive_with_timeout(&result, deadline.compute_sleep_time().min(interval)) {
                 Ok(result) => return result,
                 Err(_) if deadline.has_passed() => {
                     return Err(deadline.build_error(self.status.lock().find_timeout_cause(is_request)));
@@ -175,22 +174,6 @@ impl ConnectionHandle {
     }
 }
 
-/// Runs `future` on a thread with its own runtime, so that the app may or may not use tokio itself.
-pub fn spawn_network_thread<T: Send + 'static>(
-    future: impl Future<Output = T> + Send + 'static,
-) -> Result<JoinHandle<T>> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let spawn_thread = |runtime: tokio::runtime::Runtime| {
-        std::thread::Builder::new().name("ruvo-connection".to_owned()).spawn(move || {
-            let output = runtime.block_on(future);
-            // A name lookup may still be blocking.
-            runtime.shutdown_background();
-            output
-        })
-    };
-    runtime.and_then(spawn_thread).map_err(|error| Error::Thread(error.into()))
-}
-
 struct PendingCall {
     call: Call,
     deadline: Deadline,
@@ -204,7 +187,7 @@ struct Worker {
     handle: ConnectionHandle,
     inputs: UnboundedReceiver<Command>,
     connector: Connector,
-    driver: Driver,
+    transport: Box<dyn Transport>,
     session: Session,
     /// If the device's differs, this connection is closing, and another thread has already started the next.
     session_number: u64,
@@ -215,7 +198,7 @@ struct Worker {
 impl Worker {
     async fn run(mut self) {
         match self.run_steps().await {
-            Ok(()) => self.driver.close(&mut self.session).await,
+            Ok(()) => self.transport.close(&mut self.session).await,
             // The session may hold sends that were rolled back, so it must not transmit again.
             Err(error) => {
                 // Erasures wait for the end of a session's catch-up. The first error is the one to report.
@@ -239,7 +222,7 @@ impl Worker {
                 Poll::Pending if !sleep.is_zero() => Poll::Pending,
                 _ => Poll::Ready(()),
             });
-            let _ = tokio::time::timeout(sleep, has_input).await;
+            runtime::await_with_timeout(sleep, has_input).await;
             for command in commands {
                 match command {
                     Command::Call { call, deadline, reply } => {
@@ -273,7 +256,7 @@ impl Worker {
             commands.push(command);
         }
         while input.session_events.len() < MAX_STEP_EVENT_COUNT
-            && let Poll::Ready(event) = self.driver.poll_event(&mut self.session, context)
+            && let Poll::Ready(event) = self.transport.poll_event(&mut self.session, context)
         {
             input.session_events.push(event);
         }
@@ -308,7 +291,7 @@ impl Worker {
         });
         for job in device.take_decryption_jobs() {
             let handle = self.handle.clone();
-            THREAD_POOL.spawn_fifo(move || handle.send_command(Command::Decrypted(job.run())));
+            runtime::spawn_job(move || handle.send_command(Command::Decrypted(job.run())));
         }
         let replies = if result.is_ok() { self.take_completed_calls(&device) } else { Vec::new() };
         let events = device.take_events();
@@ -357,7 +340,7 @@ impl Worker {
     fn restart_session(&mut self, device: &mut Device) -> Result<()> {
         self.session = device.start_session(Instant::now())?;
         self.session_number = device.session_number();
-        self.driver = Driver::new(self.connector.clone());
+        self.transport = runtime::create_transport(self.connector.clone());
         if self.is_subscribed {
             self.session.subscribe();
         }

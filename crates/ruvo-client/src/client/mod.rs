@@ -8,6 +8,7 @@ mod devices;
 mod enrollment;
 mod peek;
 mod progress;
+pub mod runtime;
 mod single_request;
 mod subscription;
 

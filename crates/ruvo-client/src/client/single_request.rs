@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use ruvo_protocol::ClientConfig;
 use ruvo_protocol::wire::{self, request, response};
-use ruvo_session::transport::{Connector, Driver};
+use ruvo_session::transport::Connector;
 use ruvo_session::{Credentials, DisconnectReason, Event as SessionEvent, Session};
 
 use super::Deadline;
-use super::connection::spawn_network_thread;
+use super::runtime::{self, NetworkTask};
 use crate::device::build_session_config;
 use crate::{Result, TimeoutCause};
 
@@ -44,26 +44,26 @@ pub fn run_single_request(
     };
     session.send_request(kind);
     session.connect(now);
-    let mut driver = Driver::new(Connector::new(config)?);
+    let mut transport = runtime::create_transport(Connector::new(config)?);
     let deadline = deadline.clone();
-    let thread = spawn_network_thread(async move {
+    let task = NetworkTask::spawn(async move {
         let mut disconnect_reason = None;
         while !deadline.has_passed() {
-            // The driver transmits whenever it is polled.
+            // The transport transmits whenever it is polled.
             let next_event = poll_fn(|context| {
                 if deadline.has_passed() {
                     Poll::Ready(None)
                 } else {
-                    driver.poll_event(&mut session, context).map(Some)
+                    transport.poll_event(&mut session, context).map(Some)
                 }
             });
-            let Ok(Some(event)) = tokio::time::timeout(deadline.compute_sleep_time(), next_event).await else {
+            let Some(Some(event)) = runtime::await_with_timeout(deadline.compute_sleep_time(), next_event).await else {
                 continue;
             };
             match event {
                 SessionEvent::Response { result, .. } => {
                     let relay_time_ms = session.estimate_relay_time_ms(Instant::now()).unwrap_or(0);
-                    driver.close(&mut session).await;
+                    transport.close(&mut session).await;
                     return Ok(SingleResponse { result, relay_time_ms });
                 }
                 SessionEvent::Stopped(reason) => return Err(reason.into()),
@@ -77,5 +77,5 @@ pub fn run_single_request(
         let deferral = session.find_request_refusal().cloned().map(TimeoutCause::RequestDeferred);
         Err(deadline.build_error(disconnection.or(deferral)))
     })?;
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    task.join()?
 }
