@@ -16,6 +16,7 @@ mod scheduler;
 mod simulation;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -69,13 +70,28 @@ use ensure;
 
 /// Runs `seeds` in parallel, on rayon's threads.
 pub fn run_seeds(seeds: Range<u64>) -> Summary {
-    seeds.into_par_iter().map(run_seed).reduce(Summary::default, Summary::merge)
+    run_simulations(seeds, |seed| Simulation::run(seed, |_| {}))
 }
 
 /// Runs one seed.
 pub fn run_seed(seed: u64) -> Summary {
+    summarize_seed(seed, |seed| Simulation::run(seed, |_| {}))
+}
+
+/// A seed's result, trace hash and counters.
+pub type Outcome = (Result<(), String>, u64, BTreeMap<String, u64>);
+
+/// Calls `simulate` for `seeds` in parallel, each time on a new thread.
+pub fn run_simulations(
+    seeds: Range<u64>,
+    simulate: impl Fn(u64) -> Outcome + Clone + Send + Sync + 'static,
+) -> Summary {
+    seeds.into_par_iter().map(|seed| summarize_seed(seed, simulate.clone())).reduce(Summary::default, Summary::merge)
+}
+
+fn summarize_seed(seed: u64, simulate: impl FnOnce(u64) -> Outcome + Send + 'static) -> Summary {
     // A panic message names its thread, and so the seed, even in a build that aborts.
-    let thread = std::thread::Builder::new().name(format!("seed {seed}")).spawn(move || Simulation::run(seed, |_| {}));
+    let thread = std::thread::Builder::new().name(format!("seed {seed}")).spawn(move || simulate(seed));
     let (result, trace_hash, counters) = match thread.expect("a thread can be started").join() {
         Ok(outcome) => outcome,
         Err(payload) => {
@@ -101,6 +117,16 @@ impl Summary {
             *self.counters.entry(name).or_default() += count;
         }
         self
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, count) in &self.counters {
+            writeln!(formatter, "{count:>14}  {name}")?;
+        }
+        let Self { seed_count, failure_count, trace_hash, .. } = self;
+        write!(formatter, "{failure_count} of {seed_count} seeds failed; trace_hash {trace_hash:016x}")
     }
 }
 

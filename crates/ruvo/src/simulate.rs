@@ -1,10 +1,8 @@
 //! `ruvo simulate`.
 
-use std::fmt::Write;
 use std::process::ExitCode;
 
 use anyhow::anyhow;
-use ruvo_simulator::Summary;
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::output::{Failure, Output};
@@ -36,15 +34,6 @@ pub fn run_command(arguments: &SimulateArguments, output: Output) -> Result<Exit
     for failure in &summary.failures {
         eprintln!("error: seed {} failed {}", failure.seed, failure.message);
     }
-    output.print_result(&summary, || format_summary(&summary))?;
+    output.print_result(&summary, || summary.to_string())?;
     Ok(if summary.failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn format_summary(summary: &Summary) -> String {
-    let mut text = String::new();
-    for (name, count) in &summary.counters {
-        let _ = writeln!(text, "{count:>14}  {name}");
-    }
-    let Summary { seed_count, failure_count, trace_hash, .. } = summary;
-    text + &format!("{failure_count} of {seed_count} seeds failed; trace_hash {trace_hash:016x}")
 }
