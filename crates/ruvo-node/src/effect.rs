@@ -1,11 +1,13 @@
 //! What a node asks its runtime to do.
 
 use bytes::Bytes;
+use ruvo_protocol::wire::MailboxSenders;
 use ruvo_protocol::{DeviceAddress, NodeId};
 use ruvo_shard::{Page, WakeUp};
 use ruvo_storage::Job;
 
 use crate::peeks::PendingPeek;
+use crate::queries::QuerySource;
 
 /// A device connection. The runtime chooses the number and never reuses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,5 +42,6 @@ pub(crate) enum JobOutput {
     Replication(ruvo_replication::JobResult),
     Page { connection_id: ConnectionId, page: Page },
     PeekPage { pending: Box<PendingPeek>, page: Page },
+    MailboxSenders { source: QuerySource, senders: MailboxSenders },
     MapStored,
 }

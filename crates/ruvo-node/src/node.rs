@@ -224,6 +224,7 @@ impl Node {
             Ok(JobResult(JobOutput::PeekPage { pending, page })) => {
                 self.failure = self.failure.take().or_else(|| self.advance_peek(pending, Some(page)).err());
             }
+            Ok(JobResult(JobOutput::MailboxSenders { source, senders })) => self.complete_sender_scan(source, senders),
             Ok(JobResult(JobOutput::MapStored)) => {}
             Err(error) => self.failure = self.failure.take().or(Some(error)),
         }

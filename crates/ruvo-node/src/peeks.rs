@@ -1,7 +1,8 @@
-//! Answers `PeekEnvelope` on the shard's leader, and reads the store outside the event loop.
+//! Answers `PeekEnvelope` and `ListMailboxSenders` on the shard's leader, and reads the store outside the event loop.
 
-use ruvo_protocol::wire::{Error, ErrorCode, PeekedEnvelopes, response};
+use ruvo_protocol::wire::{Error, ErrorCode, MailboxSenders, PeekedEnvelopes, response};
 use ruvo_protocol::{DeviceAddress, ShardId};
+use ruvo_shard::format::Origin;
 use ruvo_shard::{Page, Peek, PeekStatus};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
@@ -9,7 +10,7 @@ use crate::effect::{Effect, JobOutput, JobResult};
 use crate::node::Node;
 use crate::queries::QuerySource;
 
-/// The peeks that wait for the store. Each holds at most 256 headers and a page.
+/// The peeks and scans of senders that wait for the store. Each holds at most 256 headers and a page.
 const MAX_READING_PEEK_COUNT: usize = 8;
 
 pub struct PendingPeek {
@@ -40,9 +41,7 @@ impl Node {
         let kind = match self.get_replica(shard_id).shard.advance_peek(&mut pending.peek, page)? {
             PeekStatus::Completed(Ok(envelopes)) => response::Kind::PeekedEnvelopes(PeekedEnvelopes { envelopes }),
             PeekStatus::Completed(Err(error)) => response::Kind::Error(error),
-            PeekStatus::PageRequired(_) if self.reading_peek_count == MAX_READING_PEEK_COUNT => {
-                response::Kind::Error(Error::new(ErrorCode::Overloaded, "too many peeks wait for the store"))
-            }
+            PeekStatus::PageRequired(_) if self.reading_peek_count == MAX_READING_PEEK_COUNT => build_overload_error(),
             PeekStatus::PageRequired(read) => {
                 self.reading_peek_count += 1;
                 let job = Job::new(JobQueue::StoreRead, || read.run());
@@ -54,4 +53,34 @@ impl Node {
         self.send_query_response(pending.source, Some(kind));
         Ok(())
     }
+
+    pub(crate) fn start_sender_scan(
+        &mut self,
+        shard_id: ShardId,
+        source: QuerySource,
+        origin: &Origin,
+    ) -> Result<(), StorageError> {
+        match self.get_replica(shard_id).shard.prepare_sender_scan(origin)? {
+            Err(error) => self.send_query_response(source, Some(response::Kind::Error(error))),
+            Ok(_) if self.reading_peek_count == MAX_READING_PEEK_COUNT => {
+                self.send_query_response(source, Some(build_overload_error()));
+            }
+            Ok(scan) => {
+                self.reading_peek_count += 1;
+                let job = Job::new(JobQueue::StoreRead, || scan.run());
+                let job = job.map(move |senders| JobResult(JobOutput::MailboxSenders { source, senders }));
+                self.output.effects.push_back(Effect::RunJob(job));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn complete_sender_scan(&mut self, source: QuerySource, senders: MailboxSenders) {
+        self.reading_peek_count -= 1;
+        self.send_query_response(source, Some(response::Kind::MailboxSenders(senders)));
+    }
+}
+
+fn build_overload_error() -> response::Kind {
+    response::Kind::Error(Error::new(ErrorCode::Overloaded, "too many reads of mailboxes wait for the store"))
 }

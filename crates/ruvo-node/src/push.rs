@@ -25,6 +25,7 @@ impl Node {
     pub fn handle_invalid_push_token(&mut self, device: DeviceAddress, token: String, now: Now) {
         self.now = now;
         let request = ShardRequest {
+            feature_version: self.cluster_map.feature_version,
             reply_node_id: self.node_id.0,
             // No pending request has this ID, so the response is ignored.
             request_id: 0,

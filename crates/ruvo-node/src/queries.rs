@@ -70,6 +70,10 @@ impl Node {
             self.send_to_node(node_id, peer_message::Kind::Response(Response { request_id: source.request_id, kind }));
         } else if let (Some(shard_request::Kind::PeekEnvelope(peek)), Some(device)) = (&request.kind, device) {
             self.start_peek(shard_id, source, device, peek.sequence)?;
+        } else if let (Some(shard_request::Kind::ListMailboxSenders(_)), Some(origin)) =
+            (&request.kind, &request.origin)
+        {
+            self.start_sender_scan(shard_id, source, origin)?;
         } else {
             let response = self.get_replica(shard_id).shard.answer_query(request)?;
             self.send_query_response(source, response.kind);

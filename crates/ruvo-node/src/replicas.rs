@@ -263,6 +263,7 @@ impl Node {
                     }
                 }
                 ShardEvent::DevicesChanged { account_id } => self.check_account_connections(shard_id, account_id)?,
+                ShardEvent::BlocksChanged { account_id } => self.report_changed_blocks(shard_id, account_id),
                 ShardEvent::SendAccepted { device, send_sequence } => {
                     self.handle_send_accepted(shard_id, device, send_sequence);
                 }
@@ -302,6 +303,14 @@ impl Node {
         });
         let accounts: SmallVec<[_; 128]> = accounts.collect();
         self.connections.prefetch(accounts.into_iter().flatten().map(|&(_, connection_id)| connection_id));
+    }
+
+    fn report_changed_blocks(&mut self, shard_id: ShardId, account_id: AccountId) {
+        for (_, connection_id) in self.replicas[&shard_id].devices.get(&account_id).cloned().unwrap_or_default() {
+            let session = self.connections.get_session(connection_id).expect("a registered connection has a session");
+            let message = DeviceListChanged { version: session.device_list_version };
+            self.connections.queue_message(connection_id, server_message::Kind::DeviceListChanged(message));
+        }
     }
 
     /// Closes the connections of revoked and superseded devices, and tells the others of a new device list.

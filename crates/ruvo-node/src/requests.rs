@@ -12,7 +12,7 @@ use ruvo_protocol::limits::{
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
 use ruvo_shard::format::shard_request::Kind;
 use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
-use ruvo_shard::{Account, check_limit};
+use ruvo_shard::{ACCOUNT_LOG_FEATURE_VERSION, Account, check_limit};
 use ruvo_storage::StorageError;
 
 use crate::connection::MessageError;
@@ -28,7 +28,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_PENDING_BYTES: usize = 16 << 20;
 /// The memory of an unanswered request, apart from its fields.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
-/// What a peek counts toward the rate limit of bytes, since it reads earlier envelopes too.
+/// What a peek or a list of senders counts toward the rate limit of bytes, since it reads earlier envelopes too.
 const PEEK_COST_BYTES: usize = 256 << 10;
 /// What an `AppendDeviceList` counts toward the rate limit of requests, since each replica verifies its signature.
 const APPEND_REQUEST_COUNT: u32 = 100;
@@ -91,8 +91,9 @@ impl Node {
         connection.pending_request_count += 1;
         check_limit("unanswered request count", connection.pending_request_count, MAX_PENDING_REQUEST_COUNT)?;
         let requester = Requester::Device { request_id: request.request_id };
+        let reads_mailbox = is_peek || matches!(request.kind, Some(request::Kind::ListMailboxSenders(_)));
         let usage = Usage::build_request(
-            if is_peek { PEEK_COST_BYTES } else { request.encoded_len() },
+            if reads_mailbox { PEEK_COST_BYTES } else { request.encoded_len() },
             self.compute_request_weight(connection_id, &request)?,
         );
         let admission = account_id.map_or(Ok(()), |account_id| self.charge_account(account_id, usage));
@@ -134,7 +135,8 @@ impl Node {
         let overwrites_value = matches!(kind, Kind::SetBlocked(_) | Kind::SetPushToken(_) | Kind::PutRecoveryRecord(_));
         let session = self.connections.get_session(connection_id);
         let fence = session.filter(|session| overwrites_value && !session.is_requests_only()).map(|it| it.fence);
-        let request = ShardRequest { reply_node_id: self.node_id.0, request_id, origin, kind: Some(kind), fence };
+        let (reply_node_id, feature_version) = (self.node_id.0, self.cluster_map.feature_version);
+        let request = ShardRequest { reply_node_id, request_id, origin, kind: Some(kind), fence, feature_version };
         self.transmit_request(request.clone());
         self.requests.pending_bytes += request.encoded_len() + REQUEST_OVERHEAD_BYTES;
         let pending = PendingRequest { connection_id, requester, request, started_at: self.now.instant };
@@ -261,6 +263,14 @@ impl Node {
                 Kind::SetBlocked(set)
             }
             request::Kind::ListBlockedAccounts(list) => Kind::ListBlockedAccounts(list),
+            request::Kind::ListMailboxSenders(_) | request::Kind::ListIncarnations(_)
+                if self.cluster_map.feature_version < ACCOUNT_LOG_FEATURE_VERSION =>
+            {
+                let message = format!("the request needs feature version {ACCOUNT_LOG_FEATURE_VERSION}");
+                return Err(Error::new(ErrorCode::Malformed, message));
+            }
+            request::Kind::ListMailboxSenders(list) => Kind::ListMailboxSenders(list),
+            request::Kind::ListIncarnations(list) => Kind::ListIncarnations(list),
             request::Kind::DeleteAccount(delete) => Kind::DeleteAccount(delete),
         })
     }

@@ -7,10 +7,11 @@ use ruvo_protocol::wire::{BlockedAccounts, Error, ErrorCode, SetBlocked, respons
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use crate::account::Account;
+use crate::format::AccountLogRecord;
 use crate::identity::RequestError::Storage;
 use crate::identity::RequestResult;
 use crate::keys::Table;
-use crate::{Shard, check_limit};
+use crate::{Shard, ShardEvent, check_limit};
 
 impl Shard {
     pub(crate) fn set_push_token(
@@ -38,6 +39,7 @@ impl Shard {
         origin: DeviceAddress,
         incarnation: u64,
         set: &SetBlocked,
+        has_account_log: bool,
     ) -> RequestResult<()> {
         let account_id = AccountId::try_from(&set.account_id[..])?;
         if account_id == origin.account_id {
@@ -49,9 +51,15 @@ impl Shard {
                 check_limit("blocked account count", blocked_ids.len() + 1, MAX_BLOCKED_ACCOUNT_COUNT)?;
                 blocked_ids.insert(index, account_id);
             }
-            (Ok(index), false) => _ = blocked_ids.remove(index),
-            _ => {}
+            (Ok(index), false) => {
+                blocked_ids.remove(index);
+                if has_account_log {
+                    self.log_unblocking(origin.account_id, account_id).map_err(Storage)?;
+                }
+            }
+            _ => return Ok(()),
         }
+        self.events.push(ShardEvent::BlocksChanged { account_id: origin.account_id });
         Ok(())
     }
 
@@ -60,7 +68,9 @@ impl Shard {
         let account = self.accounts.get(origin.account_id).map_err(Storage)?;
         let blocked_ids = &account.expect("an authorized origin has an account").blocked_account_ids;
         let account_ids = blocked_ids.iter().map(|account_id| account_id.to_bytes()).collect();
-        Ok(Some(response::Kind::BlockedAccounts(BlockedAccounts { account_ids })))
+        let AccountLogRecord { unblock_count, unblocked_account_ids, .. } =
+            self.read_account_log(origin.account_id).map_err(Storage)?;
+        Ok(Some(response::Kind::BlockedAccounts(BlockedAccounts { account_ids, unblock_count, unblocked_account_ids })))
     }
 
     /// The account's record stays without devices, so that its ID cannot be registered again. Its accepted sends are
@@ -70,6 +80,7 @@ impl Shard {
         account.blocked_account_ids = Vec::new();
         let devices = std::mem::take(&mut account.devices);
         self.records.delete(Table::Recovery.build_account_key(origin.account_id));
+        self.records.delete(Table::AccountLog.build_account_key(origin.account_id));
         self.discard_devices(origin.account_id, devices);
         Ok(())
     }

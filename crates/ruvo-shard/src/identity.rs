@@ -7,6 +7,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceLis
 use ruvo_storage::StorageError;
 
 use crate::account::{Account, Device};
+use crate::account_log::ACCOUNT_LOG_FEATURE_VERSION;
 use crate::authorization::{build_revoked_error, build_superseded_error, build_unknown_account_error};
 use crate::format::shard_request::Kind;
 use crate::format::{
@@ -56,6 +57,8 @@ impl ShardRequest {
                     | Kind::GetLinkRecord(_)
                     | Kind::GetRecoveryRecord(_)
                     | Kind::ListBlockedAccounts(_)
+                    | Kind::ListIncarnations(_)
+                    | Kind::ListMailboxSenders(_)
                     | Kind::PeekEnvelope(_)
             )
         )
@@ -139,6 +142,7 @@ impl Shard {
         }
         let malformed = || Error::new(ErrorCode::Malformed, "the request lacks a required field");
         let is_about_origin = request.find_foreign_id().is_none();
+        let has_account_log = request.feature_version >= ACCOUNT_LOG_FEATURE_VERSION;
         let origin = request.origin.unwrap_or_default();
         let device = origin.parse_device().ok_or_else(malformed);
         if is_about_origin {
@@ -157,7 +161,7 @@ impl Shard {
                 self.append_device_list(device?.account_id, entry, append.fallback_key)?;
             }
             Kind::StartIncarnation(start) => {
-                self.start_incarnation(device?, origin.incarnation, start.replaced_incarnation)?;
+                self.start_incarnation(device?, origin.incarnation, start.replaced_incarnation, has_account_log)?;
             }
             Kind::RedeemToken(redeem) => self.redeem_token(device?.account_id, &redeem)?,
             Kind::PublishPrekeys(publish) => self.publish_prekeys(device?, origin.incarnation, publish)?,
@@ -179,11 +183,12 @@ impl Shard {
             }
             Kind::SetPushToken(set) => self.set_push_token(device?, origin.incarnation, set.token)?,
             Kind::RemovePushToken(remove) => self.remove_push_token(device?, &remove.token)?,
-            Kind::SetBlocked(set) => self.set_blocked(device?, origin.incarnation, &set)?,
+            Kind::SetBlocked(set) => self.set_blocked(device?, origin.incarnation, &set, has_account_log)?,
             Kind::DeleteAccount(_) => self.delete_account(device?, origin.incarnation)?,
             Kind::ListBlockedAccounts(_) => return self.list_blocked_accounts(device?, origin.incarnation),
-            Kind::PeekEnvelope(_) => {
-                return Err(Error::new(ErrorCode::Malformed, "a peek needs Shard::advance_peek").into());
+            Kind::ListIncarnations(_) => return self.list_incarnations(device?, origin.incarnation),
+            Kind::PeekEnvelope(_) | Kind::ListMailboxSenders(_) => {
+                return Err(Error::new(ErrorCode::Malformed, "the request needs a job that reads mailboxes").into());
             }
             Kind::GetDeviceList(get) => return self.list_device_entries(&get),
             Kind::GetLinkRecord(get) => {
@@ -261,6 +266,10 @@ impl Shard {
             let signing_key = Bytes::copy_from_slice(&signing_key);
             self.records.put(key, &KeyRecord { signing_key, fallback_key, ..KeyRecord::default() });
         }
+        if let Some(device) = &revoked {
+            let address = DeviceAddress { account_id, device_index: device.index };
+            self.log_incarnation_end(address, &device.sends, true).map_err(Storage)?;
+        }
         self.discard_devices(account_id, revoked);
         Ok(())
     }
@@ -276,7 +285,13 @@ impl Shard {
         self.events.push(ShardEvent::DevicesChanged { account_id });
     }
 
-    fn start_incarnation(&mut self, address: DeviceAddress, incarnation: u64, replaced: u64) -> RequestResult<()> {
+    fn start_incarnation(
+        &mut self,
+        address: DeviceAddress,
+        incarnation: u64,
+        replaced: u64,
+        has_account_log: bool,
+    ) -> RequestResult<()> {
         let account = self.accounts.modify(address.account_id).map_err(Storage)?;
         let device = account.and_then(|account| account.find_device_mut(address.device_index));
         let sends = &mut device.ok_or_else(|| build_revoked_error(address))?.sends;
@@ -285,10 +300,14 @@ impl Shard {
             if sends.incarnation != 0 && sends.incarnation != replaced && sends.epoch == self.epoch {
                 return Err(build_superseded_error(sends.incarnation).into());
             }
-            **sends = SendState { incarnation, ..SendState::default() };
+            let incarnation_number = if has_account_log { sends.compute_next_number(replaced, self.epoch) } else { 0 };
+            let state = SendState { incarnation, incarnation_number, epoch: self.epoch, ..SendState::default() };
+            let ended_state = std::mem::replace(&mut **sends, state);
+            self.log_incarnation_end(address, &ended_state, false).map_err(Storage)?;
             self.events.push(ShardEvent::DevicesChanged { account_id: address.account_id });
+        } else if sends.epoch != self.epoch {
+            (sends.epoch, sends.incarnation_number) = (self.epoch, 0);
         }
-        sends.epoch = self.epoch;
         Ok(())
     }
 

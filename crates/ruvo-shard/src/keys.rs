@@ -36,6 +36,8 @@ pub enum Table {
     OneTimeKeys = 12,
     /// Shard: the next key that a split's child has to add to its expiry index.
     Reindex = 13,
+    /// Account: `AccountLogRecord`.
+    AccountLog = 14,
 }
 
 impl Table {

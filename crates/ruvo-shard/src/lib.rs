@@ -6,6 +6,7 @@
 
 mod account;
 mod account_cache;
+mod account_log;
 mod account_settings;
 mod authorization;
 mod checkpoint;
@@ -19,6 +20,7 @@ mod identity;
 mod keys;
 mod mailbox;
 mod mailbox_reader;
+mod mailbox_senders;
 mod outbox;
 mod partition;
 mod peek;
@@ -33,6 +35,7 @@ mod split;
 mod watermarks;
 
 pub use account::{Account, Device};
+pub use account_log::ACCOUNT_LOG_FEATURE_VERSION;
 pub use authorization::{
     build_deleted_error, build_revoked_error, build_superseded_error, build_unknown_account_error,
     derive_recovery_incarnation,
@@ -42,6 +45,7 @@ pub use envelope_log::EnvelopeView;
 pub use identity::LoginKeys;
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
+pub use mailbox_senders::SenderScan;
 pub use outbox::Outbox;
 pub use peek::{Peek, PeekStatus};
 pub use recipients::{RecipientView, Recipients};

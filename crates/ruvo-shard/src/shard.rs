@@ -66,6 +66,8 @@ pub enum ShardEvent {
     MailboxesExtended { account_id: AccountId, is_bulk: bool },
     /// The account's device list, or the incarnation of one of its devices, changed.
     DevicesChanged { account_id: AccountId },
+    /// The account blocked or unblocked another.
+    BlocksChanged { account_id: AccountId },
     /// The send consumed its sequence.
     SendAccepted { device: DeviceAddress, send_sequence: u64 },
     /// The send is durable in all of its mailboxes, or was refused permanently.

@@ -108,7 +108,7 @@ fn fence_refuses_repeated_and_overtaken_changes() {
         (first, 14, false),
     ] {
         let (origin, kind) = (Some(account.build_origin()), Some(build_block(other.id(), !expected_is_blocked)));
-        let request = ShardRequest { reply_node_id: 0, request_id, origin, kind, fence };
+        let request = ShardRequest { request_id, origin, kind, fence, ..ShardRequest::default() };
         let error_code = get_error_code(shard.shard.execute_request(request).unwrap().kind);
         assert_eq!(error_code, (!is_applied).then_some(ErrorCode::Unavailable), "request {request_id}");
         shard.write_checkpoint();

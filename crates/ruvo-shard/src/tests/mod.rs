@@ -1,5 +1,6 @@
 //! Tests of the state machine alone, on an in-memory store.
 
+mod account_log;
 mod account_settings;
 mod forwarding;
 mod mailboxes;
@@ -16,7 +17,7 @@ use prost::Message;
 use ruvo_protocol::wire::{
     Cursor, DeviceKeys, DeviceListChange, DeviceListEntry, Prekey, Recipient, ResyncRequired, Send, SendAck, response,
 };
-use ruvo_protocol::{AccountId, ClusterId, DeviceAddress, DeviceIndex, HashRange};
+use ruvo_protocol::{AccountId, ClusterId, DeviceAddress, DeviceIndex, FEATURE_VERSION, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::{MemoryStore, Store};
 
@@ -132,7 +133,12 @@ impl TestShard {
     }
 
     fn request(&mut self, origin: Origin, kind: shard_request::Kind) -> Option<response::Kind> {
-        let request = ShardRequest { origin: Some(origin), kind: Some(kind), ..ShardRequest::default() };
+        let request = ShardRequest {
+            origin: Some(origin),
+            kind: Some(kind),
+            feature_version: FEATURE_VERSION,
+            ..ShardRequest::default()
+        };
         match self.apply(command::Kind::Request(request)).pop() {
             Some(ShardEvent::RequestCompleted { response, .. }) => response.kind,
             other => panic!("expected a response, got {other:?}"),

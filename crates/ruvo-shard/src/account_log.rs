@@ -1,0 +1,112 @@
+//! What an account's devices need to tell whether they lack something: how far each of its devices' incarnations sent,
+//! and which accounts it unblocked. It is written from feature version 2 on.
+
+use ruvo_protocol::wire::{DeviceIncarnations, IncarnationEnd, Incarnations, response};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_storage::StorageError;
+
+use crate::Shard;
+use crate::format::{AccountLogRecord, IncarnationRecord, SendState};
+use crate::identity::RequestError::Storage;
+use crate::identity::RequestResult;
+use crate::keys::Table;
+
+/// The feature version from which the log is written, and its requests are served.
+pub const ACCOUNT_LOG_FEATURE_VERSION: u32 = 2;
+/// The latest entries of each kind that are kept.
+const MAX_ENTRY_COUNT: usize = 256;
+
+impl Shard {
+    /// Records the incarnation of `sends`, which was replaced or, with `is_last`, revoked.
+    pub(crate) fn log_incarnation_end(
+        &mut self,
+        device: DeviceAddress,
+        sends: &SendState,
+        is_last: bool,
+    ) -> Result<(), StorageError> {
+        let Some(record) = self.describe_incarnation(device.device_index, sends, is_last) else { return Ok(()) };
+        self.edit_account_log(device.account_id, |log| append_entry(&mut log.ended_incarnations, record))
+    }
+
+    pub(crate) fn log_unblocking(
+        &mut self,
+        account_id: AccountId,
+        unblocked_id: AccountId,
+    ) -> Result<(), StorageError> {
+        self.edit_account_log(account_id, |log| {
+            log.unblock_count += 1;
+            append_entry(&mut log.unblocked_account_ids, unblocked_id.to_bytes());
+        })
+    }
+
+    pub(crate) fn list_incarnations(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult {
+        self.authorize_origin(origin, incarnation)?;
+        let mut records = self.read_account_log(origin.account_id).map_err(Storage)?.ended_incarnations;
+        let account = self.accounts.get(origin.account_id).map_err(Storage)?;
+        let active_devices = account.iter().flat_map(|account| &account.devices);
+        let send_states: Vec<_> = active_devices.map(|device| (device.index, device.sends.clone())).collect();
+        records.extend(send_states.iter().filter_map(|(index, sends)| self.describe_incarnation(*index, sends, true)));
+        records.sort_by_key(|record| record.device_index);
+        let chains = records.chunk_by(|first, second| first.device_index == second.device_index);
+        let devices = chains.filter_map(describe_complete_chain).collect();
+        Ok(Some(response::Kind::Incarnations(Incarnations { devices })))
+    }
+
+    pub(crate) fn read_account_log(&self, account_id: AccountId) -> Result<AccountLogRecord, StorageError> {
+        Ok(self.records.get(&Table::AccountLog.build_account_key(account_id))?.unwrap_or_default())
+    }
+
+    fn edit_account_log(
+        &mut self,
+        account_id: AccountId,
+        edit: impl FnOnce(&mut AccountLogRecord),
+    ) -> Result<(), StorageError> {
+        let mut log = self.read_account_log(account_id)?;
+        edit(&mut log);
+        self.records.put(Table::AccountLog.build_account_key(account_id), &log);
+        Ok(())
+    }
+
+    /// Returns `None` unless the shard knows all sends of the incarnation, and its position among the device's.
+    fn describe_incarnation(
+        &self,
+        device_index: DeviceIndex,
+        sends: &SendState,
+        is_last: bool,
+    ) -> Option<IncarnationRecord> {
+        let end = IncarnationEnd { incarnation: sends.incarnation, accepted_send_id: sends.accepted_send_id };
+        let record = IncarnationRecord {
+            device_index: device_index.0,
+            number: sends.incarnation_number,
+            end: Some(end),
+            is_last,
+        };
+        (sends.incarnation_number > 0 && sends.epoch == self.epoch).then_some(record)
+    }
+}
+
+impl SendState {
+    /// Returns the `incarnation_number` of a login in `epoch` that names `replaced_incarnation` and replaces this state.
+    pub(crate) fn compute_next_number(&self, replaced_incarnation: u64, epoch: u64) -> u32 {
+        // A device that the relay had lost logs in like a new one, and then replaces that incarnation without a send.
+        let is_known = self.incarnation_number > 0 && self.epoch == epoch && self.accepted_sequence > 0;
+        match (self.incarnation, replaced_incarnation) {
+            (0, 0) => 1,
+            _ if is_known => self.incarnation_number.wrapping_add(1),
+            _ => 0,
+        }
+    }
+}
+
+/// Returns one device's `records`, if they omit none of its incarnations.
+fn describe_complete_chain(records: &[IncarnationRecord]) -> Option<DeviceIncarnations> {
+    let is_complete =
+        records.iter().zip(1..).all(|(record, number)| record.number == number) && records.last()?.is_last;
+    let incarnations = records.iter().filter_map(|record| record.end).collect();
+    is_complete.then_some(DeviceIncarnations { device_index: records[0].device_index, incarnations })
+}
+
+fn append_entry<T>(entries: &mut Vec<T>, entry: T) {
+    entries.push(entry);
+    entries.drain(..entries.len().saturating_sub(MAX_ENTRY_COUNT));
+}

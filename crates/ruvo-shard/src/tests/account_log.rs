@@ -1,0 +1,67 @@
+//! What a device can learn about the account's other mailboxes, incarnations and blocks.
+
+use ruvo_protocol::wire::{ListBlockedAccounts, ListIncarnations, SetBlocked};
+
+use super::*;
+use crate::format::shard_request::Kind;
+
+const RANGE: HashRange = HashRange { first: 0, last: u64::MAX };
+
+/// Returns the incarnations of the only device with their last send IDs, if the shard knows all of them.
+fn list_incarnations(shard: &mut TestShard, origin: Origin) -> Option<Vec<(u64, u64)>> {
+    let Some(response::Kind::Incarnations(list)) = shard.request(origin, Kind::ListIncarnations(ListIncarnations {}))
+    else {
+        panic!("expected incarnations")
+    };
+    Some(list.devices.first()?.incarnations.iter().map(|end| (end.incarnation, end.accepted_send_id)).collect())
+}
+
+#[test]
+fn senders_cover_the_store_and_the_log_until_they_are_acknowledged() {
+    let [recipient, first, second] = [1, 2, 3].map(TestAccount::new);
+    let mut shard = TestShard::new(RANGE, &[&recipient, &first, &second]);
+    let list_senders = |shard: &mut TestShard| {
+        let senders = shard.shard.prepare_sender_scan(&recipient.build_origin()).unwrap().unwrap().run().unwrap();
+        assert!(!senders.is_incomplete);
+        senders.account_ids
+    };
+    shard.apply(first.build_send(1, &[&recipient], "stored"));
+    shard.write_checkpoint();
+    shard.apply(second.build_send(1, &[&recipient], "in memory"));
+    let mut expected_ids = [first.id().to_bytes(), second.id().to_bytes()];
+    expected_ids.sort();
+    assert_eq!(list_senders(&mut shard), expected_ids);
+    shard.apply(recipient.build_trim(1));
+    assert_eq!(list_senders(&mut shard), [second.id().to_bytes()]);
+}
+
+#[test]
+fn incarnations_are_listed_only_if_none_is_unknown() {
+    let account = TestAccount::new(1);
+    let mut shard = TestShard::new(RANGE, &[&account]);
+    shard.apply(account.build_send(1, &[&account], "first"));
+    let replace_incarnation = |shard: &mut TestShard, replaced_incarnation| {
+        let origin = Origin { incarnation: replaced_incarnation + 1, ..account.build_origin() };
+        let start = StartIncarnation { replaced_incarnation };
+        assert_eq!(shard.request(origin.clone(), Kind::StartIncarnation(start)), None);
+        shard.write_checkpoint();
+        shard.restart();
+        list_incarnations(shard, origin)
+    };
+    assert_eq!(replace_incarnation(&mut shard, INCARNATION), Some(vec![(INCARNATION, 1), (INCARNATION + 1, 0)]));
+    assert_eq!(replace_incarnation(&mut shard, INCARNATION + 1), None);
+}
+
+#[test]
+fn ended_blocks_are_logged_from_feature_version_2() {
+    let [account, other] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(RANGE, &[&account]);
+    for (feature_version, is_blocked) in [(1, true), (1, false), (2, true), (2, false), (2, false)] {
+        let kind = Some(Kind::SetBlocked(SetBlocked { account_id: other.id().to_bytes(), is_blocked }));
+        let origin = Some(account.build_origin());
+        shard.apply(command::Kind::Request(ShardRequest { origin, kind, feature_version, ..ShardRequest::default() }));
+    }
+    let response = shard.request(account.build_origin(), Kind::ListBlockedAccounts(ListBlockedAccounts {}));
+    let Some(response::Kind::BlockedAccounts(blocks)) = response else { panic!("expected blocked accounts") };
+    assert_eq!((blocks.unblock_count, blocks.unblocked_account_ids), (1, vec![other.id().to_bytes()]));
+}
