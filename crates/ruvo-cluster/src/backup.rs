@@ -12,7 +12,6 @@ use ruvo_protocol::{ClusterId, NodeId, ShardId};
 use ruvo_relay::admin::AdminNode;
 use ruvo_relay::{RelayConfig, read_toml_file};
 use ruvo_replication::ShardBackup;
-use ruvo_storage::Storage;
 use serde::{Deserialize, Serialize};
 
 use crate::administrator::{Administrator, select_nodes};
@@ -139,7 +138,7 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
         inputs.push(Ok(open_file(&build_shard_path(directory, shard.shard_id))?));
     }
     config.check_runtime_directory()?;
-    let storage = Storage::open(&config.data_directory, &config.runtime_directory, &config.storage)?;
+    let storage = config.open_storage(cluster_map.cluster_id)?;
     let result = ruvo_replication::restore_backup(&storage, inputs);
     let shards = result.map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })?;
     ruvo_node::write_map(&*storage.store, &cluster_map.build_delta(0))?;

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, ClusterMapError};
 use ruvo_node::{NodeOptions, RateLimits};
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{ClusterId, NodeId};
 use ruvo_push::PushConfig;
-use ruvo_storage::{StorageOptions, is_on_tmpfs};
+use ruvo_storage::{Storage, StorageError, StorageOptions, is_on_tmpfs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +161,12 @@ impl Default for TransportOptions {
 }
 
 impl RelayConfig {
+    /// Opens the node's disk, unless it belongs to another node or to another cluster than `cluster_id`.
+    pub fn open_storage(&self, cluster_id: ClusterId) -> Result<Storage, StorageError> {
+        let claim = ruvo_replication::build_disk_claim(cluster_id, self.node_id);
+        Storage::open(&self.data_directory, &self.runtime_directory, &self.storage, claim)
+    }
+
     /// Checks the values that the types do not.
     pub fn validate(&self) -> Result<(), ConfigError> {
         let Self { transport, node, storage, .. } = self;

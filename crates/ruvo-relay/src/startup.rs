@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use ruvo_node::{Node, NodeConfig, NodeError};
-use ruvo_protocol::Now;
+use ruvo_protocol::{ClusterId, Now};
 use ruvo_storage::{Storage, StorageError, read_disk_space, read_store_size};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -68,7 +68,7 @@ pub fn bootstrap_node(config: &RelayConfig) -> Result<(), RelayError> {
         NodeConfig { node_id: config.node_id, cluster_map: config.read_cluster_map()?, options: config.node.clone() };
     check_unused_directory(&config.data_directory)?;
     check_unused_directory(&config.runtime_directory)?;
-    Ok(Node::bootstrap(&node_config, &open_storage(config)?)?)
+    Ok(Node::bootstrap(&node_config, &open_storage(config, node_config.cluster_map.cluster_id)?)?)
 }
 
 /// Runs a node on the calling thread until SIGTERM, SIGINT or a fatal error. SIGHUP reloads its certificates.
@@ -94,7 +94,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         "starting"
     );
 
-    let storage = open_storage(config)?;
+    let storage = open_storage(config, cluster_map.cluster_id)?;
     tracing::info!(condition = ?storage.condition(), "opened the disk");
     let node_config = NodeConfig { node_id: config.node_id, cluster_map, options };
     let node = Node::open(node_config, storage.clone(), Now::read_system_clocks(), rand::random())?;
@@ -156,12 +156,12 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
 }
 
 /// Opens the disk on a thread with the store's priority, which the store's compaction threads inherit.
-fn open_storage(config: &RelayConfig) -> Result<Storage, RelayError> {
+fn open_storage(config: &RelayConfig, cluster_id: ClusterId) -> Result<Storage, RelayError> {
     config.check_runtime_directory()?;
     std::thread::scope(|scope| {
         let thread = scope.spawn(|| {
             lower_thread_priority();
-            Storage::open(&config.data_directory, &config.runtime_directory, &config.storage)
+            config.open_storage(cluster_id)
         });
         Ok(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     })

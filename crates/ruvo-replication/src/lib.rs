@@ -7,6 +7,7 @@
 mod backup;
 mod configuration;
 mod context;
+mod disk_claim;
 mod error;
 mod event;
 mod garbage;
@@ -27,6 +28,7 @@ mod wal_writer;
 
 pub use backup::{BackupError, ShardBackup, restore_backup, verify_backup, write_backup};
 pub use configuration::{Configuration, MAX_VOTER_COUNT};
+pub use disk_claim::build_disk_claim;
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};
 pub use event::{Event, JobResult};
 pub use options::{MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES, Options};

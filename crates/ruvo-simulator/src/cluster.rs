@@ -227,7 +227,7 @@ impl Cluster {
         self.reset_peer_connections(node_id, scheduler);
         self.prepare_disk_interruption(node_id, FaultPoint::DuringStart, 12, scheduler);
         let host = self.get_host(node_id);
-        let storage = host.disk.open();
+        let storage = host.open_disk();
         storage.iter().try_for_each(|storage| host.check_disk_condition(storage.condition()))?;
         let result = storage.map_err(NodeError::from).and_then(|storage| host.start_process(storage, scheduler));
         result.or_else(|error| self.handle_exit(node_id, &error))

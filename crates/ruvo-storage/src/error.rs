@@ -3,6 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use crate::owner::DiskOwner;
+
 /// A failed storage operation. A node exits on any of these, since a failed write may still have been applied.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -28,6 +30,17 @@ pub enum StorageError {
     Locked {
         /// The locked directory.
         data_directory: PathBuf,
+    },
+    /// The disk belongs to another node, and was not changed.
+    #[error(
+        "data_directory is the disk of {disk_owner}, but this is {expected_owner}. Nothing was changed; attach this \
+         node's own disk, or an empty one"
+    )]
+    WrongOwner {
+        /// What the disk reveals of its owner.
+        disk_owner: String,
+        /// The node that tried to open it.
+        expected_owner: DiskOwner,
     },
     /// Another release of Ruvo wrote the disk.
     #[error("the disk has format version {version}, but this release supports only version {supported_version}")]

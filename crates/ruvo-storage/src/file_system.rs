@@ -1,7 +1,7 @@
 //! The file operations that the WAL and the metadata need, and their implementation by the operating system.
 
 use std::fs::{self, OpenOptions};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -73,9 +73,20 @@ pub(crate) trait File: Send + Sync {
     fn write_direct(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.write_at(offset, bytes)
     }
-    /// Extends the file to `length` bytes of zeros, reserving disk space without writing it.
+    /// Extends an empty file to `length` bytes of zeros and reserves their space, if possible without writing it.
     fn allocate(&self, length: u64) -> Result<()>;
     fn sync(&self) -> Result<()>;
+    /// See [`sync_and_evict`].
+    fn sync_and_evict(&self) -> Result<()>;
+}
+
+/// Syncs `file` and drops its pages from the page cache.
+///
+/// Linux marks a page as clean when its write fails. Later reads return it and later syncs succeed, but the disk never
+/// gets it, so a process must not build on what its predecessor left in the cache.
+pub(crate) fn sync_and_evict(file: &fs::File) -> io::Result<()> {
+    file.sync_data()?;
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
 }
 
 /// A directory of the operating system.
@@ -195,11 +206,19 @@ impl File for OsFile {
     }
 
     fn allocate(&self, length: u64) -> Result<()> {
-        rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length)
-            .map_err(|error| StorageError::io("allocate", &self.path, error))
+        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
+            // Like posix_fallocate, for file systems such as ext3.
+            Err(rustix::io::Errno::OPNOTSUPP) => io::copy(&mut io::repeat(0).take(length), &mut &self.file).map(drop),
+            result => result.map_err(io::Error::from),
+        }
+        .map_err(|error| StorageError::io("allocate", &self.path, error))
     }
 
     fn sync(&self) -> Result<()> {
         self.file.sync_data().map_err(|error| StorageError::io("sync", &self.path, error))
+    }
+
+    fn sync_and_evict(&self) -> Result<()> {
+        sync_and_evict(&self.file).map_err(|error| StorageError::io("sync", &self.path, error))
     }
 }

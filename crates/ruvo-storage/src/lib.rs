@@ -31,6 +31,7 @@ mod job;
 mod local_disk;
 mod metadata;
 mod options;
+mod owner;
 mod prefetch;
 mod simulation;
 mod storage;
@@ -42,8 +43,9 @@ pub use file_system::{DiskSpace, read_disk_space};
 pub use job::{Job, JobQueue};
 pub use local_disk::{is_on_tmpfs, read_store_size};
 pub use options::{StorageOptions, ValuePlacement};
+pub use owner::{DiskClaim, DiskOwner, OwnerFinder};
 pub use prefetch::prefetch;
-pub use simulation::{DiskImage, SimulatedDisk};
+pub use simulation::{DiskImage, MachineImage, SimulatedDisk};
 pub use storage::{DiskCondition, Storage};
 pub use store::{
     KeyVisitor, MAX_KEY_BYTES, MemoryStore, RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, Value, WriteBatch,

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OsDirectory};
 use crate::options::StorageOptions;
+use crate::owner::DiskClaim;
 use crate::storage::{Disk, STORE_NAME, Storage};
-use crate::store::{FjallStore, Store};
+use crate::store::{FjallCopy, FjallStore, Store, StoreView};
 
 const LOCK_NAME: &str = "lock";
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
@@ -43,8 +44,13 @@ impl Storage {
     ///
     /// `runtime_directory` holds the sync counter. It must belong to this node alone. Unless it is on tmpfs and
     /// survives a restart of the process, each start counts as a reboot. A disk that is behind or corrupt is not an
-    /// error: see [`Storage::condition`].
-    pub fn open(data_directory: &Path, runtime_directory: &Path, options: &StorageOptions) -> Result<Self> {
+    /// error: see [`Storage::condition`]. A disk that contradicts `claim` is one, and stays unchanged.
+    pub fn open(
+        data_directory: &Path,
+        runtime_directory: &Path,
+        options: &StorageOptions,
+        claim: DiskClaim,
+    ) -> Result<Self> {
         let lock = lock_directory(data_directory)?;
         let disk = LocalDisk {
             data_directory: Arc::new(OsDirectory {
@@ -58,6 +64,7 @@ impl Storage {
         if !is_on_tmpfs(runtime_directory) {
             tracing::warn!(?runtime_directory, "runtime_directory is not on tmpfs, so each start counts as a reboot");
         }
+        claim.apply(&disk)?;
         Self::open_disk(&disk, options)
     }
 }
@@ -79,6 +86,10 @@ impl Disk for LocalDisk<'_> {
         let store = FjallStore::open(self.data_directory.path.join(STORE_NAME), self.options)?;
         self.data_directory.sync()?;
         Ok(Arc::new(store))
+    }
+
+    fn open_store_copy(&self) -> Result<Option<Arc<dyn StoreView>>> {
+        FjallCopy::open(&self.data_directory.path.join(STORE_NAME), &self.runtime_directory.path, self.options)
     }
 
     fn quarantine_entries(&self, names: &[String]) -> Result<()> {
@@ -120,7 +131,8 @@ fn create_directory(path: &Path) -> Result<OsDirectory> {
 fn lock_directory(data_directory: &Path) -> Result<fs::File> {
     create_directory(data_directory)?;
     let path = data_directory.join(LOCK_NAME);
-    let file = fs::File::create(&path).map_err(|error| StorageError::io("create", &path, error))?;
+    let file = fs::File::options().append(true).create(true).open(&path);
+    let file = file.map_err(|error| StorageError::io("create", &path, error))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(StorageError::Locked { data_directory: data_directory.to_owned() }),

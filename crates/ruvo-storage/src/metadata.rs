@@ -107,7 +107,7 @@ pub(crate) fn read_small_file(directory: &dyn Directory, name: &str) -> Result<O
     Ok(Some(file.read_at(0, file.read_length()?.min(MAX_FILE_BYTES) as usize)?.unwrap_or_default()))
 }
 
-fn encode_fields(fields: &[u64]) -> Vec<u8> {
+pub(crate) fn encode_fields(fields: &[u64]) -> Vec<u8> {
     let mut bytes = MAGIC.to_vec();
     bytes.put_u32_le(FORMAT_VERSION);
     fields.iter().for_each(|&field| bytes.put_u64_le(field));
@@ -115,7 +115,10 @@ fn encode_fields(fields: &[u64]) -> Vec<u8> {
     bytes
 }
 
-fn read_fields<const FIELD_COUNT: usize>(directory: &dyn Directory, name: &str) -> Result<Option<[u64; FIELD_COUNT]>> {
+pub(crate) fn read_fields<const FIELD_COUNT: usize>(
+    directory: &dyn Directory,
+    name: &str,
+) -> Result<Option<[u64; FIELD_COUNT]>> {
     let Some(bytes) = read_small_file(directory, name)? else { return Ok(None) };
     let create_error = || StorageError::corrupt(format!("file {name} of {} bytes fails verification", bytes.len()));
     let mut body = bytes

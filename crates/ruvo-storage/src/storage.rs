@@ -7,7 +7,7 @@ use crate::error::{Result, StorageError};
 use crate::file_system::Directory;
 use crate::metadata::{self, MANIFEST_NAME, Manifest, SYNC_COUNTER_NAME, SyncCounter, WriteCounts};
 use crate::options::StorageOptions;
-use crate::store::{CountedStore, Store, ValueLogStore, parse_value_file_name};
+use crate::store::{CountedStore, Store, StoreView, ValueLogStore, parse_value_file_name};
 use crate::wal::{self, RecoveredLog, Wal};
 
 /// The name of the store in the data directory.
@@ -59,6 +59,8 @@ pub(crate) trait Disk {
     fn is_runtime_directory_volatile(&self) -> bool;
     /// Opens the store engine, or creates an empty one.
     fn open_store(&self) -> Result<Arc<dyn Store>>;
+    /// Opens the store engine for reading, without changing any of its files. Returns `None` if there is none.
+    fn open_store_copy(&self) -> Result<Option<Arc<dyn StoreView>>>;
     /// Moves the entries `names` out of the data directory, durably and in order.
     fn quarantine_entries(&self, names: &[String]) -> Result<()>;
     /// Whether background work has threads of its own. Otherwise it is part of appends and commits.
@@ -153,6 +155,8 @@ impl VerifiedContents {
 /// Reads the disk without changing its WAL. Returns `None` if it has no data or was never activated.
 fn verify_contents(disk: &dyn Disk) -> Result<Option<VerifiedContents>> {
     let directory = disk.data_directory();
+    // The previous process may have ended between a rename and its sync, and this one acts on the names that it sees.
+    directory.sync()?;
     if let Some(detail) = metadata::read_small_file(&*directory, CORRUPTION_MARKER_NAME)? {
         return Err(StorageError::corrupt(String::from_utf8_lossy(&detail)));
     }
@@ -166,6 +170,7 @@ fn verify_contents(disk: &dyn Disk) -> Result<Option<VerifiedContents>> {
         return Ok(None);
     }
 
+    wal::evict_segments(&*directory)?;
     let log = RecoveredLog::scan(&*directory, &manifest)?;
     let engine = disk.open_store()?;
     let store_counts = CountedStore::read_counts(&*engine)?;

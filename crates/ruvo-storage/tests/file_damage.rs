@@ -6,13 +6,19 @@
 
 mod common;
 
+mod claim;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use common::{verify_records, write_record};
 use rayon::prelude::*;
-use ruvo_storage::{DiskCondition, Storage, StorageError, StorageOptions, WriteBatch, is_on_tmpfs};
+use ruvo_storage::{
+    DiskClaim, DiskCondition, DiskOwner, OwnerFinder, Storage, StorageError, StorageOptions, WriteBatch, is_on_tmpfs,
+};
+
+use crate::claim::CLAIM;
 use tempfile::TempDir;
 
 const RECORD_COUNT: u64 = 58;
@@ -44,7 +50,7 @@ fn open_storage(root: &Path) -> Result<Storage, StorageError> {
         value_file_bytes: 8 << 10,
         ..StorageOptions::default()
     };
-    Storage::open(&root.join("data"), &root.join("run"), &options)
+    Storage::open(&root.join("data"), &root.join("run"), &options, CLAIM)
 }
 
 fn read_tree(root: &Path, relative_path: &Path, tree: &mut Tree) {
@@ -171,7 +177,7 @@ fn damage_at_every_offset_is_harmless_or_detected() {
 fn erase_journal_sector(select_sector: impl FnOnce(usize) -> usize) -> (DiskCondition, usize) {
     let directory = create_temporary_directory();
     let (data_directory, runtime_directory) = (directory.path().join("data"), directory.path().join("run"));
-    let open = || Storage::open(&data_directory, &runtime_directory, &StorageOptions::default()).unwrap();
+    let open = || Storage::open(&data_directory, &runtime_directory, &StorageOptions::default(), CLAIM).unwrap();
     let storage = open();
     storage.activate().unwrap();
     for key in 1..=3 {
@@ -249,4 +255,38 @@ fn later_format_version_is_refused_without_a_reset() {
     fs::write(directory.path().join("data/manifest"), manifest).unwrap();
     assert!(matches!(open_storage(directory.path()), Err(StorageError::UnsupportedVersion { version: 99, .. })));
     assert!(!directory.path().join("data/quarantine-1").exists());
+}
+
+#[test]
+fn disk_of_another_node_is_refused_without_a_change() {
+    let tree = create_tree();
+    let other_owner = DiskOwner { node_id: 1, ..CLAIM.owner };
+    let find_other_owner: OwnerFinder =
+        |view, _| Ok(view.get(&0_u64.to_be_bytes())?.map(|_| "the node that stored record 0".to_owned()));
+    let owner_cases = [
+        ("data/lock", Damage::Truncate { length: 0 }, "node 0 of cluster"),
+        ("data/owner", Damage::Delete, "the node that stored record 0"),
+        ("data/owner", Damage::FlipBit { offset: 24, bit_index: 0 }, "the node that stored record 0"),
+    ];
+    for (path, damage, expected_owner) in owner_cases {
+        let directory = write_damaged_tree(&tree, Path::new(path), damage);
+        let read_files = || {
+            let mut files = Tree::new();
+            read_tree(directory.path(), Path::new("data"), &mut files);
+            files
+        };
+        let original_files = read_files();
+        let (data_directory, runtime_directory) = (directory.path().join("data"), directory.path().join("other-run"));
+        let claim = DiskClaim { owner: other_owner, find_other_owner };
+        let error =
+            Storage::open(&data_directory, &runtime_directory, &StorageOptions::default(), claim).err().unwrap();
+        assert!(matches!(&error, StorageError::WrongOwner { disk_owner, .. } if disk_owner.contains(expected_owner)));
+        assert!(read_files() == original_files, "{path}, {damage:?}");
+        assert_eq!(fs::read_dir(&runtime_directory).unwrap().count(), 0);
+
+        // The sync counter of its owner outweighs the contents.
+        let claim = DiskClaim { find_other_owner, ..CLAIM };
+        let storage = Storage::open(&data_directory, &directory.path().join("run"), &StorageOptions::default(), claim);
+        assert_eq!(storage.unwrap().condition(), DiskCondition::Current);
+    }
 }

@@ -53,6 +53,34 @@ fn crashes_at_any_step_keep_every_durable_record() {
 }
 
 #[test]
+fn failed_syncs_and_restarts_before_a_reboot_keep_every_durable_record() {
+    (0..2000).into_par_iter().for_each(|seed| {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (disk, _) = create_used_disk(seed, 0);
+        let mut durable_count = 0;
+        for _ in 0..3 {
+            disk.fail_sync_after(random.random_range(0..30));
+            let result: Result<(), StorageError> = disk.open().and_then(|storage| {
+                assert_eq!(storage.condition(), DiskCondition::Current, "seed {seed}");
+                let record_count = verify_records(&storage)?;
+                assert!(record_count >= durable_count, "seed {seed}");
+                durable_count = record_count;
+                (record_count..).try_for_each(|index| write_record(&storage, index, || durable_count = index + 1))
+            });
+            assert!(matches!(result, Err(StorageError::Io { .. })), "seed {seed}: {result:?}");
+            disk.crash_process();
+        }
+        let storage = open_expecting(&disk, DiskCondition::Current);
+        let record_count = verify_records(&storage).unwrap();
+        assert!(record_count >= durable_count, "seed {seed}");
+        let end_count = record_count + seed % 4;
+        write_records(&storage, record_count..end_count);
+        disk.reboot();
+        assert_eq!(verify_records(&open_expecting(&disk, DiskCondition::Rebooted)).unwrap(), end_count, "seed {seed}");
+    });
+}
+
+#[test]
 fn damage_is_harmless_or_detected() {
     let detected_count = (0..3000).into_par_iter().filter(|&seed| {
         let record_count = 1 + seed % 80;

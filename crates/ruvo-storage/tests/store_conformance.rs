@@ -1,12 +1,16 @@
 //! The contract of `Store`, checked against every implementation.
 #![cfg(test)]
 
+mod claim;
+
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+use crate::claim::CLAIM;
 use ruvo_storage::{
     MAX_KEY_BYTES, MemoryStore, SimulatedDisk, Storage, StorageOptions, Store, StoreView, ValuePlacement, WriteBatch,
 };
@@ -26,7 +30,11 @@ fn check_each_store(check: impl Fn(&dyn Store)) {
             value_placement,
             ..StorageOptions::default()
         };
-        check(&*Storage::open(&directory.path().join("data"), &directory.path().join("run"), &options).unwrap().store);
+        check(
+            &*Storage::open(&directory.path().join("data"), &directory.path().join("run"), &options, CLAIM)
+                .unwrap()
+                .store,
+        );
     }
 }
 

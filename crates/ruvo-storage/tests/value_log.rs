@@ -1,6 +1,8 @@
 //! The value log under overwrites, deletions, snapshots and crashes.
 #![cfg(test)]
 
+mod claim;
+
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
@@ -9,6 +11,8 @@ use bytes::Bytes;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+
+use crate::claim::CLAIM;
 use ruvo_storage::{
     SimulatedDisk, Storage, StorageError, StorageOptions, StoreView, WriteBatch, split_value_header, write_value_header,
 };
@@ -108,7 +112,7 @@ fn background_collection_runs_beside_commits_and_reads() {
     let directory = tempfile::tempdir().unwrap();
     let data_directory = directory.path().join("data");
     let options = StorageOptions { large_value_bytes: 100, value_file_bytes: 64 << 10, ..StorageOptions::default() };
-    let store = Storage::open(&data_directory, &directory.path().join("run"), &options).unwrap().store;
+    let store = Storage::open(&data_directory, &directory.path().join("run"), &options, CLAIM).unwrap().store;
     // Only a relocation can free the first file, since this value is never replaced.
     let mut model = Model::from([(vec![200], Bytes::from(vec![7; 2000]))]);
     let mut batch = WriteBatch::new();
@@ -130,7 +134,7 @@ fn headers_are_read_without_the_value_files() {
     let directory = tempfile::tempdir().unwrap();
     let data_directory = directory.path().join("data");
     let options = StorageOptions { large_value_bytes: 100, ..StorageOptions::default() };
-    let store = Storage::open(&data_directory, &directory.path().join("run"), &options).unwrap().store;
+    let store = Storage::open(&data_directory, &directory.path().join("run"), &options, CLAIM).unwrap().store;
     let mut model = Model::new();
     (0..20).for_each(|_| store.commit(generate_batch(&mut random, &mut model)).unwrap());
     std::fs::write(data_directory.join("values-0000000000000000"), []).unwrap();

@@ -103,12 +103,17 @@ impl Host {
         host
     }
 
+    /// Opens the disk, unless it belongs to another node.
+    pub fn open_disk(&self) -> Result<Storage, ruvo_storage::StorageError> {
+        self.disk.open_as(ruvo_replication::build_disk_claim(self.config.cluster_map.cluster_id, self.config.node_id))
+    }
+
     /// Bootstraps the empty disk if the node is in the cluster's first map, and returns whether it is.
     pub fn bootstrap_disk(&mut self) -> bool {
         let NodeConfig { node_id, cluster_map, .. } = &self.config;
         let is_initial_member = cluster_map.version == 0 && cluster_map.has_member(*node_id);
         if is_initial_member {
-            let storage = self.disk.open().expect("an empty disk opens");
+            let storage = self.open_disk().expect("an empty disk opens");
             Node::bootstrap(&self.config, &storage).expect("an empty disk can be bootstrapped");
         }
         is_initial_member

@@ -10,7 +10,7 @@ const SECTOR_BYTES: usize = 512;
 
 pub(super) type InodeId = u64;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct FileTable {
     pub names: BTreeMap<String, InodeId>,
     pub inodes: BTreeMap<InodeId, Inode>,
@@ -20,12 +20,15 @@ pub(super) struct FileTable {
     next_inode_id: InodeId,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Inode {
     pub contents: Vec<u8>,
     durable_length: usize,
     /// The durable contents of each sector that was written since the last sync, by sector index.
     durable_sectors: BTreeMap<usize, Vec<u8>>,
+    /// The durable contents of each sector whose write failed. As in Linux, it is clean: reads return the new contents
+    /// until an eviction or a reboot, and no sync writes it.
+    failed_sectors: BTreeMap<usize, Vec<u8>>,
 }
 
 impl FileTable {
@@ -69,7 +72,8 @@ impl Inode {
         self.contents.resize(self.contents.len().max(end), 0);
         for index in offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
             let sector = self.contents.chunks(SECTOR_BYTES).nth(index).unwrap_or_default();
-            self.durable_sectors.entry(index).or_insert_with(|| sector.to_vec());
+            let failed_sector = self.failed_sectors.remove(&index);
+            self.durable_sectors.entry(index).or_insert_with(|| failed_sector.unwrap_or_else(|| sector.to_vec()));
         }
         self.contents[offset..end].copy_from_slice(bytes);
     }
@@ -79,18 +83,37 @@ impl Inode {
         self.durable_length = self.contents.len();
     }
 
-    fn lose_power(&mut self, random: &mut ChaCha8Rng) {
-        let loss_probability = [0.0, 0.1, 0.5, 1.0][random.random_range(0..4_usize)];
-        for (index, durable_bytes) in &self.durable_sectors {
-            if random.random_bool(loss_probability) {
-                let sector = self.contents.chunks_mut(SECTOR_BYTES).nth(*index).unwrap_or_default();
-                sector.fill(0);
-                sector[..durable_bytes.len()].copy_from_slice(durable_bytes);
-            }
+    /// Like [`Self::sync`], but a random part of the sectors does not reach the disk.
+    pub fn fail_sync(&mut self, random: &mut ChaCha8Rng) {
+        self.fail_sectors(draw_loss_probability(random), random);
+        self.sync();
+    }
+
+    /// Drops the clean sectors from the cache, which reveals the failed writes.
+    pub fn evict(&mut self) {
+        for (index, durable_bytes) in std::mem::take(&mut self.failed_sectors) {
+            let sector = self.contents.chunks_mut(SECTOR_BYTES).nth(index).unwrap_or_default();
+            let length = durable_bytes.len().min(sector.len());
+            sector.fill(0);
+            sector[..length].copy_from_slice(&durable_bytes[..length]);
         }
+    }
+
+    fn lose_power(&mut self, random: &mut ChaCha8Rng) {
+        let loss_probability = draw_loss_probability(random);
+        self.fail_sectors(loss_probability, random);
+        self.evict();
         if random.random_bool(loss_probability) {
             self.contents.truncate(random.random_range(self.durable_length..=self.contents.len()));
         }
         self.sync();
     }
+
+    fn fail_sectors(&mut self, probability: f64, random: &mut ChaCha8Rng) {
+        self.failed_sectors.extend(self.durable_sectors.extract_if(.., |_, _| random.random_bool(probability)));
+    }
+}
+
+fn draw_loss_probability(random: &mut ChaCha8Rng) -> f64 {
+    [0.0, 0.1, 0.5, 1.0][random.random_range(0..4_usize)]
 }

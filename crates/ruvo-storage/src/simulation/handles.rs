@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::Machine;
 use super::files::{FileTable, Inode, InodeId};
@@ -51,14 +52,27 @@ impl Process {
 
     /// Applies one modification, unless an injected failure is due. The operation that fails first may take effect.
     fn modify<T>(&self, apply: impl FnOnce(&mut Machine) -> Result<T>) -> Result<T> {
+        self.modify_or_fail(apply, |_| {})
+    }
+
+    /// Like [`Self::modify`], but calls `fail` if the operation is the first to fail and does not take effect.
+    fn modify_or_fail<T>(
+        &self,
+        apply: impl FnOnce(&mut Machine) -> Result<T>,
+        fail: impl FnOnce(&mut Machine),
+    ) -> Result<T> {
         let mut machine = self.lock_machine()?;
         let Some(remaining_count) = machine.remaining_operation_count else { return apply(&mut machine) };
         if remaining_count > 0 {
             machine.remaining_operation_count = Some(remaining_count - 1);
             return apply(&mut machine);
         }
-        if !std::mem::replace(&mut machine.has_failed, true) && machine.random.random() {
-            apply(&mut machine)?;
+        if !std::mem::replace(&mut machine.has_failed, true) {
+            if machine.random.random() {
+                apply(&mut machine)?;
+            } else {
+                fail(&mut machine);
+            }
         }
         Err(create_error(ErrorKind::Other))
     }
@@ -85,6 +99,11 @@ impl Disk for Process {
             directory.sync()?;
         }
         Ok(Arc::new(SimulatedStore { process: self.clone(), snapshot: None }))
+    }
+
+    fn open_store_copy(&self) -> Result<Option<Arc<dyn StoreView>>> {
+        let store = SimulatedStore { process: self.clone(), snapshot: None };
+        Ok(self.data_directory().open_file(STORE_NAME)?.map(|_| store.snapshot()))
     }
 
     fn quarantine_entries(&self, names: &[String]) -> Result<()> {
@@ -206,7 +225,33 @@ impl File for SimulatedFile {
     }
 
     fn sync(&self) -> Result<()> {
-        self.directory.modify_table(|table| self.select_inode(table).map(Inode::sync))
+        let fail_sync = |machine: &mut Machine| {
+            let mut random = ChaCha8Rng::from_rng(&mut machine.random);
+            self.select_inode(self.directory.select_table(machine))
+                .into_iter()
+                .for_each(|it| it.fail_sync(&mut random));
+        };
+        let sync = |machine: &mut Machine| {
+            if let Some(sync_count) = machine.remaining_sync_count.filter(|_| !self.directory.is_runtime_directory) {
+                machine.remaining_sync_count = sync_count.checked_sub(1);
+                if sync_count == 0 {
+                    fail_sync(machine);
+                    return Err(create_error(ErrorKind::Other));
+                }
+            }
+            self.select_inode(self.directory.select_table(machine)).map(Inode::sync)
+        };
+        self.directory.process.modify_or_fail(sync, fail_sync)
+    }
+
+    /// The eviction is advisory, so it may not happen.
+    fn sync_and_evict(&self) -> Result<()> {
+        self.sync()?;
+        let mut machine = self.directory.process.lock_machine()?;
+        if machine.random.random() {
+            self.select_inode(self.directory.select_table(&mut machine))?.evict();
+        }
+        Ok(())
     }
 }
 

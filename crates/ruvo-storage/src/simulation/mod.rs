@@ -11,10 +11,11 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::files::FileTable;
+use self::files::{FileTable, Inode};
 use self::handles::Process;
 use crate::error::Result;
 use crate::options::StorageOptions;
+use crate::owner::DiskClaim;
 use crate::storage::Storage;
 use crate::store::{MemoryStore, StoreView};
 
@@ -29,13 +30,20 @@ pub struct SimulatedDisk {
 }
 
 /// A copy of a [`SimulatedDisk`]'s data directory, without the sync counter.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct DiskImage {
     files: FileTable,
     store: StoreImage,
 }
 
-#[derive(Clone, Default)]
+/// A copy of a [`SimulatedDisk`]'s data directory and tmpfs, like a virtual machine's snapshot with memory.
+#[derive(Clone)]
+pub struct MachineImage {
+    disk: DiskImage,
+    runtime_files: FileTable,
+}
+
+#[derive(Clone, Default, PartialEq)]
 struct StoreImage {
     entries: MemoryStore,
     /// Reading this key fails its checksum.
@@ -51,6 +59,8 @@ struct Machine {
     /// The modifications that succeed before the injected failure.
     remaining_operation_count: Option<u64>,
     has_failed: bool,
+    /// The syncs of data files that succeed before one fails.
+    remaining_sync_count: Option<u64>,
     capacity_bytes: Option<usize>,
 }
 
@@ -77,19 +87,22 @@ impl SimulatedDisk {
             generation: 0,
             remaining_operation_count: None,
             has_failed: false,
+            remaining_sync_count: None,
             capacity_bytes: None,
         };
         Self { machine: Arc::new(Mutex::new(machine)), options }
     }
 
     /// Starts a process, like [`Storage::open`]. It replaces the previous process, and keeps an injected failure.
+    pub fn open_as(&self, claim: DiskClaim) -> Result<Storage> {
+        let process = self.start_process();
+        claim.apply(&process)?;
+        Storage::open_disk(&process, &self.options)
+    }
+
+    /// Like [`SimulatedDisk::open_as`], without checking or recording an owner.
     pub fn open(&self) -> Result<Storage> {
-        let generation = {
-            let mut machine = self.machine.lock();
-            machine.generation += 1;
-            machine.generation
-        };
-        Storage::open_disk(&Process { machine: Arc::clone(&self.machine), generation }, &self.options)
+        Storage::open_disk(&self.start_process(), &self.options)
     }
 
     /// Ends the process and cancels an injected failure. Unsynced writes stay in the page cache.
@@ -97,13 +110,16 @@ impl SimulatedDisk {
         let mut machine = self.machine.lock();
         machine.generation += 1;
         machine.remaining_operation_count = None;
+        machine.remaining_sync_count = None;
         machine.has_failed = false;
     }
 
-    /// Ends the process and deletes the sync counter, keeping all writes, like an orderly reboot.
+    /// Ends the process and deletes the sync counter, keeping all writes that did not fail, like an orderly reboot.
     pub fn reboot(&self) {
         self.crash_process();
-        self.machine.lock().runtime_files = FileTable::default();
+        let mut machine = self.machine.lock();
+        machine.runtime_files = FileTable::default();
+        machine.image.files.inodes.values_mut().for_each(Inode::evict);
     }
 
     /// Reboots, and loses or tears unsynced writes and directory changes at random.
@@ -122,6 +138,18 @@ impl SimulatedDisk {
     pub fn restore_image(&self, image: &DiskImage) {
         self.crash_process();
         self.machine.lock().image = image.clone();
+    }
+
+    /// Copies the data directory and the sync counter.
+    pub fn save_machine_image(&self) -> MachineImage {
+        let machine = self.machine.lock();
+        MachineImage { disk: machine.image.clone(), runtime_files: machine.runtime_files.clone() }
+    }
+
+    /// Ends the process and replaces the data directory and the sync counter with `image`.
+    pub fn restore_machine_image(&self, image: &MachineImage) {
+        self.restore_image(&image.disk);
+        self.machine.lock().runtime_files = image.runtime_files.clone();
     }
 
     /// Ends the process and empties the data directory. The sync counter stays.
@@ -160,10 +188,18 @@ impl SimulatedDisk {
 
     /// Lets `operation_count` more modifications succeed, and fails all later ones until the process is ended.
     ///
-    /// The first one that fails may still take effect. A WAL append is three modifications (write, sync, counter)
-    /// and a store commit at least two, so this followed by [`SimulatedDisk::lose_power`] interrupts a job at any step.
+    /// The first one that fails may still take effect, and a sync fails as in [`SimulatedDisk::fail_sync_after`]. A WAL
+    /// append is three modifications (write, sync, counter) and a store commit at least two, so this followed by
+    /// [`SimulatedDisk::lose_power`] interrupts a job at any step.
     pub fn fail_after(&self, operation_count: u64) {
         self.machine.lock().remaining_operation_count = Some(operation_count);
+    }
+
+    /// Lets `sync_count` more syncs of data files succeed, and fails only the next one, unless the process is ended.
+    ///
+    /// As in Linux, the sectors that were not written stay readable until a reboot, and no later sync writes them.
+    pub fn fail_sync_after(&self, sync_count: u64) {
+        self.machine.lock().remaining_sync_count = Some(sync_count);
     }
 
     /// Returns the total length of the files, which do not include small values.
@@ -175,5 +211,11 @@ impl SimulatedDisk {
     pub fn set_available_bytes(&self, available_bytes: Option<usize>) {
         let mut machine = self.machine.lock();
         machine.capacity_bytes = available_bytes.map(|bytes| machine.image.files.count_used_bytes() + bytes);
+    }
+
+    fn start_process(&self) -> Process {
+        let mut machine = self.machine.lock();
+        machine.generation += 1;
+        Process { machine: Arc::clone(&self.machine), generation: machine.generation }
     }
 }

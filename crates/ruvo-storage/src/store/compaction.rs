@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use fjall::compaction::Leveled;
-use fjall::{AbstractTree, Database, Keyspace};
+use fjall::{AbstractTree, Database, Keyspace, PersistMode};
 
 use super::fjall::convert_error;
 use super::fjall_files::CurrentVersion;
@@ -104,6 +104,8 @@ impl Compactor {
 
     /// Runs at most one compaction, and returns whether it did.
     fn run_step(&self, space: DiskSpace) -> Result<bool> {
+        // Fails after a failed flush, whose version file `current` may name. A compaction would overwrite that file.
+        self.database.persist(PersistMode::Buffer).map_err(|error| self.convert_error(error))?;
         // Half of the space is left to the other writers, and a flush that does not fit poisons the database.
         let max_output_bytes = (space.available_bytes / 2).saturating_sub(self.database.write_buffer_size());
         let level_0_bytes = self.keyspace.tree.current_version().l0().size();
@@ -181,7 +183,10 @@ impl Compactor {
     }
 
     fn flush_memtable(&self) -> Result<()> {
-        let result = self.keyspace.remove(UNUSED_KEY).and_then(|()| self.keyspace.rotate_memtable_and_wait());
+        // Synced like every batch, so that a failed write of the journal poisons it before a later batch is confirmed.
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        batch.remove(&self.keyspace, UNUSED_KEY);
+        let result = batch.commit().and_then(|()| self.keyspace.rotate_memtable_and_wait());
         result.map_err(|error| self.convert_error(error))
     }
 

@@ -14,13 +14,13 @@ use fjall::{
 use parking_lot::Mutex;
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
-use super::fjall_files::{discard_last_batch, verify_version_files};
+use super::fjall_files::{discard_last_batch, persist_files, verify_version_files};
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
 use crate::file_system::{DISK_SPACE_POLL_INTERVAL, read_disk_space};
 use crate::options::{StorageOptions, ValuePlacement};
 
-const KEYSPACE_NAME: &str = "data";
+pub(super) const KEYSPACE_NAME: &str = "data";
 const BLOCK_BYTES: u32 = 16 << 10;
 /// One worker rotates the memtable while the other flushes. Compactions have their own thread.
 const WORKER_THREAD_COUNT: usize = 2;
@@ -47,16 +47,18 @@ pub(crate) struct FjallStore {
     path: Arc<Path>,
 }
 
-struct FjallSnapshot {
-    snapshot: Snapshot,
-    keyspace: Keyspace,
-    path: Arc<Path>,
+pub(super) struct FjallSnapshot {
+    pub snapshot: Snapshot,
+    pub keyspace: Keyspace,
+    pub path: Arc<Path>,
 }
 
 impl FjallStore {
     /// Opens the store in the directory `path`, or creates it.
     pub fn open(path: PathBuf, options: &StorageOptions) -> Result<Self> {
-        let database = open_database(&path, options).map_err(|error| convert_error("open", &path, error))?;
+        persist_files(&path).map_err(|error| convert_error("sync", &path, error.into()))?;
+        let database =
+            open_database(&path, options, WORKER_THREAD_COUNT).map_err(|error| convert_error("open", &path, error))?;
         if database.seqno() > MAX_SEQUENCE_NUMBER {
             return Err(StorageError::corrupt(format!("the store's sequence number is {}", database.seqno())));
         }
@@ -183,11 +185,11 @@ impl StoreView for FjallSnapshot {
     }
 }
 
-fn open_database(path: &Path, options: &StorageOptions) -> fjall::Result<Database> {
+pub(super) fn open_database(path: &Path, options: &StorageOptions, worker_count: usize) -> fjall::Result<Database> {
     verify_version_files(path)?;
     let open = || {
         Database::builder(path)
-            .worker_threads(WORKER_THREAD_COUNT)
+            .worker_threads_unchecked(worker_count)
             .disable_write_stalls(true)
             .cache_size(options.block_cache_bytes)
             .max_journaling_size(MAX_JOURNAL_BYTES)

@@ -1,9 +1,14 @@
 //! The checks and repairs that fjall's files need and fjall lacks. They depend on the file formats of fjall 3.1.
 
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bytes::{Buf, Bytes};
+
+use crate::file_system::sync_and_evict;
+
+const COPY_STEP_BYTES: usize = 1 << 20;
 
 /// A keyspace's `current` file, which names its list of tables.
 pub(super) struct CurrentVersion {
@@ -44,14 +49,60 @@ pub(super) fn verify_version_files(store_path: &Path) -> io::Result<()> {
 /// fjall assumes that a power loss leaves a prefix of an unsynced batch. It refuses to open if a sector inside a value
 /// is missing and the trailer is not.
 pub(super) fn discard_last_batch(store_path: &Path) -> io::Result<()> {
-    let mut last_journal_id = None;
-    for entry in fs::read_dir(store_path)? {
-        let name = entry?.file_name();
-        let journal_id = name.to_str().and_then(|name| name.strip_suffix(".jnl")?.parse::<u64>().ok());
-        last_journal_id = last_journal_id.max(journal_id);
-    }
-    let path = store_path.join(format!("{}.jnl", last_journal_id.ok_or(io::ErrorKind::NotFound)?));
-    // A trailer ends with a nonzero byte, and only preallocated zeros follow the last one.
-    let length = fs::read(&path)?.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+    let path = find_last_journal(store_path)?.ok_or(io::ErrorKind::NotFound)?;
+    let length = trim_zeros(&fs::read(&path)?).len().saturating_sub(1);
     fs::File::options().write(true).open(&path)?.set_len(length as u64)
+}
+
+/// Makes durable what fjall is about to read and build on, whichever sync of the previous process failed.
+///
+/// fjall would replay a failed batch from the page cache and append after it, so that a reboot leaves a hole before
+/// confirmed batches. It would also delete the tables that a `current` file replaces before that file's name is durable.
+/// Other files need nothing: nothing refers to a table or a version until its sync has succeeded.
+pub(super) fn persist_files(store_path: &Path) -> io::Result<()> {
+    if !store_path.try_exists()? {
+        return Ok(());
+    }
+    for entry in walkdir::WalkDir::new(store_path).into_iter().filter_entry(|entry| entry.file_type().is_dir()) {
+        fs::File::open(entry?.path())?.sync_all()?;
+    }
+    let Some(path) = find_last_journal(store_path)? else { return Ok(()) };
+    let journal = fs::File::options().read(true).write(true).open(path)?;
+    sync_and_evict(&journal)?;
+    // An eviction is advisory and does not reach the device's cache, so the contents are also written again.
+    match copy_journal(&journal, &journal).and_then(|()| journal.sync_data()) {
+        // A copy-on-write file system needs space for that. A node must start on a full disk.
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => sync_and_evict(&journal),
+        result => result,
+    }
+}
+
+/// Writes the contents of `source` at the same offsets of `target`, without the zeros that fjall preallocates.
+pub(super) fn copy_journal(source: &fs::File, target: &fs::File) -> io::Result<()> {
+    let length = source.metadata()?.len();
+    let mut buffer = vec![0; COPY_STEP_BYTES];
+    for offset in (0..length).step_by(COPY_STEP_BYTES) {
+        let bytes = &mut buffer[..COPY_STEP_BYTES.min((length - offset) as usize)];
+        source.read_exact_at(bytes, offset)?;
+        target.write_all_at(trim_zeros(bytes), offset)?;
+    }
+    Ok(())
+}
+
+pub(super) fn parse_journal_id(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse().ok()
+}
+
+fn find_last_journal(store_path: &Path) -> io::Result<Option<PathBuf>> {
+    let paths = fs::read_dir(store_path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    Ok(paths.into_iter().filter_map(|path| Some((parse_journal_id(&path)?, path))).max().map(|(_, path)| path))
+}
+
+/// A batch's trailer ends with a nonzero byte, and only preallocated zeros follow the last one.
+fn trim_zeros(bytes: &[u8]) -> &[u8] {
+    // Comparing whole blocks is far faster than comparing bytes.
+    const ZEROS: [u8; 4096] = [0; 4096];
+    let zero_block_count = bytes.rchunks_exact(ZEROS.len()).take_while(|&block| *block == ZEROS).count();
+    let bytes = &bytes[..bytes.len() - zero_block_count * ZEROS.len()];
+    &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
 }

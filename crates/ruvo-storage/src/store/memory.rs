@@ -22,6 +22,12 @@ impl Clone for MemoryStore {
     }
 }
 
+impl PartialEq for MemoryStore {
+    fn eq(&self, other: &Self) -> bool {
+        self.clone().entries.into_inner() == other.clone().entries.into_inner()
+    }
+}
+
 impl StoreView for MemoryStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         Ok(self.entries.lock().get(key).cloned())

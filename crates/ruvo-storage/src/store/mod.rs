@@ -7,6 +7,7 @@ mod batch;
 mod compaction;
 mod counted;
 mod fjall;
+mod fjall_copy;
 mod fjall_files;
 mod memory;
 mod value_header;
@@ -20,9 +21,10 @@ use bytes::Bytes;
 pub use self::batch::{MAX_KEY_BYTES, RESERVED_KEY_PREFIX, Value, WriteBatch};
 pub(crate) use self::counted::CountedStore;
 pub(crate) use self::fjall::FjallStore;
+pub(crate) use self::fjall_copy::FjallCopy;
 pub use self::memory::MemoryStore;
 pub use self::value_header::{split_value_header, write_value_header};
-pub(crate) use self::value_log::{ValueLogStore, parse_value_file_name};
+pub(crate) use self::value_log::{ValueLogStore, create_read_only_view, parse_value_file_name};
 use crate::error::Result;
 
 /// Receives each key and value of a scan, and ends the scan by returning `Break`.

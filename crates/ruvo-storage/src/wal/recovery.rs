@@ -33,6 +33,14 @@ pub(super) struct UsedSegment {
     pub preceding_record_count: u64,
 }
 
+/// Makes the next scan read what the disk has, instead of pages whose write failed.
+pub(crate) fn evict_segments(directory: &dyn Directory) -> Result<()> {
+    for name in directory.list_names()?.iter().filter(|name| parse_segment_name(name).is_some()) {
+        directory.open_file_for_reading(name)?.map(|file| file.sync_and_evict()).transpose()?;
+    }
+    Ok(())
+}
+
 impl RecoveredLog {
     /// Verifies every record from `manifest.first_segment` on, without changing any file.
     pub fn scan(directory: &dyn Directory, manifest: &Manifest) -> Result<Self> {
@@ -57,7 +65,7 @@ impl RecoveredLog {
 
     /// Makes the end of the log durable as it was found.
     pub(super) fn persist_tail(&self) -> Result<()> {
-        // The last record may be only in the page cache, even marked clean if its sync failed, so write it again.
+        // An eviction is advisory and does not reach the device's cache, so write the last record again.
         if let Some(UsedSegment { segment, end_offset, .. }) = self.used_segments.last()
             && let length = (end_offset - self.last_record_offset) as usize
             && let Some(record) = segment.file.read_at(self.last_record_offset, length)?

@@ -67,8 +67,6 @@ impl SegmentPool {
                 directory.remove_file(&name)?;
             }
         }
-        // The previous process may have ended between a rename and its sync.
-        directory.sync()?;
         let last_segment = spare_segments.last().or(last_segment.as_ref());
         let allocator = Allocator {
             next_sequence: last_segment.map_or(first_sequence, |segment| segment.sequence + 1),

@@ -4,6 +4,7 @@
 mod commands;
 mod deployment;
 mod device;
+mod disks;
 mod expiry;
 mod fixture;
 mod full_disk;

@@ -21,6 +21,7 @@ use super::{KeyVisitor, ScanVisitor, Store, StoreView, WriteBatch};
 use crate::background::BackgroundThread;
 use crate::disk_state::DiskState;
 use crate::error::{Result, StorageError};
+use crate::file_system::Directory;
 use crate::options::{StorageOptions, ValuePlacement};
 
 /// A commit keeps its large values inline unless they total this many times the minimum, which saves a sync.
@@ -56,9 +57,20 @@ struct ValueLog {
 
 struct ValueLogView {
     engine: Arc<dyn StoreView>,
-    state: Arc<DiskState>,
+    /// `None` if the disk must not be changed.
+    state: Option<Arc<DiskState>>,
     reader: Arc<ValueReader>,
     _token: Arc<()>,
+}
+
+/// Returns a view of `engine` and the value files in `directory` that writes nothing, even if it finds corruption.
+pub(crate) fn create_read_only_view(engine: Arc<dyn StoreView>, directory: Arc<dyn Directory>) -> Arc<dyn StoreView> {
+    Arc::new(ValueLogView {
+        engine,
+        state: None,
+        reader: Arc::new(ValueReader::new(directory)),
+        _token: Arc::default(),
+    })
 }
 
 impl ValueLogStore {
@@ -135,7 +147,7 @@ impl ValueLog {
     fn create_view(&self) -> ValueLogView {
         // The token comes first: a view with a newer token must not see a reference to a file retired before it.
         let token = Arc::clone(&self.view_token.lock());
-        let (state, reader) = (Arc::clone(&self.state), Arc::clone(&self.reader));
+        let (state, reader) = (Some(Arc::clone(&self.state)), Arc::clone(&self.reader));
         ValueLogView { engine: self.engine.snapshot(), state, reader, _token: token }
     }
 
@@ -170,16 +182,21 @@ impl ValueLog {
     }
 }
 
+impl ValueLogView {
+    fn record_failure(&self, error: &StorageError) {
+        self.state.iter().for_each(|state| state.record_failure(error));
+    }
+}
+
 impl StoreView for ValueLogView {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
         let resolve = |stored_bytes| self.reader.resolve_value(stored_bytes);
-        self.engine.get(key)?.map(resolve).transpose().inspect_err(|error| self.state.record_failure(error))
+        self.engine.get(key)?.map(resolve).transpose().inspect_err(|error| self.record_failure(error))
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
         try_scan(&*self.engine, start, end, |key, stored_bytes| {
-            let value =
-                self.reader.resolve_value(stored_bytes).inspect_err(|error| self.state.record_failure(error))?;
+            let value = self.reader.resolve_value(stored_bytes).inspect_err(|error| self.record_failure(error))?;
             Ok(visit(key, value))
         })
     }
@@ -190,7 +207,7 @@ impl StoreView for ValueLogView {
 
     fn scan_headers(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
         try_scan(&*self.engine, start, end, |key, stored_bytes| {
-            let value = StoredValue::decode(stored_bytes).inspect_err(|error| self.state.record_failure(error))?;
+            let value = StoredValue::decode(stored_bytes).inspect_err(|error| self.record_failure(error))?;
             Ok(visit(key, value.into_header()))
         })
     }
