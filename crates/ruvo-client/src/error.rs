@@ -184,6 +184,7 @@ fn classify_history_error(error: &HistoryError) -> &'static str {
         HistoryError::NotGroup { .. } => "not_group",
         HistoryError::MissingMembership { .. } => "missing_membership",
         HistoryError::LimitExceeded { .. } => "limit_exceeded",
+        HistoryError::Store(error) => error.cause().downcast_ref().map_or("io_failure", Error::code),
         _ => "io_failure",
     }
 }

@@ -33,7 +33,7 @@ impl TestSender {
             DeviceListChange::create_account(keys.public_keys().to_wire(), None).sign(|text| keys.sign_text(text));
         history.local_device.address.account_id = entry.derive_account_id();
         if is_known {
-            device.extend_device_list(history.account_id(), 0, &[entry]).unwrap();
+            device.store_device_list(history.account_id(), &[entry]).unwrap();
         }
         let (recipient, megolm) = (device.membership().address, GroupSession::new(SessionConfig::version_1()));
         let mut sender =
@@ -52,7 +52,7 @@ impl TestSender {
     }
 
     pub fn encrypt(&mut self, operation: &Operation) -> Envelope {
-        let plaintext = OperationBatch { operations: vec![operation.encode()] }.encode_to_vec();
+        let plaintext = OperationBatch::from_operations(std::slice::from_ref(operation)).encode_to_vec();
         let ciphertext = self.megolm.encrypt(plaintext).to_bytes().into();
         let kind = Some(body::Kind::Megolm(MegolmCiphertext { session_id: self.session_id, ciphertext }));
         Envelope {

@@ -84,6 +84,14 @@ impl DeviceList {
         self.apply_entry(entry, false)
     }
 
+    /// Treats a device as revoked without an entry, because a branch of the list that the relay has lost revokes it.
+    pub fn mark_revoked(&mut self, index: DeviceIndex) {
+        if let Some(position) = self.find_position(index).filter(|position| !self.devices[*position].revoked) {
+            self.devices[position].revoked = true;
+            self.active_count -= 1;
+        }
+    }
+
     /// Returns the next change, with no action set. `signer` is `None` for the recovery key.
     pub fn prepare_change(&self, signer: Option<DeviceIndex>) -> DeviceListChange {
         DeviceListChange {

@@ -7,6 +7,7 @@ use ruvo_history::{
 use ruvo_protocol::{AccountId, Now};
 
 use super::Client;
+use crate::device::Device;
 use crate::{Conversation, Delivery, Message, Receipt, Result};
 
 impl Client {
@@ -62,12 +63,12 @@ impl Client {
 
     /// Returns the first `limit` entries of [`Self::list_conversations`], and loads no others. Use it to fill a screen.
     pub fn list_recent_conversations(&self, limit: usize) -> Result<Vec<Conversation>> {
-        self.shared.lock_device()?.run_query(|device| device.list_conversations(limit))
+        self.read_contents(|device| device.list_conversations(limit))
     }
 
     /// Returns one conversation. An unknown one is an error, unless all of its operations may be in a gap.
     pub fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation> {
-        self.shared.lock_device()?.get_conversation(conversation_id)
+        self.read_contents(|device| device.get_conversation(conversation_id))
     }
 
     /// Returns the current members, by ascending account ID.
@@ -84,12 +85,12 @@ impl Client {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Message>> {
-        self.shared.lock_device()?.run_query(|device| device.read_messages(conversation_id, direction, after, limit))
+        self.read_contents(|device| device.read_messages(conversation_id, direction, after, limit))
     }
 
     /// Returns the message that an event or a `relates_to` names, or `None` if this device does not show it.
     pub fn get_message(&self, conversation_id: ConversationId, identity: Identity) -> Result<Option<Message>> {
-        self.shared.lock_device()?.get_message(conversation_id, identity)
+        self.read_contents(|device| device.get_message(conversation_id, identity))
     }
 
     /// Returns which recipients have sent a delivery receipt for one of the account's messages.
@@ -110,6 +111,19 @@ impl Client {
         let mut pruning = self.shared.lock_device()?.start_pruning(conversation_id.into(), before_ms)?;
         while !self.change_device(|device| device.continue_pruning(&mut pruning))? {}
         Ok(pruning.message_count)
+    }
+
+    /// Runs `query`, and repeats it after turning the damaged contents that it has found into gaps.
+    fn read_contents<T>(&self, query: impl Fn(&mut Device) -> Result<T>) -> Result<T> {
+        loop {
+            let mut device = self.shared.lock_device()?;
+            let result = device.run_query(&query);
+            if !device.has_damaged_contents() {
+                return result;
+            }
+            drop(device);
+            self.change_device(Device::discard_damaged_contents)?;
+        }
     }
 
     fn submit_draft(&self, draft: Draft) -> Result<Receipt> {

@@ -1,7 +1,5 @@
 //! Lists, adds and revokes the account's devices.
 
-use std::sync::Arc;
-
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
     AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, Prekey, PutLinkRecord, request,
@@ -12,6 +10,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList}
 use super::connection::Call;
 use super::{Client, Deadline};
 use crate::crypto::identity::PublicKeys;
+use crate::directory::verify_list;
 use crate::profile::Membership;
 use crate::{DeviceInfo, Error, LinkCode, Result, SafetyNumber};
 
@@ -59,7 +58,7 @@ impl Client {
     pub fn compute_safety_number(&self, account_id: AccountId, timeout: impl Into<Deadline>) -> Result<SafetyNumber> {
         let deadline = &timeout.into();
         let own_list = self.fetch_device_list(self.account_id(), deadline)?;
-        Ok(SafetyNumber::derive([&own_list, &*self.fetch_device_list(account_id, deadline)?]))
+        Ok(SafetyNumber::derive([&own_list, &self.fetch_device_list(account_id, deadline)?]))
     }
 
     /// After [`Error::AccountLost`], creates the account again with all of its devices, using the sign-up `token`. Any
@@ -102,14 +101,11 @@ impl Client {
         })
     }
 
-    fn fetch_device_list(&self, account_id: AccountId, deadline: &Deadline) -> Result<Arc<DeviceList>> {
-        let known_version = self.shared.lock_device()?.load_device_list(account_id)?.version();
-        let request = request::Kind::GetDeviceList(GetDeviceList { account_id: account_id.to_bytes(), known_version });
-        let entries = decode_list_entries(account_id, self.send_request(request, deadline))?;
-        self.change_device(|device| {
-            device.extend_device_list(account_id, known_version, &entries)?;
-            device.load_device_list(account_id)
-        })
+    /// Stores the relay's list and returns it. It is fetched whole, because the stored one may have forked.
+    fn fetch_device_list(&self, account_id: AccountId, deadline: &Deadline) -> Result<DeviceList> {
+        let entries = fetch_list_entries(account_id, |kind| self.send_request(kind, deadline))?;
+        self.change_device(|device| device.store_device_list(account_id, &entries))?;
+        Ok(verify_list(account_id, &entries)?)
     }
 
     pub(super) fn send_request(&self, kind: request::Kind, deadline: &Deadline) -> Result<Option<response::Kind>> {
@@ -122,7 +118,7 @@ pub(super) struct ListEditor<'a> {
     /// `None` for the recovery key.
     pub signer_index: Option<DeviceIndex>,
     pub sign_text: &'a dyn Fn(&[u8]) -> [u8; 64],
-    pub fetch_list: &'a dyn Fn() -> Result<Arc<DeviceList>>,
+    pub fetch_list: &'a dyn Fn() -> Result<DeviceList>,
     pub send_request: &'a dyn Fn(request::Kind) -> Result<Option<response::Kind>>,
 }
 
@@ -188,12 +184,13 @@ impl ListEditor<'_> {
     }
 }
 
-/// Takes the entries out of the answer to `GetDeviceList`.
-pub(super) fn decode_list_entries(
+/// Returns the whole list of `account_id`, unverified.
+pub(super) fn fetch_list_entries(
     account_id: AccountId,
-    response: Result<Option<response::Kind>>,
+    send_request: impl Fn(request::Kind) -> Result<Option<response::Kind>>,
 ) -> Result<Vec<DeviceListEntry>> {
-    match response {
+    let request = GetDeviceList { account_id: account_id.to_bytes(), known_version: 0 };
+    match send_request(request::Kind::GetDeviceList(request)) {
         Ok(Some(response::Kind::DeviceList(list))) => Ok(list.entries),
         Ok(_) => Err(Error::InvalidResponse { name: "device list" }),
         Err(Error::Refused(error)) if error.code() == ErrorCode::UnknownAccount => {

@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ruvo_protocol::wire::{
-    DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord, SignUp, SignUpToken, request, response,
+    DeviceListChange, DeviceListEntry, ErrorCode, GetLinkRecord, SignUp, SignUpToken, request, response,
 };
-use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceIndex, DeviceList, Now};
+use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceIndex, Now};
 use ruvo_session::Credentials;
 use ruvo_session::transport::Connector;
 
-use super::devices::{ListEditor, decode_list_entries};
+use super::devices::{ListEditor, fetch_list_entries};
 use super::single_request::{SingleResponse, run_single_request, send_single_request};
 use super::{Client, Deadline};
 use crate::crypto::identity::Identity;
 use crate::device::{Device, open_enrollment_gap};
-use crate::directory::Directory;
+use crate::directory::{Directory, verify_list};
 use crate::profile::{Enrollment, Incarnation, Membership, Profile, Progress};
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
@@ -219,7 +219,7 @@ impl Client {
         let editor = ListEditor {
             signer_index: None,
             sign_text: &*signer,
-            fetch_list: &|| fetch_complete_list(account_id, send_request),
+            fetch_list: &|| Ok(verify_list(account_id, &fetch_list_entries(account_id, send_request)?)?),
             send_request: &send_request,
         };
         let device_index = editor.add_device(device.identity.public_keys(), &device.identity.sign_fallback_key())?;
@@ -322,17 +322,4 @@ fn open_profile(options: &StoreOptions, lock_timeout: Duration) -> Result<(Store
     let store = Store::open(options, lock_timeout)?;
     let profile = Profile::load(&store)?.ok_or_else(|| Error::NoDevice { directory: options.directory.clone() })?;
     Ok((store, profile))
-}
-
-fn fetch_complete_list(
-    account_id: AccountId,
-    send_request: impl Fn(request::Kind) -> Result<Option<response::Kind>>,
-) -> Result<Arc<DeviceList>> {
-    let response = send_request(request::Kind::GetDeviceList(GetDeviceList {
-        account_id: account_id.to_bytes(),
-        known_version: 0,
-    }));
-    let mut list = DeviceList::new(account_id);
-    decode_list_entries(account_id, response)?.iter().try_for_each(|entry| list.append(entry))?;
-    Ok(Arc::new(list))
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ruvo_session::transport::{Connector, Driver};
 use ruvo_session::{Event as SessionEvent, Session};
 
-use crate::device::THREAD_POOL;
+use crate::device::get_thread_pool;
 use crate::{Error, Result};
 
 /// A future without an output.
@@ -103,7 +103,7 @@ pub(super) fn create_transport(connector: Connector) -> Box<dyn Transport> {
 pub(super) fn spawn_job(job: impl FnOnce() + Send + 'static) {
     match EXECUTOR.get() {
         Some(executor) => executor.spawn(Box::pin(async { job() })),
-        None => THREAD_POOL.spawn_fifo(job),
+        None => get_thread_pool().spawn_fifo(job),
     }
 }
 

@@ -112,6 +112,11 @@ impl Identity {
         })
     }
 
+    /// Whether this copy of the store has made the relay's `publication_sequence`, and so has its private keys.
+    pub fn has_published(&self, publication_sequence: u64) -> bool {
+        self.prekeys.publication_sequence >= publication_sequence
+    }
+
     /// Ensures that the keys of the last publication are never offered again.
     pub fn confirm_publication(&mut self) {
         self.account.mark_keys_as_published();

@@ -4,7 +4,7 @@ use prost::Message;
 use ruvo_protocol::DeviceAddress;
 use ruvo_protocol::wire::Prekey;
 use vodozemac::Curve25519PublicKey;
-use vodozemac::olm::{OlmMessage, Session, SessionConfig};
+use vodozemac::olm::{OlmMessage, PreKeyMessage, Session, SessionConfig};
 
 use super::identity::{Identity, PublicKeys, verify_prekey};
 use crate::Result;
@@ -43,8 +43,7 @@ impl OlmChannel<'_> {
 
     /// Makes the existing sessions decrypt only, so that the next message to the peer starts a new one.
     pub fn retire_sessions(&self) -> Result<()> {
-        let sql = "UPDATE olm_sessions SET is_retired = 1 WHERE account_id = ? AND device_index = ?";
-        self.store.execute(sql, bind_address(self.peer)).map(drop)
+        retire_sessions(self.store, self.peer)
     }
 
     /// Encrypts with the most recently used session. Returns `None` if there is no usable one.
@@ -153,6 +152,19 @@ impl OlmChannel<'_> {
             bind_address(self.peer),
         )
     }
+}
+
+/// Makes the sessions with `peer` decrypt only.
+pub fn retire_sessions(store: &Store, peer: DeviceAddress) -> Result<()> {
+    let sql = "UPDATE olm_sessions SET is_retired = 1 WHERE account_id = ? AND device_index = ?";
+    store.execute(sql, bind_address(peer)).map(drop)
+}
+
+/// Returns the sender's identity key, if `ciphertext` starts a session.
+pub fn read_identity_key(ciphertext: &OlmCiphertext) -> Option<[u8; 32]> {
+    let is_prekey_message = ciphertext.message_type == 0;
+    let message = is_prekey_message.then(|| PreKeyMessage::from_bytes(&ciphertext.ciphertext).ok())??;
+    Some(message.identity_key().to_bytes())
 }
 
 /// Makes every session decrypt only. A restored store would otherwise reuse message keys.

@@ -1,11 +1,12 @@
 //! Decides which received operations are authentic, and applies them.
 
 use rayon::prelude::*;
-use ruvo_history::{AuthenticOperation, Lane, OperationError};
+use ruvo_history::{AuthenticOperation, Lane, Operation, OperationError};
 
-use super::THREAD_POOL;
 use super::context::Context;
+use super::get_thread_pool;
 use crate::Result;
+use crate::directory::forks::list_abandoned_keys;
 use crate::store::tables::unverified::SuppliedOperation;
 
 /// The applied operations from which another thread frees them. It takes 0.7 µs each, mostly in cache misses.
@@ -38,8 +39,10 @@ pub fn authenticate_operations(
                 let author = operation.header.device();
                 match context.directory.resolve_device(&context.store, author)? {
                     Some(list) => {
-                        let signing_key = list.find_device(author.device_index).map(|device| device.signing_key);
-                        signed_operations.push((supplier, operation, signing_key));
+                        let mut keys = list_abandoned_keys(&context.store, author)?;
+                        let current_key = list.find_device(author.device_index).map(|device| device.signing_key);
+                        let signing_key = current_key.or_else(|| keys.pop());
+                        signed_operations.push((supplier, operation, signing_key, keys));
                     }
                     None => context.store.unverified().insert(supplier, &operation)?,
                 }
@@ -51,10 +54,13 @@ pub fn authenticate_operations(
         }
     }
     if !signed_operations.is_empty() {
-        let verifications = signed_operations.into_par_iter().map(|(supplier, operation, signing_key)| {
-            (supplier, operation.authenticate(account_id, supplier.account_id, |_| signing_key))
+        let verifications = signed_operations.into_par_iter().map(|(supplier, operation, signing_key, other_keys)| {
+            let authenticate =
+                |operation: Operation, key| operation.authenticate(account_id, supplier.account_id, |_| key);
+            let authentic = other_keys.into_iter().find_map(|key| authenticate(operation.clone(), Some(key)).ok());
+            (supplier, authentic.map_or_else(|| authenticate(operation, signing_key), Ok))
         });
-        THREAD_POOL.install(|| results.par_extend(verifications));
+        get_thread_pool().install(|| results.par_extend(verifications));
     }
     let report_failure = |(supplier, result): (_, Result<_, OperationError>)| {
         result.map_err(|error| context.report_invalid_envelope(supplier, error)).ok()
@@ -71,7 +77,7 @@ pub fn apply_operations(context: &mut Context, operations: Vec<AuthenticOperatio
     }
     context.history.run(&context.store, |history| history.apply(&operations))?;
     if operations.len() >= MIN_BACKGROUND_DROP_COUNT {
-        THREAD_POOL.spawn(move || drop(operations));
+        get_thread_pool().spawn(move || drop(operations));
     }
     Ok(())
 }

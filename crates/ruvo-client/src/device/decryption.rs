@@ -1,25 +1,35 @@
 //! The part of receiving that needs no stored state, and so runs on several cores: Megolm decryption and parsing.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use prost::Message;
+use rayon::ThreadPool;
 use ruvo_history::{Operation, OperationError};
 use vodozemac::megolm::{ExportedSessionKey, InboundGroupSession, MegolmMessage, SessionConfig};
 
 use crate::crypto::inbound_megolm::InboundSessionId;
+use crate::process::ProcessId;
 use crate::wire::OperationBatch;
 
 /// More would only cost memory, because storing their results on one thread is slower.
 const MAX_THREAD_COUNT: usize = 7;
 
-/// The threads that decrypt and verify for all of the process's devices. They leave a core to the connection thread.
-pub static THREAD_POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let builder = rayon::ThreadPoolBuilder::new().num_threads((core_count - 1).clamp(1, MAX_THREAD_COUNT));
-    builder.thread_name(|index| format!("ruvo-decrypt-{index}")).build().expect("the process can start threads")
-});
+/// Returns the threads that decrypt and verify for all of the process's devices. They leave a core to the connection
+/// thread. The child of a `fork` gets its own.
+pub fn get_thread_pool() -> &'static ThreadPool {
+    static POOL: Mutex<Option<(ProcessId, &ThreadPool)>> = Mutex::new(None);
+    let mut pool = POOL.lock();
+    pool.take_if(|(process_id, _)| !process_id.is_current());
+    let start_pool = || {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let builder = rayon::ThreadPoolBuilder::new().num_threads((core_count - 1).clamp(1, MAX_THREAD_COUNT));
+        builder.thread_name(|index| format!("ruvo-decrypt-{index}")).build().expect("the process can start threads")
+    };
+    pool.get_or_insert_with(|| (ProcessId::current(), Box::leak(Box::new(start_pool())))).1
+}
 
 /// A message, and a key at or before its index.
 pub(super) struct DecryptionTask {
@@ -51,6 +61,12 @@ pub(super) struct DecryptedMessage {
 
 /// The operations of one message, each of which may be malformed.
 pub(super) type ParsedOperations = Vec<Result<Operation, OperationError>>;
+
+impl OperationBatch {
+    pub fn from_operations(operations: &[Operation]) -> Self {
+        Self { operations: operations.iter().map(Operation::encode).collect(), ..Self::default() }
+    }
+}
 
 impl DecryptionJob {
     /// Whether the job takes less time than handing it to another thread.

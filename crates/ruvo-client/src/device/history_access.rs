@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{Conflict, ConversationId, History, HistoryError, Identity, LocalDevice, MembershipCache};
+use ruvo_history::{
+    Conflict, ConversationId, History, HistoryError, Identity, LocalDevice, MembershipCache, OperationHandle,
+};
 
 use crate::Result;
 use crate::history_store::SqliteHistoryStore;
@@ -13,6 +15,8 @@ pub struct HistoryAccess {
     local_device: LocalDevice,
     membership_cache: MembershipCache,
     changes: HistoryChanges,
+    /// The operations that a call returned without their damaged content.
+    damaged_handles: Vec<OperationHandle>,
 }
 
 /// The sum of the changes of several calls.
@@ -30,7 +34,12 @@ pub struct HistoryChanges {
 
 impl HistoryAccess {
     pub fn new(local_device: LocalDevice) -> Self {
-        Self { local_device, membership_cache: MembershipCache::default(), changes: HistoryChanges::default() }
+        Self {
+            local_device,
+            membership_cache: MembershipCache::default(),
+            changes: HistoryChanges::default(),
+            damaged_handles: Vec::new(),
+        }
     }
 
     pub fn run<T>(
@@ -50,7 +59,22 @@ impl HistoryAccess {
         self.changes.conflicts.extend(changes.conflicts);
         self.changes.has_erased_content |= changes.has_erased_content;
         self.changes.has_control_operation |= !changes.memberships.is_empty();
+        self.damaged_handles.extend(changes.damaged_handles);
         Ok(value)
+    }
+
+    pub fn has_damaged_contents(&self) -> bool {
+        !self.damaged_handles.is_empty()
+    }
+
+    /// Turns the damaged contents that calls have found into missing ones. It needs a transaction.
+    pub fn discard_damaged_contents(&mut self, store: &Store) -> Result<()> {
+        if !self.has_damaged_contents() {
+            return Ok(());
+        }
+        let handles = std::mem::take(&mut self.damaged_handles);
+        tracing::warn!(content_count = handles.len(), "stored contents are damaged; sync fetches them again");
+        self.run(store, |history| history.discard_damaged_contents(&handles))
     }
 
     /// Records that an operation of the control lane was added, with which every direct conversation starts.

@@ -35,7 +35,7 @@ impl Device {
             confirmed_sequence: incarnation.confirmed_sequence,
             confirmed_send_id: incarnation.confirmed_send_id,
             cursor: self.context.progress.cursor.map(|cursor| cursor.to_wire(self.config.cluster_id)),
-            sign_up: self.registration.sign_up.take(),
+            sign_up: self.registration.start_session(),
             subscribe: false,
             ..Credentials::new(self.context.identity.build_login(self.context.address()), incarnation.id)
         };
@@ -73,6 +73,10 @@ impl Device {
 
     pub(super) fn handle_welcome(&mut self, welcome: Welcome) -> Result<()> {
         self.sync.check_replacement_delay(&mut self.context);
+        // After a loss on the relay, its list may have other entries under the same versions.
+        if self.context.progress.incarnation.replaced_id != 0 {
+            self.context.directory.compare_list(self.context.account_id(), self.context.relay_time_ms);
+        }
         self.context.progress.incarnation.epoch = Some(welcome.epoch);
         self.context.progress.incarnation.replaced_id = 0;
         self.context.progress.replica_addresses = welcome.replica_addresses;
@@ -83,6 +87,13 @@ impl Device {
         self.backlog = self.context.progress.stored_sequence()..welcome.mailbox_sequence;
         self.context.events.push(Event::Connected);
         self.handle_own_list_version(welcome.device_list_version)
+    }
+
+    /// Replaces the copy of the store that has published prekeys which this one lacks.
+    pub(super) fn handle_lost_prekeys(&mut self, welcome: &Welcome) -> Result<()> {
+        let last_send_id = welcome.send_state.as_ref().map_or(0, |state| state.accepted_send_id);
+        let replaced_copy = self.sync.describe_replaced_copy(&self.context, last_send_id);
+        self.handle_restore(self.context.progress.incarnation.id, replaced_copy)
     }
 
     pub(super) fn handle_own_list_version(&mut self, version: u32) -> Result<()> {

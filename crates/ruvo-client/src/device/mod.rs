@@ -39,7 +39,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use context::Context;
-pub use decryption::{DecryptedBatch, THREAD_POOL};
+pub use decryption::{DecryptedBatch, get_thread_pool};
 pub use delivery_receipts::Delivery;
 use history_access::HistoryAccess;
 use inbox::Inbox;
@@ -153,15 +153,10 @@ impl Device {
         self.context.directory.load_list(&self.context.store, account_id)
     }
 
-    /// Verifies and stores the entries that follow `known_version` in the device list of `account_id`.
-    pub fn extend_device_list(
-        &mut self,
-        account_id: AccountId,
-        known_version: u32,
-        entries: &[DeviceListEntry],
-    ) -> Result<()> {
+    /// Verifies and stores the relay's whole device list of `account_id`.
+    pub fn store_device_list(&mut self, account_id: AccountId, entries: &[DeviceListEntry]) -> Result<()> {
         self.run_transaction(|device| {
-            device.context.directory.append_entries(&device.context.store, account_id, known_version, entries)
+            device.context.directory.append_entries(&device.context.store, account_id, 0, entries)
         })
     }
 
@@ -212,6 +207,7 @@ impl Device {
 
     /// Reacts to what the history's calls in this transaction have changed.
     fn absorb_history_changes(&mut self) -> Result<()> {
+        self.context.history.discard_damaged_contents(&self.context.store)?;
         let changes = self.context.history.take_changes();
         self.counters.applied_count += changes.applied_count;
         if changes.has_erased_content {

@@ -1,9 +1,10 @@
 //! Gives the relay the device list entries that it lost in a restore: the account itself, links and revocations.
 
 use prost::Message;
-use ruvo_protocol::wire::{SignUp, SignUpToken};
+use ruvo_protocol::wire::{AppendDeviceList, DeviceListChange, SignUp, SignUpToken};
 
 use super::Device;
+use super::context::Context;
 use crate::Result;
 use crate::directory::load_entries;
 
@@ -14,10 +15,36 @@ const MAX_OFFERED_BYTES: usize = 2 << 10;
 #[derive(Default)]
 pub struct Registration {
     /// What the next session's login offers.
-    pub sign_up: Option<Box<SignUp>>,
+    sign_up: Option<Box<SignUp>>,
     /// The version through which entries were offered. No entry is offered twice, since the relay may refuse it.
     offered_version: usize,
     token: Option<SignUpToken>,
+    /// The last entry that repeated a revocation in the current session.
+    revocation: Option<DeviceListChange>,
+}
+
+impl Registration {
+    /// Returns the request that repeats a revocation which the relay lost in a fork of the list, once for each version.
+    pub fn poll_lost_revocation(&mut self, context: &mut Context) -> Result<Option<AppendDeviceList>> {
+        let account_id = context.account_id();
+        let Some(index) = context.directory.find_lost_revocation(&context.store, account_id)? else { return Ok(None) };
+        let list = context.directory.load_list(&context.store, account_id)?;
+        let signer_index = Some(context.address().device_index);
+        let change = DeviceListChange { revoke_device_index: index.0, ..list.prepare_change(signer_index) };
+        if self.revocation.replace(change.clone()).as_ref() == Some(&change) {
+            return Ok(None);
+        }
+        Ok(Some(AppendDeviceList {
+            entry: Some(change.sign(|text| context.identity.sign_text(text))),
+            fallback_key: None,
+        }))
+    }
+
+    /// Returns what the login of a new session offers.
+    pub fn start_session(&mut self) -> Option<Box<SignUp>> {
+        self.revocation = None;
+        self.sign_up.take()
+    }
 }
 
 impl Device {

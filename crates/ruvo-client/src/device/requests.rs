@@ -17,6 +17,9 @@ impl Device {
         if let Some(publication) = context.prekeys.poll_publication(&mut context.identity, &context.store)? {
             uplink.send_request(request::Kind::PublishPrekeys(publication), Purpose::Publication);
         }
+        if let Some(request) = self.registration.poll_lost_revocation(context)? {
+            uplink.send_request(request::Kind::AppendDeviceList(request), Purpose::LostRevocation);
+        }
         self.record_update.start_if_due(context, &mut uplink);
         Ok(uplink.finish())
     }
@@ -32,6 +35,8 @@ impl Device {
         let response = match result {
             Ok(response) => response,
             Err(error) if matches!(error.code(), wire::ErrorCode::NotFound | wire::ErrorCode::UnknownAccount) => None,
+            // Another device has changed the list first, which the relay announces.
+            Err(_) if matches!(purpose, Purpose::LostRevocation) => None,
             Err(error) => return Err(error.into()),
         };
         match (purpose, response) {
@@ -40,7 +45,9 @@ impl Device {
                     Some(response::Kind::DeviceList(list)) => list.entries,
                     _ => Vec::new(),
                 };
-                context.directory.complete_request(&context.store, request, &entries)?;
+                if context.directory.complete_request(&context.store, request, &entries)? {
+                    uplink.forget_unreachable_devices(request.account_id);
+                }
                 self.sync.schedule_review();
                 self.inbox.schedule_verification();
             }
@@ -49,6 +56,7 @@ impl Device {
             }
             (Purpose::Claim(peers), _) => uplink.handle_claim(context, &peers, &[])?,
             (Purpose::Publication, _) => context.prekeys.confirm_publication(&mut context.identity, &context.store)?,
+            (Purpose::LostRevocation, _) => {}
             (Purpose::ReadRecord, Some(response::Kind::Record(record))) => {
                 self.record_update.handle_record(context, &mut uplink, &mut self.sync, &record)?;
             }

@@ -171,6 +171,10 @@ impl Device {
         outcome: &mut StepOutcome,
     ) -> Result<()> {
         match event {
+            SessionEvent::LoggedIn(welcome) if !self.context.identity.has_published(welcome.publication_sequence) => {
+                self.handle_lost_prekeys(&welcome)?;
+                outcome.end = Some(SessionEnd::Restart);
+            }
             SessionEvent::LoggedIn(welcome) => {
                 let relay_version = welcome.device_list_version;
                 self.handle_welcome(*welcome)?;

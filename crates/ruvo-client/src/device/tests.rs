@@ -68,7 +68,7 @@ impl ScriptedDevice {
         let membership = Membership { address, recovery_record_key: [0; 32] };
         Profile { config, enrollment: Enrollment::Complete(membership) }.save(&store).unwrap();
         let mut scripted = Self::open(store, directory);
-        scripted.device.extend_device_list(address.account_id, 0, &[entry]).unwrap();
+        scripted.device.store_device_list(address.account_id, &[entry]).unwrap();
         scripted.device.submit([Draft::OpenDirect { peer: address.account_id }], 0).unwrap();
         scripted
     }
@@ -418,7 +418,7 @@ fn batch_of_malformed_operations_is_reported_once_and_keeps_the_valid_ones() {
     let conversation_id = peer.open_direct(device.device.context.account_id());
     let mut operations = vec![bytes::Bytes::new(); 60_000];
     operations.push(peer.send_text(conversation_id, "text", 1).encode());
-    let message = device_message::Kind::Operations(OperationBatch { operations });
+    let message = device_message::Kind::Operations(OperationBatch { operations, ..Default::default() });
     device.handle_device_message(peer.local_device.address, 1, Some(message));
     let events = device.device.take_events();
     assert_eq!(events.iter().filter(|event| matches!(event, Event::InvalidEnvelope { .. })).count(), 1);
@@ -468,7 +468,7 @@ fn mutated_device_messages_cause_no_error() {
         digest: vec![1; 4].into(),
     };
     let mut kinds = vec![
-        device_message::Kind::Operations(OperationBatch { operations }),
+        device_message::Kind::Operations(OperationBatch { operations, ..Default::default() }),
         device_message::Kind::MegolmKey(MegolmKey { session_id: 1, key: vec![1; 165].into() }),
     ];
     for request_id in [1, i64::MAX as u64, u64::MAX] {

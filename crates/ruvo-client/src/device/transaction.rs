@@ -78,6 +78,16 @@ impl Device {
         self.context.store.roll_back().and(result)
     }
 
+    /// Whether the last query has met a damaged content, so that its result is wrong.
+    pub fn has_damaged_contents(&self) -> bool {
+        self.context.history.has_damaged_contents()
+    }
+
+    /// Turns those contents into gaps, as the end of every transaction does.
+    pub fn discard_damaged_contents(&mut self) -> Result<()> {
+        self.run_transaction(|_| Ok(()))
+    }
+
     /// Runs `change` in the open transaction, or in a new one with `durability`. A failure or a panic rolls all of it
     /// back.
     pub(super) fn extend_transaction<T>(

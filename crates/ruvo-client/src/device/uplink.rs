@@ -12,7 +12,10 @@ use super::context::Context;
 use crate::Result;
 use crate::directory::ListRequest;
 use crate::store::Durability;
+use crate::store::tables::device_lists::encode_entries;
+use crate::wire::OperationBatch;
 use crate::wire::{Body, CipherSuite, MegolmKey, body, device_message};
+use ruvo_history::{MAX_OPERATION_BYTES, Operation};
 
 /// The size of the incomplete sends at which the device stops encrypting.
 const MAX_INCOMPLETE_BYTES: usize = 16 << 20;
@@ -37,6 +40,7 @@ pub enum Purpose {
     DeviceList(ListRequest),
     Claim(Vec<DeviceAddress>),
     Publication,
+    LostRevocation,
     ReadRecord,
     WriteRecord,
     BlockedAccounts,
@@ -192,11 +196,42 @@ impl<'a> Uplink<'a> {
                 };
             if !is_created {
                 self.state.unreachable_devices.insert(peer);
-                // The usual cause is a revocation that this device has not seen.
+                // The usual cause is a revocation that this device has not seen. A fork of the list is another.
+                context.directory.compare_list(peer.account_id, context.relay_time_ms);
                 context.directory.resolve_list(&context.store, peer.account_id, list.version() + 1)?;
             }
         }
         Ok(())
+    }
+
+    /// Sends `peer` a page of sync, after the abandoned device lists with which it can verify the page.
+    pub fn supply_operations(
+        &mut self,
+        context: &mut Context,
+        peer: DeviceAddress,
+        operations: &[Operation],
+    ) -> Result<()> {
+        let authors: BTreeSet<_> = operations.iter().map(|operation| operation.header.device().account_id).collect();
+        let mut batches = Vec::new();
+        for account_id in authors {
+            let lists = context.store.device_lists().load_abandoned(account_id)?;
+            let lists = lists.iter().map(|list| encode_entries(&list.entries));
+            batches.extend(
+                lists.filter(|list| list.len() <= MAX_OPERATION_BYTES).map(|list| OperationBatch {
+                    abandoned_device_list: Some(list.into()),
+                    ..OperationBatch::default()
+                }),
+            );
+        }
+        batches.push(OperationBatch::from_operations(operations));
+        batches
+            .into_iter()
+            .try_for_each(|batch| self.send_olm_message(context, peer, device_message::Kind::Operations(batch)))
+    }
+
+    /// Lets the device claim prekeys of the account again, after its list has changed.
+    pub fn forget_unreachable_devices(&mut self, account_id: ruvo_protocol::AccountId) {
+        self.state.unreachable_devices.retain(|device| device.account_id != account_id);
     }
 
     fn queue_stored_send(&mut self, send: Send) -> Result<u64> {

@@ -289,7 +289,8 @@ impl<'a> Operations<'a> {
     }
 
     fn build_record(&mut self, row: &StoredRow) -> Result<Record, StoreError> {
-        let build_error = || StoreError::new(format!("the row or the header of operation {} is damaged", row.handle.0));
+        let build_error =
+            || StoreError::new(Error::build_corruption("history", format!("operation {} is damaged", row.handle.0)));
         let bytes = self.store.headers.borrow().read(row.header_location).map_err(StoreError::new)?;
         Ok(Record {
             handle: row.handle,

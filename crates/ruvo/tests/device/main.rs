@@ -5,9 +5,11 @@
 mod accounts;
 mod app_api;
 mod commands;
+mod damage;
 #[allow(dead_code)]
 #[path = "../cluster/device.rs"]
 mod device;
+mod device_lists;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/edit_and_delete.rs"]
 mod example;

@@ -317,11 +317,11 @@ fn devices_skip_nothing_after_the_whole_relay_is_installed_again() {
     assert_converged(&devices, conversation_id, &texts);
 }
 
-fn back_up_relay(cluster: &TestCluster) {
+pub fn back_up_relay(cluster: &TestCluster) {
     cluster.run_admin(&["backup", "--output", cluster.directory().join("backup").to_str().unwrap()]);
 }
 
-fn restore_relay(cluster: &TestCluster) {
+pub fn restore_relay(cluster: &TestCluster) {
     let backup_path = cluster.directory().join("backup");
     for node in cluster.nodes() {
         node.wipe_disk().unwrap();

@@ -11,6 +11,7 @@ mod keys;
 mod pacing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use keys::KeyCache;
 use pacing::{MAX_STEP_BATCH_COUNT, Pacing};
 use prost::Message;
 use ruvo_protocol::wire::{Cursor, Envelope, ResyncRequired};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
 use ruvo_session::Session;
 
 use super::context::Context;
@@ -27,7 +28,8 @@ use super::delivery_receipts::handle_delivery_receipt;
 use super::sync::HistorySync;
 use crate::Result;
 use crate::crypto::identity::PublicKeys;
-use crate::crypto::olm::OlmChannel;
+use crate::crypto::olm::{OlmChannel, read_identity_key};
+use crate::directory::forks::keep_supplied_list;
 use crate::profile::StoredCursor;
 use crate::store::Durability;
 use crate::wire::{Body, CipherSuite, OlmCiphertext, body, device_message};
@@ -273,7 +275,7 @@ impl Inbox {
             && byte_count < MAX_BATCH_BYTES
             && let Some(envelope) = self.envelopes.pop_front()
         {
-            let list = context.directory.resolve_device(&context.store, envelope.sender)?;
+            let list = resolve_sender_list(context, &envelope)?;
             if list.is_none() && has_timed_out {
                 self.unresolved_accounts.insert(envelope.sender.account_id);
             } else if list.is_none() && !self.unresolved_accounts.contains(&envelope.sender.account_id) {
@@ -373,13 +375,33 @@ impl Inbox {
             Some(device_message::Kind::SyncRequestFragment(fragment)) => {
                 sync.handle_request_fragment(context, peer, sequence, &fragment)
             }
-            Some(device_message::Kind::Operations(batch)) => sync.handle_supplied_operations(context, peer, batch),
+            Some(device_message::Kind::Operations(batch)) => match batch.abandoned_device_list.clone() {
+                Some(encoded_list) => keep_supplied_list(&context.store, encoded_list),
+                None => sync.handle_supplied_operations(context, peer, batch),
+            },
             Some(device_message::Kind::SyncComplete(complete)) => sync.handle_sync_complete(context, peer, complete),
             Some(device_message::Kind::MegolmKey(key)) => self.install_key(context, sync, peer, &key),
             Some(device_message::Kind::DeliveryReceipt(receipt)) => handle_delivery_receipt(context, peer, receipt),
             None => sync.handle_undecryptable_sync_message(context, peer),
         }
     }
+}
+
+/// Returns the sender's device list, or `None` while it is being fetched. The stored one may have forked if it lacks the
+/// key with which `envelope` starts an Olm session.
+fn resolve_sender_list(context: &mut Context, envelope: &QueuedEnvelope) -> Result<Option<Arc<DeviceList>>> {
+    let Some(list) = context.directory.resolve_device(&context.store, envelope.sender)? else { return Ok(None) };
+    let ciphertext = match Body::decode(envelope.body.clone()).unwrap_or_default().kind {
+        Some(body::Kind::Olm(ciphertext)) => ciphertext,
+        _ if envelope.header.is_empty() => return Ok(Some(list)),
+        _ => OlmCiphertext::decode(envelope.header.clone()).unwrap_or_default(),
+    };
+    let listed_key = list.find_device(envelope.sender.device_index).map(|device| device.identity_key);
+    if read_identity_key(&ciphertext).is_none_or(|key| Some(key) == listed_key) {
+        return Ok(Some(list));
+    }
+    context.directory.compare_list(list.account_id(), context.relay_time_ms);
+    context.directory.resolve_list(&context.store, list.account_id(), 0)
 }
 
 /// Verifies the waiting operations whose author's device list has arrived, and requests the other lists.

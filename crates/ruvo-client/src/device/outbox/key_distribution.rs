@@ -80,7 +80,7 @@ pub fn send_operations(
         recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
     }
     let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
-    let plaintext = OperationBatch { operations: operations.iter().map(Operation::encode).collect() };
+    let plaintext = OperationBatch::from_operations(operations);
     let ciphertext = audience.megolm.encrypt(&plaintext.encode_to_vec());
     uplink.queue_send(context, recipients, Some(body::Kind::Megolm(ciphertext)), Some(&audience.key), trace_id)
 }

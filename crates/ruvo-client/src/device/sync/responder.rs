@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, Operation, SyncCursor, VersionVector};
+use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, SyncCursor, VersionVector};
 use ruvo_protocol::{DeviceAddress, Schema};
 
 use super::HistorySync;
@@ -13,9 +13,7 @@ use crate::crypto::outbound_megolm;
 use crate::device::context::Context;
 use crate::device::uplink::Uplink;
 use crate::store::{bind_address, decode_message, read_address};
-use crate::wire::{
-    ConversationVersion, OperationBatch, SyncComplete, SyncRequest, SyncRequestFragment, device_message,
-};
+use crate::wire::{ConversationVersion, SyncComplete, SyncRequest, SyncRequestFragment, device_message};
 use crate::{Error, Event, Result};
 
 /// The encoded size of one request.
@@ -243,8 +241,7 @@ impl HistorySync {
             history.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES)
         })?;
         if !page.operations.is_empty() {
-            let batch = OperationBatch { operations: page.operations.iter().map(Operation::encode).collect() };
-            uplink.send_olm_message(context, peer, device_message::Kind::Operations(batch))?;
+            uplink.supply_operations(context, peer, &page.operations)?;
         }
         Ok(page.next_cursor)
     }

@@ -1,6 +1,7 @@
 //! Typed access to the device's tables. Each is reached through a method of [`Store`](super::Store).
 
 pub mod backfills;
+pub mod device_lists;
 pub mod outbox;
 pub mod receipts;
 pub mod sends;

@@ -1,0 +1,93 @@
+//! Device lists that have forked.
+//!
+//! A restored relay forgets entries. If the account changes its list before a device gives them back, the list forks,
+//! and a device index can name two devices. The relay's branch is then the current one, because it has the mailboxes.
+//! The abandoned branch still verifies what its devices signed, and its revocations still hold.
+
+use std::collections::BTreeSet;
+
+use prost::Message;
+use ruvo_protocol::wire::{DeviceListChange, DeviceListEntries, DeviceListEntry};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
+
+use super::{build_list, verify_list};
+use crate::Result;
+use crate::store::Store;
+use crate::store::tables::device_lists::AbandonedList;
+
+/// The abandoned lists of one account from the relay, and as many from other devices. Later ones are refused.
+const MAX_ABANDONED_LIST_COUNT: usize = 16;
+
+/// Returns the number of entries with which both lists start.
+pub fn count_common_entries(first: &[DeviceListEntry], second: &[DeviceListEntry]) -> usize {
+    first.iter().zip(second).take_while(|(first, second)| first.change == second.change).count()
+}
+
+/// Stores `list` unless a stored one covers it. Returns false if the account has too many.
+pub fn keep_abandoned_list(store: &Store, account_id: AccountId, list: &AbandonedList) -> Result<bool> {
+    let mut stored_lists = store.device_lists().load_abandoned(account_id)?;
+    let is_covering = |stored: &AbandonedList| {
+        stored.is_from_relay >= list.is_from_relay
+            && count_common_entries(&stored.entries, &list.entries) == list.entries.len()
+    };
+    if stored_lists.iter().any(is_covering) {
+        return Ok(true);
+    }
+    stored_lists.retain(|stored| stored.is_from_relay == list.is_from_relay);
+    if stored_lists.len() >= MAX_ABANDONED_LIST_COUNT {
+        return Ok(false);
+    }
+    store.device_lists().insert_abandoned(account_id, list).map(|()| true)
+}
+
+/// Stores the encoded `DeviceListEntries` that another device has supplied, if they are a valid list.
+pub fn keep_supplied_list(store: &Store, encoded_list: bytes::Bytes) -> Result<()> {
+    let entries = DeviceListEntries::decode(encoded_list).unwrap_or_default().entries;
+    if let Some(account_id) = entries.first().map(DeviceListEntry::derive_account_id)
+        && verify_list(account_id, &entries).is_ok()
+    {
+        keep_abandoned_list(store, account_id, &AbandonedList { entries, is_from_relay: false })?;
+    }
+    Ok(())
+}
+
+/// Returns the signing keys that `device` has in abandoned lists.
+pub fn list_abandoned_keys(store: &Store, device: DeviceAddress) -> Result<Vec<[u8; 32]>> {
+    let mut keys = Vec::new();
+    for abandoned in store.device_lists().load_abandoned(device.account_id)? {
+        let list = build_list(device.account_id, &abandoned.entries)?;
+        keys.extend(list.find_device(device.device_index).map(|device| device.signing_key));
+    }
+    Ok(keys)
+}
+
+/// Returns the active devices of `list`, which has `entries`, that an abandoned list revokes, and those that a key
+/// which it revokes or replaces has added since the fork, directly or not.
+pub fn list_lost_revocations(
+    store: &Store,
+    list: &DeviceList,
+    entries: &[DeviceListEntry],
+) -> Result<Vec<DeviceIndex>> {
+    let (account_id, mut lost_keys) = (list.account_id(), BTreeSet::new());
+    for abandoned in store.device_lists().load_abandoned(account_id)?.iter().filter(|list| list.is_from_relay) {
+        let common_count = count_common_entries(&abandoned.entries, entries);
+        let abandoned_list = build_list(account_id, &abandoned.entries)?;
+        let revoked_devices = abandoned_list.devices().iter().filter(|device| device.revoked);
+        let mut keys: BTreeSet<[u8; 32]> = revoked_devices.map(|device| device.signing_key).collect();
+        let mut recovery_key = build_list(account_id, &entries[..common_count])?.recovery_key().copied();
+        keys.extend(recovery_key.filter(|key| Some(key) != abandoned_list.recovery_key()));
+
+        for change in entries[common_count..].iter().flat_map(|entry| DeviceListChange::decode(entry.change.clone())) {
+            let find_key = |index| list.find_device(DeviceIndex(index)).map(|device| device.signing_key);
+            let signer_key = find_key(change.signer_device_index).or(recovery_key);
+            let new_recovery_key = change.recovery_key[..].try_into().ok();
+            if signer_key.is_some_and(|key| keys.contains(&key)) {
+                keys.extend(find_key(change.version).into_iter().chain(new_recovery_key));
+            }
+            recovery_key = new_recovery_key.or(recovery_key);
+        }
+        lost_keys.append(&mut keys);
+    }
+    let lost_devices = list.active_devices().filter(|device| lost_keys.contains(&device.signing_key));
+    Ok(lost_devices.map(|device| device.index).collect())
+}

@@ -1,0 +1,280 @@
+//! The verified device lists of all known accounts, cached from the relay.
+
+pub mod forks;
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ruvo_protocol::wire::{DeviceListEntry, GetDeviceList};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
+
+use crate::crypto::{olm, outbound_megolm};
+use crate::store::Store;
+use crate::store::tables::device_lists::AbandonedList;
+use crate::{Error, Result};
+
+/// The lists that stay in memory. Beyond it, the cache is emptied.
+const MAX_CACHED_LIST_COUNT: usize = 20_000;
+/// The least time between two comparisons of an account's whole list, which other devices can cause.
+const MIN_COMPARISON_INTERVAL_MS: u64 = 10_000;
+
+/// Looks up device lists, and collects the requests for those that are missing or outdated.
+#[derive(Default)]
+pub struct Directory {
+    cache: BTreeMap<AccountId, Arc<DeviceList>>,
+    /// The accounts whose stored list is too old, and the least version that each needs.
+    required_versions: BTreeMap<AccountId, u32>,
+    /// The accounts in `required_versions` for which no request is in flight.
+    unrequested_accounts: BTreeSet<AccountId>,
+    /// The accounts whose request in flight may be older than a version that the relay has reported since.
+    outdated_requests: BTreeSet<AccountId>,
+    /// Versions that the relay was asked for and did not have, until [`Self::refresh_list`].
+    unavailable_versions: BTreeMap<AccountId, u32>,
+    /// The accounts whose known list has grown since [`Self::take_changed_accounts`].
+    changed_accounts: BTreeSet<AccountId>,
+    /// The accounts whose next request asks for the whole list, because it may have forked.
+    suspected_accounts: BTreeSet<AccountId>,
+    /// When [`Self::compare_list`] last took effect, on the relay's clock.
+    comparison_times_ms: BTreeMap<AccountId, u64>,
+    /// For each cached list that has one, a device that only an abandoned list revokes.
+    lost_revocations: BTreeMap<AccountId, DeviceIndex>,
+}
+
+/// A request in flight.
+#[derive(Clone, Copy)]
+pub struct ListRequest {
+    pub account_id: AccountId,
+    known_version: u32,
+    required_version: u32,
+}
+
+impl ListRequest {
+    pub fn to_wire(self) -> GetDeviceList {
+        GetDeviceList { account_id: self.account_id.to_bytes(), known_version: self.known_version }
+    }
+}
+
+impl Directory {
+    /// Returns the stored list, which has version 0 if there is none. A device that an abandoned list revokes is revoked.
+    pub fn load_list(&mut self, store: &Store, account_id: AccountId) -> Result<Arc<DeviceList>> {
+        if let Some(list) = self.cache.get(&account_id) {
+            return Ok(Arc::clone(list));
+        }
+        let entries = store.device_lists().load_entries(account_id)?;
+        self.cache_list(store, build_list(account_id, &entries)?, &entries)
+    }
+
+    /// Returns a device of the account that is revoked, but not in the relay's list.
+    pub fn find_lost_revocation(&mut self, store: &Store, account_id: AccountId) -> Result<Option<DeviceIndex>> {
+        self.load_list(store, account_id).map(|_| self.lost_revocations.get(&account_id).copied())
+    }
+
+    /// Takes evidence that the relay's list differs from the stored one. Lookups wait until it has been fetched whole.
+    pub fn compare_list(&mut self, account_id: AccountId, relay_time_ms: u64) {
+        let is_recent = |time_ms: &u64| time_ms.abs_diff(relay_time_ms) < MIN_COMPARISON_INTERVAL_MS;
+        if !self.comparison_times_ms.get(&account_id).is_some_and(is_recent) {
+            self.comparison_times_ms.insert(account_id, relay_time_ms);
+            self.suspected_accounts.insert(account_id);
+            if let Entry::Vacant(required_version) = self.required_versions.entry(account_id) {
+                required_version.insert(0);
+                self.unrequested_accounts.insert(account_id);
+            }
+        }
+    }
+
+    /// Returns the list if it has at least `min_version`, or if the relay has no such version. Otherwise returns `None`,
+    /// as do all lookups of the account until the list is fetched.
+    pub fn resolve_list(
+        &mut self,
+        store: &Store,
+        account_id: AccountId,
+        min_version: u32,
+    ) -> Result<Option<Arc<DeviceList>>> {
+        let list = self.load_list(store, account_id)?;
+        let is_unavailable = self.unavailable_versions.get(&account_id).is_some_and(|version| *version >= min_version);
+        if let Some(required_version) = self.required_versions.get_mut(&account_id) {
+            *required_version = min_version.max(*required_version);
+        } else if list.version() >= min_version || is_unavailable {
+            return Ok(Some(list));
+        } else {
+            self.required_versions.insert(account_id, min_version);
+            self.unrequested_accounts.insert(account_id);
+        }
+        Ok(None)
+    }
+
+    /// Like [`Self::resolve_list`], but returns at once any list that contains `device`.
+    pub fn resolve_device(&mut self, store: &Store, device: DeviceAddress) -> Result<Option<Arc<DeviceList>>> {
+        let list = self.load_list(store, device.account_id)?;
+        if list.version() >= device.device_index.0 {
+            return Ok(Some(list));
+        }
+        self.resolve_list(store, device.account_id, device.device_index.0)
+    }
+
+    /// Takes new evidence that the list has `version`. An older list is fetched, even if the relay lacked that version
+    /// earlier.
+    pub fn refresh_list(&mut self, store: &Store, account_id: AccountId, version: u32) -> Result<()> {
+        if self.load_list(store, account_id)?.version() >= version {
+            return Ok(());
+        }
+        self.unavailable_versions.remove(&account_id);
+        if self.required_versions.contains_key(&account_id) && !self.unrequested_accounts.contains(&account_id) {
+            self.outdated_requests.insert(account_id);
+        }
+        self.resolve_list(store, account_id, version).map(drop)
+    }
+
+    /// Returns the next request to send. [`Self::complete_request`] must follow.
+    pub fn poll_request(&mut self, store: &Store) -> Result<Option<ListRequest>> {
+        let Some(account_id) = self.unrequested_accounts.pop_first() else { return Ok(None) };
+        let is_suspected = self.suspected_accounts.remove(&account_id);
+        let known_version = if is_suspected { 0 } else { self.load_list(store, account_id)?.version() };
+        Ok(Some(ListRequest { account_id, known_version, required_version: self.required_versions[&account_id] }))
+    }
+
+    /// Takes the answer to `request`: the entries after its known version, or none if the account does not exist.
+    /// Returns whether the list has changed.
+    pub fn complete_request(
+        &mut self,
+        store: &Store,
+        request: ListRequest,
+        entries: &[DeviceListEntry],
+    ) -> Result<bool> {
+        let (account_id, old_list) = (request.account_id, self.load_list(store, request.account_id)?);
+        match self.append_entries(store, account_id, request.known_version, entries) {
+            Err(Error::DeviceList(_)) if request.known_version > 0 => drop(self.suspected_accounts.insert(account_id)),
+            Err(Error::DeviceList(error)) => {
+                tracing::warn!(%account_id, %error, "the relay sent an invalid device list")
+            }
+            result => result?,
+        }
+        let list = self.load_list(store, account_id)?;
+        let (version, required_version) = (list.version(), self.required_versions[&account_id]);
+        let is_outdated = self.outdated_requests.remove(&account_id) || request.required_version < required_version;
+        if (version < required_version && is_outdated) || self.suspected_accounts.contains(&account_id) {
+            self.unrequested_accounts.insert(account_id);
+            return Ok(list != old_list);
+        }
+        if version < required_version {
+            self.unavailable_versions.insert(account_id, required_version);
+        }
+        self.required_versions.remove(&account_id);
+        Ok(list != old_list)
+    }
+
+    /// Verifies and stores the relay's `entries`, which follow `known_version`. If they are its whole list and the stored
+    /// one has others in their position, they replace those.
+    pub fn append_entries(
+        &mut self,
+        store: &Store,
+        account_id: AccountId,
+        known_version: u32,
+        entries: &[DeviceListEntry],
+    ) -> Result<()> {
+        let old_entries = store.device_lists().load_entries(account_id)?;
+        let Some(known_entries) = old_entries.get(..known_version as usize) else { return Ok(()) };
+        let entries = [known_entries, entries].concat();
+        let common_count = forks::count_common_entries(&old_entries, &entries);
+        if common_count == entries.len() {
+            return Ok(());
+        }
+        let mut list = build_list(account_id, &entries[..common_count])?;
+        entries[common_count..].iter().try_for_each(|entry| list.append(entry))?;
+        let old_list = self.load_list(store, account_id)?;
+        if common_count < old_entries.len() {
+            let abandoned = AbandonedList { entries: old_entries, is_from_relay: true };
+            if !forks::keep_abandoned_list(store, account_id, &abandoned)? {
+                let (entry_version, list_version) = (common_count as u32 + 1, old_list.version());
+                return Err(DeviceListError::Conflict { entry_version, list_version }.into());
+            }
+            self.unavailable_versions.remove(&account_id);
+        }
+        store.device_lists().save_entries(account_id, &entries, common_count)?;
+        let list = self.cache_list(store, list, &entries)?;
+        self.changed_accounts.extend((old_list.version() > 0).then_some(account_id));
+        end_lost_sessions(store, &old_list, &list)
+    }
+
+    pub fn take_changed_accounts(&mut self) -> BTreeSet<AccountId> {
+        std::mem::take(&mut self.changed_accounts)
+    }
+
+    /// Discards what a rolled-back transaction may have changed.
+    pub fn clear_cache(&mut self) {
+        self.cache.clear();
+        self.changed_accounts.clear();
+    }
+
+    /// Applies the lost revocations to `list`, which has `entries`, and caches it.
+    fn cache_list(
+        &mut self,
+        store: &Store,
+        mut list: DeviceList,
+        entries: &[DeviceListEntry],
+    ) -> Result<Arc<DeviceList>> {
+        let (account_id, lost_revocations) = (list.account_id(), forks::list_lost_revocations(store, &list, entries)?);
+        lost_revocations.iter().for_each(|index| list.mark_revoked(*index));
+        self.lost_revocations.remove(&account_id);
+        self.lost_revocations.extend(lost_revocations.first().map(|index| (account_id, *index)));
+        if self.cache.len() >= MAX_CACHED_LIST_COUNT {
+            self.cache.clear();
+        }
+        let list = Arc::new(list);
+        self.cache.insert(account_id, Arc::clone(&list));
+        Ok(list)
+    }
+}
+
+/// Ends every Megolm session whose key a device has that `list` revokes or lacks, and the Olm sessions with the latter.
+fn end_lost_sessions(store: &Store, old_list: &DeviceList, list: &DeviceList) -> Result<()> {
+    for old_device in old_list.devices() {
+        let address = DeviceAddress { account_id: list.account_id(), device_index: old_device.index };
+        let device = list.find_device(old_device.index).filter(|device| device.signing_key == old_device.signing_key);
+        if device.is_none() {
+            olm::retire_sessions(store, address)?;
+        }
+        if device.is_none_or(|device| device.revoked && !old_device.revoked) {
+            outbound_megolm::delete_sessions_shared_with(store, address)?;
+        }
+    }
+    Ok(())
+}
+
+/// Builds the list of `entries`, which come from the network.
+pub fn verify_list(account_id: AccountId, entries: &[DeviceListEntry]) -> Result<DeviceList, DeviceListError> {
+    let mut list = DeviceList::new(account_id);
+    entries.iter().try_for_each(|entry| list.append(entry)).map(|()| list)
+}
+
+/// Returns the addresses of the devices in `list` that are not revoked.
+pub fn list_active_addresses(list: &DeviceList) -> impl Iterator<Item = DeviceAddress> {
+    list.active_devices().map(|device| DeviceAddress { account_id: list.account_id(), device_index: device.index })
+}
+
+/// Records that the device has received everything from the devices that the stored lists revoke.
+pub fn mark_lists_caught_up(store: &Store) -> Result<()> {
+    store.device_lists().mark_caught_up()
+}
+
+/// Whether the stored list revokes a device after `version`, or has abandoned later entries.
+pub fn has_revocation_after(store: &Store, account_id: AccountId, version: u32) -> Result<bool> {
+    let entries = load_entries(store, account_id)?;
+    let count_revoked = |entries| -> Result<usize> {
+        Ok(build_list(account_id, entries)?.devices().iter().filter(|device| device.revoked).count())
+    };
+    let is_later = |abandoned: &AbandonedList| abandoned.entries.len() > version as usize;
+    Ok(store.device_lists().load_abandoned(account_id)?.iter().any(is_later)
+        || count_revoked(&entries)? > count_revoked(&entries[..entries.len().min(version as usize)])?)
+}
+
+/// Returns the signed entries of the stored list.
+pub fn load_entries(store: &Store, account_id: AccountId) -> Result<Vec<DeviceListEntry>> {
+    store.device_lists().load_entries(account_id)
+}
+
+fn build_list(account_id: AccountId, entries: &[DeviceListEntry]) -> Result<DeviceList> {
+    DeviceList::from_verified_entries(account_id, entries)
+        .map_err(|error| Error::build_corruption("device list", error))
+}
