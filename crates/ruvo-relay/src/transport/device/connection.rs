@@ -203,6 +203,7 @@ impl Connection {
         let (error_code, close_code) = match error {
             FrameError::Oversized { .. } => (ErrorCode::LimitExceeded, CloseCode::Size),
             FrameError::Text => (ErrorCode::Malformed, CloseCode::Unsupported),
+            FrameError::InvalidCloseReason => (ErrorCode::Malformed, CloseCode::Invalid),
             _ => (ErrorCode::Malformed, CloseCode::Protocol),
         };
         let reason = error.to_string();

@@ -54,6 +54,10 @@ pub enum FrameError {
     ReservedBit,
     #[error("a control frame must be final and have at most {MAX_CONTROL_PAYLOAD_BYTES} bytes")]
     InvalidControlFrame,
+    #[error("a close frame must be empty or start with a status code that may be sent")]
+    InvalidCloseCode,
+    #[error("the reason in a close frame is not UTF-8")]
+    InvalidCloseReason,
     #[error("a continuation frame continues no message")]
     UnexpectedContinuation,
     #[error("a message starts before the previous one has ended")]
@@ -95,7 +99,7 @@ impl MessageDecoder {
             let control_payload = std::mem::take(&mut self.control_payload);
             return Ok(match frame.control {
                 Some(Control::Ping) => Some(Message::Ping(control_payload)),
-                Some(Control::Close) => Some(Message::Close),
+                Some(Control::Close) => Some(validate_close_payload(&control_payload).map(|()| Message::Close)?),
                 Some(_) => Some(Message::Pong),
                 // The node keeps slices of the message, which must not keep spare capacity alive.
                 None if frame.is_final => {
@@ -168,6 +172,16 @@ pub fn append_frame(output: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
     output.extend_from_slice(payload);
 }
 
+fn validate_close_payload(payload: &[u8]) -> Result<(), FrameError> {
+    match payload.split_first_chunk() {
+        None if payload.is_empty() => Ok(()),
+        Some((code, reason)) if CloseCode::from(u16::from_be_bytes(*code)).is_allowed() => {
+            str::from_utf8(reason).map(drop).map_err(|_| FrameError::InvalidCloseReason)
+        }
+        _ => Err(FrameError::InvalidCloseCode),
+    }
+}
+
 /// Appends a close frame with as much of `reason` as fits.
 pub fn append_close_frame(output: &mut Vec<u8>, code: CloseCode, reason: &str) {
     let reason = &reason[..reason.floor_char_boundary(MAX_CONTROL_PAYLOAD_BYTES - 2)];
@@ -221,6 +235,18 @@ mod tests {
             let error = decode_chunks(&input, 5).1.unwrap_or_default();
             assert!(error.contains(expected_text), "expected {expected_text:?} in {error:?}");
         }
+    }
+
+    #[test]
+    fn decode_validates_the_code_and_the_reason_of_a_close_frame() {
+        let decode_close = |payload: &[u8]| decode_chunks(&encode_client_frame(0x88, payload), 1);
+        for payload in [&b""[..], b"\x03\xe8", b"\x0f\xa0reason"] {
+            assert_eq!(decode_close(payload), (vec![Message::Close], None));
+        }
+        for payload in [&b"a"[..], b"\0\0", b"\x03\xed", b"\x13\x88"] {
+            assert_eq!(decode_close(payload).1, Some(FrameError::InvalidCloseCode.to_string()));
+        }
+        assert_eq!(decode_close(b"\x03\xe8\xff").1, Some(FrameError::InvalidCloseReason.to_string()));
     }
 
     #[test]
