@@ -40,7 +40,8 @@ pub enum Notification {
     },
     /// Nothing to show: any other operation, an invalid one, or one that the device has already received.
     Silent,
-    /// The store lacks the key, the sender's device list or the group's membership. The next sync obtains them.
+    /// The store lacks the key, the sender's device list or the group's membership, or the app has not opened it since
+    /// an upgrade. The next sync obtains them.
     Unavailable,
 }
 
@@ -50,6 +51,9 @@ pub enum Notification {
 /// same envelopes as usual.
 pub fn decrypt_notification(options: impl Into<StoreOptions>, envelopes: &[Envelope]) -> Result<Notification> {
     let (store, _, membership) = open_device_snapshot(&options.into())?;
+    if store.has_earlier_format()? {
+        return Ok(Notification::Unavailable);
+    }
     let local_device = LocalDevice { address: membership.address, incarnation: Progress::load(&store)?.incarnation.id };
     Reader { store, local_device }.read_notification(envelopes)
 }

@@ -59,6 +59,11 @@ impl Store {
         Self::open_payload_files(options, connection, None)
     }
 
+    /// Whether this is a snapshot of a store that its owner has not migrated yet. Only its `state` table is readable.
+    pub(crate) fn has_earlier_format(&self) -> Result<bool> {
+        Ok(read_format_version(&self.connection)? != Some(FORMAT_VERSION))
+    }
+
     fn open_for_writing(options: StoreOptions, lock_timeout: Duration) -> Result<Self> {
         reseed_after_fork();
         let lock = DirectoryLock::acquire(&options.directory, lock_timeout)?;
