@@ -4,11 +4,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ruvo_history::HistoryError;
+use ruvo_history::{ConversationId, HistoryError, OperationId};
 use ruvo_protocol::wire::{self, ErrorCode};
 use ruvo_protocol::{AccountId, DeviceId, DeviceListError, TokenError};
 use ruvo_session::transport::TransportError;
 use ruvo_session::{DisconnectReason, SendError, StopReason};
+
+use crate::{FailedOperation, HoldReason};
 
 /// The result of an SDK call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -66,6 +68,10 @@ pub enum Error {
     History(Arc<HistoryError>),
     #[error(transparent)]
     Send(#[from] SendError),
+    #[error(transparent)]
+    OperationFailed(FailedOperation),
+    #[error("conversation {conversation_id} has no held operation{}", operation_id.map(|id| format!(" {id}")).unwrap_or_default())]
+    NotHeld { conversation_id: ConversationId, operation_id: Option<OperationId> },
     #[error("this device was revoked")]
     DeviceRevoked,
     #[error("this account was deleted")]
@@ -107,6 +113,9 @@ pub enum TimeoutCause {
     /// The relay refused a request for now, as for a rate limit.
     #[error("the relay deferred a request: {0}")]
     RequestDeferred(wire::Error),
+    /// The operation is held. The app may release or cancel it.
+    #[error("the operation is held: {0}")]
+    Held(HoldReason),
 }
 
 impl Error {
@@ -136,6 +145,8 @@ impl Error {
             Self::DeviceList(_) => "invalid_device_change",
             Self::History(error) => classify_history_error(error),
             Self::Send(_) => "limit_exceeded",
+            Self::OperationFailed(failure) => failure.reason.code(),
+            Self::NotHeld { .. } => "not_held",
             Self::DeviceRevoked => "device_revoked",
             Self::AccountDeleted => "account_deleted",
             Self::DeviceSuperseded => "device_superseded",
@@ -161,6 +172,14 @@ impl Error {
             return None;
         };
         (error.code() == ErrorCode::RateLimited).then(|| Duration::from_millis(error.retry_after_ms.into()))
+    }
+
+    /// If the call timed out because an operation is held, returns why.
+    pub fn find_hold_reason(&self) -> Option<HoldReason> {
+        match self {
+            Self::Timeout { source: Some(TimeoutCause::Held(reason)), .. } => Some(*reason),
+            _ => None,
+        }
     }
 
     pub(crate) fn build_io(path: &std::path::Path) -> impl FnOnce(std::io::Error) -> Self {

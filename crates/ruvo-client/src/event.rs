@@ -4,7 +4,7 @@ use ruvo_history::{Conflict, ConversationId, Identity};
 use ruvo_protocol::{AccountId, DeviceAddress, wire};
 use ruvo_session::DisconnectReason;
 
-use crate::Error;
+use crate::{Error, FailedOperation, HoldReason};
 
 /// A notification from [`Client::subscribe`](crate::Client::subscribe). Whatever it reports is already stored.
 #[derive(Clone, Debug)]
@@ -48,6 +48,15 @@ pub enum Event {
         conversation_id: ConversationId,
         /// The relay's reason.
         error: wire::Error,
+    },
+    /// An own operation did not reach its recipients, or they hide it.
+    OperationFailed(FailedOperation),
+    /// A group's unsent operations are held, or no longer are.
+    HoldChanged {
+        /// The group.
+        conversation_id: ConversationId,
+        /// `None` if the hold has ended.
+        reason: Option<HoldReason>,
     },
     /// An envelope or an operation in it was malformed or forged, and was discarded.
     InvalidEnvelope {

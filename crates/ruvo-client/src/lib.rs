@@ -34,7 +34,10 @@ pub use client::runtime;
 pub use client::{
     CancellationGuard, Client, Deadline, PendingAccount, PendingRecovery, Subscription, SyncReport, fetch_notification,
 };
-pub use device::{Conversation, Delivery, DeviceInfo, Message, MessageState, Receipt, SyncProgress};
+pub use device::{
+    Conversation, Delivery, DeviceInfo, FailedOperation, FailureReason, HeldOperation, HoldReason, Message,
+    MessageState, Receipt, SyncProgress,
+};
 pub use error::{Error, Result, TimeoutCause};
 pub use event::Event;
 pub use link::LinkCode;

@@ -67,7 +67,7 @@ define_errors! {
     InvalidToken = "invalid_token",
     /// The text of `client.toml` is invalid.
     InvalidConfig = "invalid_config",
-    /// The account does not exist.
+    /// The account does not exist, or was deleted.
     UnknownAccount = "unknown_account",
     /// The device does not belong to this account.
     UnknownDevice = "unknown_device",
@@ -107,6 +107,12 @@ define_errors! {
     NotGroup = "not_group",
     /// This device lacks membership operations of the group. Sync first.
     MissingMembership = "missing_membership",
+    /// A change of the group's members made a pending operation invalid.
+    MembersChanged = "members_changed",
+    /// The app cancelled the held operation.
+    OperationCancelled = "operation_cancelled",
+    /// The operation is not held, or no longer.
+    NotHeld = "not_held",
     /// A size or a count is above its limit.
     LimitExceeded = "limit_exceeded",
 }

@@ -11,6 +11,7 @@ mod enrollment;
 mod error;
 mod events;
 mod notifications;
+mod outbox;
 mod records;
 mod scalars;
 

@@ -6,6 +6,7 @@ use ruvo_client::{
     self as sdk, AccountId, ConversationId, DeviceId, Direction, Member, MessageState, Position, StateScope,
 };
 
+use crate::outbox::Reason;
 use crate::scalars::{MessageId, OutboxHandle};
 
 /// A conversation as this device knows it.
@@ -26,6 +27,9 @@ pub struct Conversation {
     pub has_private_gap: bool,
     /// Equal on all devices of the account that show the same history and read state.
     pub digest: String,
+    /// Why the group's unsent operations are held, if they are.
+    #[uniffi(default = None)]
+    pub hold_reason: Option<Reason>,
 }
 
 impl From<sdk::Conversation> for Conversation {
@@ -40,6 +44,7 @@ impl From<sdk::Conversation> for Conversation {
             has_gap,
             has_private_gap,
             digest: digest.to_string(),
+            hold_reason: conversation.hold_reason.map(Into::into),
         }
     }
 }
@@ -69,6 +74,12 @@ pub struct Message {
     pub is_unread: bool,
     /// How far the message has come.
     pub state: MessageState,
+    /// Why a pending message is held, if it is.
+    #[uniffi(default = None)]
+    pub hold_reason: Option<Reason>,
+    /// Why an own message that this account still shows did not reach its recipient, whatever its `state`.
+    #[uniffi(default = None)]
+    pub failure_reason: Option<Reason>,
 }
 
 impl From<sdk::Message> for Message {
@@ -88,6 +99,8 @@ impl From<sdk::Message> for Message {
             is_edited,
             is_unread,
             state,
+            hold_reason: message.hold_reason.map(Into::into),
+            failure_reason: message.failure_reason.map(Into::into),
         }
     }
 }
@@ -209,12 +222,26 @@ pub struct SyncReport {
     pub buffered_count: u64,
     /// Whether the relay reported missing envelopes.
     pub resync_required: bool,
+    /// How many of the pending operations are held.
+    #[uniffi(default = 0)]
+    pub held_count: u64,
+    /// The own operations that have newly failed.
+    #[uniffi(default = 0)]
+    pub failed_count: u64,
 }
 
 impl From<sdk::SyncReport> for SyncReport {
     fn from(report: sdk::SyncReport) -> Self {
-        let sdk::SyncReport { applied_count, pending_count, buffered_count, resync_required, .. } = report;
-        Self { applied_count, pending_count, buffered_count, resync_required }
+        let sdk::SyncReport {
+            applied_count,
+            pending_count,
+            buffered_count,
+            resync_required,
+            held_count,
+            failed_count,
+            ..
+        } = report;
+        Self { applied_count, pending_count, buffered_count, resync_required, held_count, failed_count }
     }
 }
 

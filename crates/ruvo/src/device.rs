@@ -18,10 +18,11 @@ use anyhow::anyhow;
 pub use arguments::DeviceArguments;
 use arguments::{ChangeCommand, ContentArguments, DeviceCommand, QueryCommand, select_scope};
 use command_lock::CommandLock;
-use lists::{ConversationRow, DeviceRow, MemberRow, Row};
+use lists::{ConversationRow, DeviceRow, MemberRow, OperationRow, Row};
 use progress::{print_notice, show_progress};
 use ruvo_client::{
-    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, Receipt, StoreOptions,
+    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, FailureReason, Receipt,
+    StoreOptions,
 };
 use ruvo_protocol::{Now, format_time};
 use serde_json::{Value, json};
@@ -80,6 +81,14 @@ impl Invocation {
             }
             DeviceCommand::Prune { conversation_id, older_than } => {
                 json!({"pruned_count": prune_history(&self.open_client()?, conversation_id, older_than)?})
+            }
+            DeviceCommand::Release { conversation_id } => {
+                let client = self.open_client()?;
+                let receipt = client.release_held_operations(conversation_id)?;
+                return self.finish_change(&client, Some(receipt), json!({}));
+            }
+            DeviceCommand::Cancel { conversation_id, operation_id } => {
+                json!({"operation_ids": self.open_client()?.cancel_held_operations(conversation_id, operation_id)?})
             }
             _ if self.is_offline => {
                 return Err(Failure {
@@ -160,13 +169,9 @@ impl Invocation {
             Ok(report) => self.print_fields(&serde_json::to_value(report)?).map(|()| ExitCode::SUCCESS),
             // What was applied stays applied, and the relay reports missing envelopes only once.
             Err(error @ Error::Timeout { .. }) => {
-                let mut result = serde_json::to_value(client.get_sync_report()?)?;
-                let (code, message) = (error.code(), format!("{:#}", anyhow!(error)));
-                eprintln!("error: {message}");
-                if self.output.json {
-                    result["error"] = json!({"code": code, "message": message});
-                }
-                self.print_fields(&result).map(|()| TIMEOUT_EXIT_CODE.into())
+                let result = serde_json::to_value(client.get_sync_report()?)?;
+                self.print_partial_result(result, error.code(), &format!("{:#}", anyhow!(error)))?;
+                Ok(TIMEOUT_EXIT_CODE.into())
             }
             Err(error) => Err(error.into()),
         }
@@ -246,21 +251,33 @@ impl Invocation {
 
     /// Uploads the outbox, and prints `result` with the state of the command's operations.
     fn finish_change(&self, client: &Client, receipt: Option<Receipt>, mut result: Value) -> Result<ExitCode, Failure> {
-        let (state, exit_code) =
-            match (!self.is_offline).then(|| show_progress(client, || self.upload_outbox(client, receipt))) {
-                None => ("pending", ExitCode::SUCCESS),
-                Some(Ok(())) => ("acknowledged", ExitCode::SUCCESS),
-                Some(Err(error @ Error::Timeout { .. })) => {
-                    if let Some(delay) = error.find_rate_limit_delay() {
-                        result["retry_after_ms"] = json!(delay.as_millis());
-                    }
-                    eprintln!("error: {:#}; a later command uploads what is pending", anyhow!(error));
-                    ("pending", TIMEOUT_EXIT_CODE.into())
+        client.set_listener(print_warning);
+        let outcome = (!self.is_offline).then(|| show_progress(client, || self.upload_outbox(client, receipt)));
+        result["state"] = if matches!(outcome, Some(Ok(()))) { "acknowledged" } else { "pending" }.into();
+        let Some(Err(error)) = outcome else { return self.print_fields(&result).map(|()| ExitCode::SUCCESS) };
+        let (code, cause) = (error.code(), format!("{:#}", anyhow!(error.clone())));
+        let pending_message = format!("{cause}; a later command uploads what is pending");
+        match error {
+            Error::OperationFailed(_) | Error::Refused(_) | Error::DeviceRevoked | Error::AccountDeleted => {
+                result["state"] = "failed".into();
+                self.print_partial_result(result, code, &cause).map(|()| ExitCode::FAILURE)
+            }
+            // The device cannot upload anything until its user acts.
+            Error::DeviceSuperseded | Error::AccountLost | Error::DeviceUnlisted | Error::IncompatibleRelay(_) => {
+                self.print_partial_result(result, code, &pending_message).map(|()| ExitCode::FAILURE)
+            }
+            // The operations are stored, so a caller that took this for a failure would send them twice.
+            _ => {
+                if let Some(delay) = error.find_rate_limit_delay() {
+                    result["retry_after_ms"] = json!(delay.as_millis());
                 }
-                Some(Err(error)) => return Err(error.into()),
-            };
-        result["state"] = state.into();
-        self.print_fields(&result).map(|()| exit_code)
+                if let Some(reason) = error.find_hold_reason() {
+                    result["hold_reason"] = reason.code().into();
+                }
+                eprintln!("error: {pending_message}");
+                self.print_fields(&result).map(|()| TIMEOUT_EXIT_CODE.into())
+            }
+        }
     }
 
     fn upload_outbox(&self, client: &Client, receipt: Option<Receipt>) -> Result<(), Error> {
@@ -300,6 +317,12 @@ impl Invocation {
             QueryCommand::ListMembers { conversation_id } => {
                 self.print_rows(client.list_members(conversation_id)?.into_iter().map(MemberRow::from).collect())
             }
+            QueryCommand::ListHeld { conversation_id } => self.print_rows(
+                client.list_held_operations(conversation_id)?.into_iter().map(OperationRow::from).collect(),
+            ),
+            QueryCommand::ListFailed { conversation_id } => self.print_rows(
+                client.list_failed_operations(conversation_id)?.into_iter().map(OperationRow::from).collect(),
+            ),
             QueryCommand::ListDevices => {
                 self.print_rows(client.list_devices()?.into_iter().map(DeviceRow::from).collect())
             }
@@ -328,6 +351,15 @@ impl Invocation {
         self.output.print_result(result, || text::format_fields(result))
     }
 
+    /// Prints what a command has done before it failed with the error `code`.
+    fn print_partial_result(&self, mut result: Value, code: &str, message: &str) -> Result<(), Failure> {
+        eprintln!("error: {message}");
+        if self.output.json {
+            result["error"] = json!({"code": code, "message": message});
+        }
+        self.print_fields(&result)
+    }
+
     fn print_rows<T: Row>(&self, rows: Vec<T>) -> Result<(), Failure> {
         self.output
             .print_result(&json!({T::FIELD: rows}), || text::format_table(T::HEADER, rows.iter().map(T::format_cells)))
@@ -339,6 +371,12 @@ fn print_warning(event: Event) {
         Event::InvalidEnvelope { sender, reason } => format!("discarded an envelope of device {sender}: {reason}"),
         Event::OperationRefused { conversation_id, error } => {
             format!("the relay refused an operation in conversation {conversation_id}: {error}")
+        }
+        Event::OperationFailed(failure) if failure.reason != FailureReason::Refused => failure.to_string(),
+        Event::HoldChanged { conversation_id, reason: Some(reason) } => {
+            format!(
+                "operations in conversation {conversation_id} are held: {reason}; see list-held, release and cancel"
+            )
         }
         Event::Conflict(conflict) => format!("an account sent conflicting operations: {conflict:?}"),
         Event::DigestMismatch(conversation_id) => {

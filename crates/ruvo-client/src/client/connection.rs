@@ -30,6 +30,8 @@ pub enum Call {
     Login,
     Acknowledgement(Receipt),
     UploadIdle,
+    /// Every own operation is acknowledged or has failed, and every send is complete.
+    EmptyOutbox,
     Sync,
 }
 
@@ -84,7 +86,7 @@ impl Status {
 
 impl Connection {
     /// Starts the thread. Without `is_subscribed`, it only sends and makes requests until it is told to subscribe or
-    /// to sync.
+    /// to sync, or has an operation for a group.
     pub fn start(shared: Arc<Shared>, is_subscribed: bool) -> Result<Self> {
         let (connector, mut session, session_number) = {
             let mut device = shared.lock_device()?;
@@ -239,7 +241,6 @@ impl Worker {
                     Command::Close => return self.end_session(),
                 }
             }
-            let input = StepInput { is_subscribed: self.is_subscribed, ..input };
             timeout_at = catch_unwind(AssertUnwindSafe(|| self.step_device(input))).unwrap_or(Err(Error::Panicked))?;
         }
     }
@@ -367,6 +368,7 @@ impl Worker {
                 Call::Login => Ok(self.session.is_established()),
                 Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
                 Call::UploadIdle => Ok(device.is_upload_idle(&self.session)),
+                Call::EmptyOutbox => device.is_outbox_empty(&self.session),
                 Call::Sync => Ok(device.is_synced(&self.session, pending.session_id)),
             };
             if matches!(is_complete, Ok(false)) {
@@ -384,6 +386,6 @@ fn start_call(session: &mut Session, call: &Call) -> u64 {
     match call {
         Call::Request(kind) => session.send_request(kind.clone()),
         Call::Sync => session.check_mailbox(),
-        Call::Login | Call::Acknowledgement(_) | Call::UploadIdle => 0,
+        Call::Login | Call::Acknowledgement(_) | Call::UploadIdle | Call::EmptyOutbox => 0,
     }
 }

@@ -43,8 +43,13 @@ impl Client {
 
     /// Revokes a device of the account, which may be this one but not the last. The relay then refuses it, and senders
     /// replace their keys when they learn of it. The call may be repeated.
+    ///
+    /// This device revokes itself only once its outbox is empty, so release or cancel held operations first.
     pub fn revoke_device(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
+        if device_id == self.device_id() {
+            self.wait_for_operations(Call::EmptyOutbox, None, deadline)?;
+        }
         // After a device revokes itself, the relay closes its connection, perhaps before it answers.
         self.fetch_device_list(self.account_id(), deadline)?;
         match self.edit_own_list(deadline, |editor| editor.revoke_device(device_id)) {

@@ -6,6 +6,7 @@ mod conversations;
 mod deadline;
 mod devices;
 mod enrollment;
+mod outbox;
 mod peek;
 mod progress;
 pub mod runtime;
@@ -29,16 +30,16 @@ pub use subscription::Subscription;
 use crate::device::Device;
 use crate::process::{ProcessId, reseed_after_fork};
 use crate::profile::Membership;
-use crate::{Event, Receipt, Result, SyncProgress};
+use crate::{ConversationId, Error, Event, Receipt, Result, SyncProgress, TimeoutCause};
 
 /// One device of an account. Any number of threads may share it.
 ///
 /// Calls without a timeout use only the local store, and work offline. Calls with a timeout block until the relay has
 /// answered: they connect if necessary, and the client then stays connected until [`Self::disconnect`] or until it is
-/// dropped. It receives operations only after [`Self::connect`] or [`Self::sync`]. A timeout is a [`Duration`](std::time::Duration),
+/// dropped. It receives operations after [`Self::connect`] or [`Self::sync`], and once it has one to send to a group. A timeout is a [`Duration`](std::time::Duration),
 /// or a [`Deadline`] that can be cancelled.
 ///
-/// In the child of a `fork`, its calls fail with [`Error::Forked`](crate::Error::Forked).
+/// In the child of a `fork`, its calls fail with [`Error::Forked`].
 pub struct Client {
     // Declared first, so that its thread has ended when the store's lock is released.
     connection: Mutex<Option<Connection>>,
@@ -117,19 +118,20 @@ impl Client {
         }
     }
 
-    /// Waits until the operations of `receipt` are durable in every recipient's mailbox. After a timeout they stay in
-    /// the outbox, and are uploaded whenever the client is connected.
+    /// Waits until the operations of `receipt` are durable in every recipient's mailbox. Fails with
+    /// [`Error::OperationFailed`] or [`Error::Refused`] if one of
+    /// them has failed. After any other error they stay in the outbox, so do not submit them again.
     pub fn wait_for_acknowledgement(&self, receipt: &Receipt, timeout: impl Into<Deadline>) -> Result<()> {
-        self.wait_for_call(Call::Acknowledgement(receipt.clone()), timeout)
+        self.wait_for_operations(Call::Acknowledgement(receipt.clone()), Some(receipt.conversation_id), timeout)
     }
 
     /// Waits until the relay has accepted everything that the device can send, including keys for devices that its
-    /// last operations omitted. Call it before the app exits or is suspended.
+    /// last operations omitted. It does not wait for held operations. Call it before the app exits or is suspended.
     pub fn flush(&self, timeout: impl Into<Deadline>) -> Result<()> {
         self.wait_for_call(Call::UploadIdle, timeout)
     }
 
-    /// After [`Error::DeviceSuperseded`](crate::Error::DeviceSuperseded), makes this copy of the device replace the
+    /// After [`Error::DeviceSuperseded`], makes this copy of the device replace the
     /// other one at its next connection. It keeps its outbox and recovers what the other copy sent and received.
     pub fn resume(&self) -> Result<()> {
         self.disconnect();
@@ -155,6 +157,22 @@ impl Client {
     /// difference. It otherwise happens once a day.
     pub fn schedule_history_audit(&self) -> Result<()> {
         self.change_device(Device::schedule_audit)
+    }
+
+    /// Waits for `call`, which a hold in `conversation_id`, or with `None` in any conversation, delays.
+    fn wait_for_operations(
+        &self,
+        call: Call,
+        conversation_id: Option<ConversationId>,
+        timeout: impl Into<Deadline>,
+    ) -> Result<()> {
+        match self.wait_for_call(call, timeout) {
+            Err(Error::Timeout { timeout, source: None }) => {
+                let reason = self.shared.lock_device()?.find_hold_reason(conversation_id)?;
+                Err(Error::Timeout { timeout, source: reason.map(TimeoutCause::Held) })
+            }
+            result => result,
+        }
     }
 
     fn wait_for_call(&self, call: Call, timeout: impl Into<Deadline>) -> Result<()> {

@@ -4,6 +4,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceList};
 
 use super::history_access::HistoryAccess;
 use super::prekeys::Prekeys;
+use super::step::Counters;
 use crate::Event;
 use crate::crypto::identity::Identity;
 use crate::crypto::olm::OlmChannel;
@@ -22,6 +23,7 @@ pub struct Context {
     pub prekeys: Prekeys,
     /// The relay's wall clock at the start of the current step.
     pub relay_time_ms: u64,
+    pub counters: Counters,
     /// The events of committed transactions, followed by those of the open one.
     pub events: Vec<Event>,
     /// Whether the last step stopped at a limit on its duration.

@@ -83,7 +83,6 @@ impl Device {
         self.context.progress.replica_addresses.sort();
         self.context.prekeys.handle_login(welcome.one_time_key_count as usize);
         self.inbox.restart_catch_up();
-        self.outbox.handle_login(&self.context)?;
         self.backlog = self.context.progress.stored_sequence()..welcome.mailbox_sequence;
         self.context.events.push(Event::Connected);
         self.handle_own_list_version(welcome.device_list_version)
@@ -137,7 +136,7 @@ impl Device {
         session: &mut Session,
         resync: &ResyncRequired,
     ) -> Result<Option<SessionEnd>> {
-        self.counters.resync_count += 1;
+        self.context.counters.resync_count += 1;
         self.context.events.push(Event::ResyncRequired);
         self.sync.open_resync_gaps(&mut self.context, resync)?;
         if matches!(resync.reason(), ResyncReason::Trimmed | ResyncReason::CursorAhead) {

@@ -21,6 +21,7 @@ mod history_access;
 mod inbox;
 mod login;
 mod outbox;
+mod outbox_calls;
 mod prekeys;
 mod progress;
 mod prune;
@@ -45,11 +46,11 @@ use history_access::HistoryAccess;
 use inbox::Inbox;
 pub use login::build_session_config;
 use outbox::Outbox;
-pub use outbox::Receipt;
+pub use outbox::{FailedOperation, FailureReason, HeldOperation, HoldReason, Receipt};
 pub use progress::SyncProgress;
 pub use query::{Conversation, DeviceInfo, Message, MessageState};
 use recovery_record::RecordUpdate;
-use ruvo_history::{Draft, LocalDevice};
+use ruvo_history::LocalDevice;
 use ruvo_protocol::wire::DeviceListEntry;
 use ruvo_protocol::{AccountId, ClientConfig, DeviceList, Now};
 pub use step::{Counters, StepInput};
@@ -68,7 +69,6 @@ pub struct Device {
     context: Context,
     config: ClientConfig,
     session_number: u64,
-    counters: Counters,
     transaction: Option<transaction::OpenTransaction>,
     /// Whether the files may still contain erased text.
     has_erasures: bool,
@@ -101,13 +101,13 @@ impl Device {
                 history: HistoryAccess::new(local_device),
                 prekeys: Default::default(),
                 relay_time_ms: 0,
+                counters: Counters::default(),
                 events: Vec::new(),
                 has_more_work: false,
                 correspondent_version: 0,
             },
             config,
             session_number: 0,
-            counters: Counters::default(),
             transaction: None,
             registration: registration::Registration::default(),
             inbox: Inbox::default(),
@@ -160,23 +160,6 @@ impl Device {
         })
     }
 
-    /// Applies `drafts` locally and adds them to the outbox, all or none.
-    pub fn submit(&mut self, drafts: impl IntoIterator<Item = Draft>, wall_time_ms: u64) -> Result<Vec<Receipt>> {
-        self.run_transaction(|device| {
-            drafts.into_iter().map(|draft| outbox::add_draft(&mut device.context, draft, wall_time_ms)).collect()
-        })
-    }
-
-    /// Whether the relay has acknowledged all operations of `receipt`. Fails if it refused one.
-    pub fn is_acknowledged(&self, receipt: &Receipt) -> Result<bool> {
-        receipt.is_acknowledged(&self.context.store)
-    }
-
-    /// Returns the number of own operations that are not acknowledged.
-    pub fn count_pending_operations(&self) -> Result<u64> {
-        self.context.store.outbox().count_entries()
-    }
-
     /// Returns the jobs to run. The result of each is an input of a later step.
     pub fn take_decryption_jobs(&mut self) -> Vec<decryption::DecryptionJob> {
         self.inbox.take_decryption_jobs()
@@ -209,7 +192,7 @@ impl Device {
     fn absorb_history_changes(&mut self) -> Result<()> {
         self.context.history.discard_damaged_contents(&self.context.store)?;
         let changes = self.context.history.take_changes();
-        self.counters.applied_count += changes.applied_count;
+        self.context.counters.applied_count += changes.applied_count;
         if changes.has_erased_content {
             self.has_erasures = true;
             outbox::discard_backfill_keys(&mut self.context)?;

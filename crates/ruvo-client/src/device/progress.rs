@@ -29,7 +29,7 @@ impl Device {
         Ok(SyncProgress {
             backlog_count,
             downloaded_count: self.context.progress.stored_sequence().saturating_sub(backlog.start).min(backlog_count),
-            applied_count: self.counters.applied_count,
+            applied_count: self.context.counters.applied_count,
             pending_count: self
                 .context
                 .store

@@ -1,5 +1,7 @@
 //! What the app reads: conversations, messages and devices.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use ruvo_history::{
     Content, ConversationId, ConversationSummary, Digest, Direction, HistoryError, Identity, Member, OperationId,
@@ -10,7 +12,7 @@ use ruvo_protocol::{AccountId, DeviceId};
 use super::Device;
 use super::delivery_receipts::{Delivery, Receipts, find_delivery, load_receipts};
 use crate::history_store::SqliteHistoryStore;
-use crate::{Error, Result};
+use crate::{Error, FailureReason, HoldReason, Result};
 
 /// A conversation as this device knows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +31,8 @@ pub struct Conversation {
     /// Whether the account's read markers or account state may be missing, so that messages may count as unread again.
     /// Only the account's own devices can supply them, so it is the same for all conversations.
     pub has_private_gap: bool,
+    /// Why the group's unsent operations are held, if they are.
+    pub hold_reason: Option<HoldReason>,
     /// Equal on all devices of the account that show the same history and read state. It ignores unsent operations.
     pub digest: Digest,
 }
@@ -51,6 +55,10 @@ pub struct Message {
     pub is_unread: bool,
     /// How far the message has come.
     pub state: MessageState,
+    /// Why a pending message is held, if it is.
+    pub hold_reason: Option<HoldReason>,
+    /// Why an own message that this account still shows did not reach its recipient, whatever its `state`.
+    pub failure_reason: Option<FailureReason>,
 }
 
 impl Message {
@@ -115,6 +123,7 @@ impl Device {
             last_message: None,
             has_gap: true,
             has_private_gap: self.sync.load_gap_view(&self.context)?.has_private_gap,
+            hold_reason: None,
             digest,
         })
     }
@@ -200,6 +209,7 @@ impl Device {
     fn describe_conversations(&mut self, ids: Vec<ConversationId>) -> Result<Vec<Conversation>> {
         let gaps = self.sync.load_gap_view(&self.context)?;
         let describe_conversation = |id| {
+            let hold_reason = self.find_hold_reason(Some(id))?;
             let (conversation, last_messages) = self.context.history.run(&self.context.store, |history| {
                 let ConversationSummary { direct_peer, unread_count, has_gap, .. } = history.get_conversation(id)?;
                 let has_gap = has_gap || gaps.affects_conversation(history, id)?;
@@ -211,6 +221,7 @@ impl Device {
                     last_message: None,
                     has_gap,
                     has_private_gap: gaps.has_private_gap,
+                    hold_reason,
                     digest,
                 };
                 Ok((conversation, history.read_messages(id, Direction::Backward, None, 1)?))
@@ -223,10 +234,20 @@ impl Device {
     fn describe_messages(&mut self, id: ConversationId, messages: Vec<ruvo_history::Message>) -> Result<Vec<Message>> {
         let has_own_message = messages.iter().any(|message| message.author == self.context.account_id());
         let receipts = if has_own_message { load_receipts(&self.context, id)? } else { Receipts::default() };
+        let (hold_reason, failures) = if has_own_message {
+            (self.find_hold_reason(Some(id))?, self.list_failed_operations(Some(id))?)
+        } else {
+            Default::default()
+        };
+        let failure_reasons: BTreeMap<_, _> =
+            failures.iter().map(|failure| (failure.operation_id, failure.reason)).collect();
         let describe_message = |message: ruvo_history::Message| {
             let state = self.find_message_state(&receipts, &message)?;
+            let is_held = hold_reason.is_some() && self.context.store.holds().contains_operation(message.handle)?;
+            let (hold_reason, is_own) = (hold_reason.filter(|_| is_held), message.author == self.context.account_id());
+            let failure_reason = failure_reasons.get(&message.id).copied().filter(|_| is_own);
             let ruvo_history::Message { id, author, position, content, is_edited, is_unread, .. } = message;
-            Ok(Message { id, author, position, content, is_edited, is_unread, state })
+            Ok(Message { id, author, position, content, is_edited, is_unread, state, hold_reason, failure_reason })
         };
         messages.into_iter().map(describe_message).collect()
     }

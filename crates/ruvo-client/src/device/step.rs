@@ -22,8 +22,6 @@ pub struct StepInput {
     /// All events that the session has produced.
     pub session_events: Vec<SessionEvent>,
     pub decrypted_batches: Vec<DecryptedBatch>,
-    /// Whether the session receives the mailbox.
-    pub is_subscribed: bool,
     /// The threads that wait for the device. A long step ends early once there is one.
     pub waiting_caller_count: Arc<AtomicUsize>,
 }
@@ -33,6 +31,7 @@ pub struct StepInput {
 pub struct Counters {
     pub applied_count: u64,
     pub resync_count: u64,
+    pub failed_count: u64,
 }
 
 /// Why the current session ends.
@@ -93,7 +92,7 @@ impl Device {
             return Some(now);
         }
         let review_at = self.sync.next_review_at().filter(|review_at| *review_at > now);
-        [self.inbox.stall_deadline(), review_at].into_iter().flatten().min()
+        [self.inbox.stall_deadline(), self.outbox.poll_timeout(), review_at].into_iter().flatten().min()
     }
 
     /// Whether the relay has accepted everything that the device can send, and has answered all of its requests.
@@ -111,15 +110,22 @@ impl Device {
         Ok(self.context.store.outbox().find_bounds()?.is_some())
     }
 
+    /// Whether the device has nothing more to send, not even a held operation, and every send is complete.
+    pub fn is_outbox_empty(&self, session: &Session) -> Result<bool> {
+        Ok(self.is_upload_complete(session) && !self.has_unacknowledged_operations()?)
+    }
+
     /// Whether every send is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
     pub fn is_synced(&self, session: &Session, check_id: u64) -> bool {
-        self.inbox.has_passed_check(check_id)
-            && self.is_upload_idle(session)
-            && session.completed_sequence() == session.last_sequence()
+        self.inbox.has_passed_check(check_id) && self.is_upload_complete(session)
     }
 
     pub fn counters(&self) -> Counters {
-        self.counters
+        self.context.counters
+    }
+
+    fn is_upload_complete(&self, session: &Session) -> bool {
+        self.is_upload_idle(session) && session.completed_sequence() == session.last_sequence()
     }
 
     fn run_step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<StepOutcome> {
@@ -142,16 +148,18 @@ impl Device {
             return Ok(outcome);
         }
         if session.is_established() {
-            outcome.require(self.upload(session, input.is_subscribed, now)?);
+            outcome.require(self.upload(session, now)?);
             self.absorb_history_changes()?;
+        } else {
+            self.outbox.handle_disconnection();
         }
         outcome.require(self.send_requests(session)?);
         Ok(outcome)
     }
 
-    fn upload(&mut self, session: &mut Session, is_subscribed: bool, now: Instant) -> Result<Durability> {
+    fn upload(&mut self, session: &mut Session, now: Instant) -> Result<Durability> {
         let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
-        self.outbox.upload(context, &mut uplink, is_subscribed && !self.inbox.has_caught_up())?;
+        self.outbox.upload(context, &mut uplink, &mut self.sync, self.inbox.passed_check_id(), now)?;
         if self.inbox.has_caught_up() {
             self.sync.run(context, &mut uplink, self.inbox.is_drained(), now)?;
             upload_delivery_receipts(context, &mut uplink)?;

@@ -37,7 +37,6 @@ pub struct ScriptedDevice {
     pub conversation_id: ConversationId,
     now: Instant,
     wall_time_ms: u64,
-    is_subscribed: bool,
     /// The transmitted requests without an answer.
     requests: Vec<Request>,
     /// The greatest sequence that the device has acknowledged.
@@ -84,7 +83,6 @@ impl ScriptedDevice {
             conversation_id,
             now,
             wall_time_ms: 0,
-            is_subscribed: false,
             requests: Vec::new(),
             acknowledged_sequence: 0,
             directory,
@@ -146,7 +144,7 @@ impl ScriptedDevice {
     /// Returns whether the session continues.
     fn step_device(&mut self, input: StepInput) -> bool {
         let clocks = Now { instant: self.now, wall_time_ms: self.wall_time_ms };
-        self.device.step(&mut self.session, StepInput { is_subscribed: self.is_subscribed, ..input }, clocks).unwrap()
+        self.device.step(&mut self.session, input, clocks).unwrap()
     }
 
     /// Answers each request without a result, and returns the accounts whose device list was requested.
@@ -236,13 +234,27 @@ fn refused_message_is_undone_and_a_no_op_fills_its_dot() {
 }
 
 #[test]
-fn group_operation_from_before_the_login_waits_for_the_mailbox() {
+fn group_operation_waits_for_a_check_of_the_mailbox_that_follows_its_creation() {
     let mut device = ScriptedDevice::new();
-    device.is_subscribed = true;
-    // The session has started, and has reported no failed attempt.
-    device.device.submit([Draft::CreateGroup { members: Vec::new() }], 0).unwrap();
-    assert_eq!(device.complete_login().len(), 1, "only the direct conversation's operation is sent");
-    assert_eq!(device.receive(server_message::Kind::CaughtUp(CaughtUp::default())).len(), 1);
+    let group_id = device.device.submit([Draft::CreateGroup { members: Vec::new() }], 0).unwrap()[0].conversation_id;
+    let send_to_group = |device: &mut ScriptedDevice| {
+        let draft = Draft::Change { conversation_id: group_id, change: Change::Send(Content::from_text("text")) };
+        device.device.submit([draft], 0).unwrap();
+    };
+    let answer_check = |device: &mut ScriptedDevice, check_id| {
+        device.answer_requests();
+        device.receive(server_message::Kind::CaughtUp(CaughtUp { sequence: 0, check_id })).len()
+    };
+    send_to_group(&mut device);
+    assert_eq!(device.log_in().len(), 2, "the direct conversation and the group's creation need no check");
+    assert_eq!(answer_check(&mut device, 1), 1);
+
+    // The device stays connected, and its checks overlap.
+    for _ in 0..2 {
+        send_to_group(&mut device);
+        assert!(device.run_step().is_empty());
+    }
+    assert_eq!([1, 2, 3].map(|check_id| answer_check(&mut device, check_id)), [0, 1, 1]);
 }
 
 #[test]

@@ -98,7 +98,7 @@ impl Device {
         if self.transaction.is_none() {
             self.context.store.begin(durability)?;
             let (progress, counters, event_count) =
-                (self.context.progress.clone(), self.counters, self.context.events.len());
+                (self.context.progress.clone(), self.context.counters, self.context.events.len());
             self.transaction = Some(OpenTransaction { progress, counters, event_count });
         }
         let run_change = || change(self).and_then(|value| self.absorb_history_changes().map(|()| value));
@@ -130,7 +130,7 @@ impl Device {
     pub(super) fn count_uncommitted_operations(&self) -> u64 {
         let Some(OpenTransaction { progress, counters, .. }) = &self.transaction else { return 0 };
         let envelope_count = self.context.progress.stored_sequence().saturating_sub(progress.stored_sequence());
-        envelope_count.max(self.counters.applied_count - counters.applied_count)
+        envelope_count.max(self.context.counters.applied_count - counters.applied_count)
     }
 
     /// Removes erased text from the files. One pass at the end of a catch-up serves all of its deletes.
@@ -148,7 +148,7 @@ impl Device {
     fn roll_back_on_error<T>(&mut self, result: Result<T>) -> Result<T> {
         if let Some(transaction) = self.transaction.take_if(|_| result.is_err()) {
             self.context.history.reset(transaction.progress.incarnation.id);
-            (self.context.progress, self.counters) = (transaction.progress, transaction.counters);
+            (self.context.progress, self.context.counters) = (transaction.progress, transaction.counters);
             self.context.events.truncate(transaction.event_count);
             self.context.directory.clear_cache();
             self.context.store.roll_back()?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use prost::Message;
 use ruvo_protocol::limits::SEND_WINDOW;
-use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, DeviceHeader, Recipient, Send, request};
+use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, DeviceHeader, ErrorCode, Recipient, Send, request};
 use ruvo_protocol::{DeviceAddress, DeviceIndex, DeviceList};
 use ruvo_session::Session;
 
@@ -80,6 +80,20 @@ impl<'a> Uplink<'a> {
 
     pub fn has_sync_capacity(&self) -> bool {
         self.state.is_below_limit(self.session, SYNC_WINDOW_DIVISOR)
+    }
+
+    /// Every send through this sequence is complete.
+    pub fn completed_sequence(&self) -> u64 {
+        self.session.completed_sequence()
+    }
+
+    pub fn are_requests_rate_limited(&self) -> bool {
+        self.session.find_request_refusal().is_some_and(|error| error.code() == ErrorCode::RateLimited)
+    }
+
+    /// Subscribes if necessary, and returns the ID of a new check of the mailbox.
+    pub fn check_mailbox(&mut self) -> u64 {
+        self.session.check_mailbox()
     }
 
     /// Stores and queues the next send, and returns its sequence. `key` is the Megolm key of its body. An operator can

@@ -7,7 +7,8 @@ use crate::Result;
 pub(super) const OLDEST_FORMAT_VERSION: u32 = 5;
 
 /// The steps from format 5 to format 6, in order.
-const STEPS_TO_VERSION_6: &[fn(&Store) -> Result<()>] = &[super::tables::device_lists::create_abandoned_lists];
+const STEPS_TO_VERSION_6: &[fn(&Store) -> Result<()>] =
+    &[super::tables::device_lists::create_abandoned_lists, super::tables::outbox::migrate];
 
 impl Store {
     /// Migrates a store that has format `version`, in one transaction.

@@ -66,7 +66,7 @@ pub enum DeviceCommand {
         #[arg(long, allow_hyphen_values = true)]
         token: Option<String>,
     },
-    /// Revoke one of the account's devices.
+    /// Revoke one of the account's devices. This device first uploads its outbox.
     RevokeDevice { device_id: DeviceId },
     /// Store a new client.toml of the same cluster, after its addresses or its certificate authority have changed.
     UpdateRelay {
@@ -111,6 +111,14 @@ pub enum DeviceCommand {
         /// The age from which messages are erased, such as 90d.
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         older_than: Duration,
+    },
+    /// Send a group's held operations to the members that this device knows, although one may have been removed.
+    Release { conversation_id: ConversationId },
+    /// Undo a group's held operations.
+    Cancel {
+        conversation_id: ConversationId,
+        /// Undo only this operation, and the later ones that depend on it.
+        operation_id: Option<OperationId>,
     },
     #[command(flatten)]
     Change(ChangeCommand),
@@ -183,6 +191,10 @@ pub enum QueryCommand {
     ListMembers { conversation_id: ConversationId },
     /// Print the account's devices.
     ListDevices,
+    /// Print the own operations that wait because a gap may hide a change of their group's members.
+    ListHeld { conversation_id: Option<ConversationId> },
+    /// Print the own operations that have failed, oldest first.
+    ListFailed { conversation_id: Option<ConversationId> },
     /// Print a value of a conversation.
     GetState(RegisterArguments),
 }

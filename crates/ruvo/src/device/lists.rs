@@ -1,6 +1,9 @@
 //! The JSON and table forms of the `list-*` commands.
 
-use ruvo_client::{AccountId, Client, Conversation, ConversationId, DeviceId, DeviceInfo, Member, StateScope};
+use ruvo_client::{
+    AccountId, Client, Conversation, ConversationId, DeviceId, DeviceInfo, FailedOperation, HeldOperation, Member,
+    OperationId, StateScope,
+};
 use serde::Serialize;
 
 use super::text::{Quoted, shorten_text};
@@ -43,6 +46,15 @@ pub struct DeviceRow {
     device_id: DeviceId,
     current: bool,
     revoked: bool,
+}
+
+/// An own operation that is held or has failed.
+#[derive(Serialize)]
+pub struct OperationRow {
+    conversation_id: ConversationId,
+    operation_id: OperationId,
+    code: &'static str,
+    message: String,
 }
 
 impl ConversationRow {
@@ -110,5 +122,26 @@ impl Row for DeviceRow {
     fn format_cells(&self) -> String {
         let state = if self.revoked { "revoked" } else { "active" };
         format!("{}\t{state}{}", self.device_id, if self.current { " (this device)" } else { "" })
+    }
+}
+
+impl From<HeldOperation> for OperationRow {
+    fn from(HeldOperation { conversation_id, operation_id, reason, .. }: HeldOperation) -> Self {
+        Self { conversation_id, operation_id, code: reason.code(), message: reason.to_string() }
+    }
+}
+
+impl From<FailedOperation> for OperationRow {
+    fn from(FailedOperation { conversation_id, operation_id, reason, .. }: FailedOperation) -> Self {
+        Self { conversation_id, operation_id, code: reason.code(), message: reason.to_string() }
+    }
+}
+
+impl Row for OperationRow {
+    const FIELD: &str = "operations";
+    const HEADER: &str = "CONVERSATION\tOPERATION\tREASON";
+
+    fn format_cells(&self) -> String {
+        format!("{}\t{}\t{}", self.conversation_id, self.operation_id, self.message)
     }
 }

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use ruvo_client::{
-    AccountId, Client, Content, Conversation, ConversationId, Direction, Message, MessageState, OperationId, Position,
+    AccountId, Client, Content, Conversation, ConversationId, Direction, FailureReason, HoldReason, Message,
+    MessageState, OperationId, Position,
 };
 use ruvo_protocol::format_time;
 use serde::Serialize;
@@ -38,6 +39,10 @@ pub struct MessageView {
     pending: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     delivered: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold_reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    failure_reason: Option<&'static str>,
     /// Shown only in the text form.
     #[serde(skip)]
     time_ms: Option<u64>,
@@ -119,6 +124,8 @@ impl From<&Message> for MessageView {
                 .map(|target| format!("{}/{}", target.author, target.id)),
             pending: message.state == MessageState::Pending,
             delivered: message.state == MessageState::Delivered,
+            hold_reason: message.hold_reason.map(HoldReason::code),
+            failure_reason: message.failure_reason.map(FailureReason::code),
             time_ms: message.time_ms(),
         }
     }
@@ -144,7 +151,9 @@ impl fmt::Display for MessageView {
             None => write!(formatter, "(deleted)")?,
         }
         let labels = [(self.edited, " (edited)"), (self.pending, " (pending)"), (self.delivered, " (delivered)")];
-        write_labels(formatter, labels)
+        write_labels(formatter, labels)?;
+        self.hold_reason.iter().try_for_each(|code| write!(formatter, " (held: {code})"))?;
+        self.failure_reason.iter().try_for_each(|code| write!(formatter, " (failed: {code})"))
     }
 }
 

@@ -171,9 +171,12 @@ fn later_member_does_not_close_the_gap_of_an_absent_author() {
     let conversation_id = straggler.upload(straggler.create_group(&[author.account_id()])).conversation_id;
     author.sync_once();
     author.send(conversation_id, "before the add");
-    straggler.publish(conversation_id, Change::AddMembers(vec![late_member.account_id()]));
-    late_member.sync_once();
     wait_for_expiry();
+    let receipt = straggler.submit(conversation_id, Change::AddMembers(vec![late_member.account_id()]));
+    if straggler.sync_once().held_count > 0 {
+        straggler.release_held_operations(conversation_id).unwrap();
+    }
+    straggler.upload(receipt);
 
     run_sync_rounds(&[&late_member, &straggler]);
     assert!(!late_member.has_gap(conversation_id));

@@ -82,7 +82,7 @@ impl SdkDevice {
         report
     }
 
-    /// Uploads without downloading, like a command that creates an operation.
+    /// Uploads, and downloads only for a group operation, like a command that creates an operation.
     pub fn upload(&self, receipt: ruvo_client::Result<Receipt>) -> Receipt {
         let receipt = receipt.unwrap();
         self.wait_for_acknowledgement(&receipt, TIMEOUT).unwrap();

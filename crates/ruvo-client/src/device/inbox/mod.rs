@@ -94,6 +94,11 @@ impl Inbox {
         self.passed_check_id >= Some(check_id)
     }
 
+    /// Returns the last check through which the mailbox is stored, or `None` until it has caught up.
+    pub fn passed_check_id(&self) -> Option<u64> {
+        self.passed_check_id
+    }
+
     /// Whether own operations and stored envelopes compete for the device.
     pub fn has_backlog(&self) -> bool {
         !self.batches.is_empty() || self.envelopes.len() >= MIN_BACKLOG_LENGTH

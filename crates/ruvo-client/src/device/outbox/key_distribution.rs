@@ -7,112 +7,150 @@ use ruvo_history::{Action, Lane, Operation};
 use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient, Send, SendResult};
 use ruvo_protocol::{AccountId, DeviceAddress, derive_trace_id};
 
+use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
-use crate::crypto::outbound_megolm::{OutboundSession, record_key_share};
+use crate::crypto::outbound_megolm::{OutboundSession, delete_sessions_shared_with, record_key_share};
 use crate::device::context::Context;
 use crate::device::uplink::{Uplink, build_recipient};
+use crate::directory::list_active_addresses;
+use crate::store::Store;
 use crate::store::tables::backfills::Backfill;
 use crate::wire::{MegolmKey, OperationBatch, body, device_message};
 
 /// The key headers of one send. With a full body and 5,000 recipients, it stays far below `MAX_SEND_BYTES`.
 const MAX_HEADER_BYTES_PER_SEND: usize = 1 << 20;
 
-/// An audience for which the device can encrypt at once.
+/// A Megolm session, with what the device needs to send its key.
 pub struct PreparedAudience {
-    pub account_ids: Arc<[AccountId]>,
-    pub megolm: OutboundSession,
+    account_ids: Arc<[AccountId]>,
+    megolm: OutboundSession,
     /// Decrypts everything encrypted since the session was loaded. Exporting one per send would cost a signature each.
     key: MegolmKey,
     /// Without headers. An account that did not exist has version 0, so the relay reports it once it does.
     recipients: Vec<Recipient>,
-    /// The devices that lack the key, by index into `recipients`.
+    /// The devices that lack the key and can get it now, by index into `recipients`.
     keyless_devices: Vec<(usize, Vec<DeviceAddress>)>,
+    /// They get the key as a backfill.
+    awaited_accounts: AwaitedAccounts,
+    /// Whether the session has encrypted since it was loaded.
+    is_used: bool,
 }
 
-/// Returns `None` until the device lists and prekeys that this requests have arrived.
-pub fn prepare_audience(
-    context: &mut Context,
-    uplink: &mut Uplink<'_>,
-    account_ids: Arc<[AccountId]>,
-) -> Result<Option<PreparedAudience>> {
-    let mut lists = Vec::with_capacity(account_ids.len());
-    for &account_id in account_ids.iter() {
-        lists.push(context.directory.resolve_list(&context.store, account_id, 1)?);
-    }
-    let Some(lists) = lists.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
-
-    let megolm = OutboundSession::load_or_create(&context.store, &account_ids, context.relay_time_ms)?;
-    let mut audience = PreparedAudience {
-        account_ids,
-        key: megolm.export_key(),
-        megolm,
-        recipients: Vec::new(),
-        keyless_devices: Vec::new(),
-    };
-    let mut is_ready = true;
-    for list in &lists {
-        let mut peers = context.list_peers(list);
-        peers.retain(|peer| !audience.megolm.has_key(*peer));
-        if !peers.is_empty() {
-            is_ready &= uplink.prepare_channels(context, &peers)?;
-            audience.keyless_devices.push((audience.recipients.len(), peers));
+impl PreparedAudience {
+    /// Loads the session of `account_ids`, and requests the device lists and prekeys that are missing.
+    pub fn new(
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        key_waits: &mut KeyWaits,
+        account_ids: Arc<[AccountId]>,
+    ) -> Result<Self> {
+        let (mut lists, mut awaited_accounts) = (Vec::with_capacity(account_ids.len()), AwaitedAccounts::new());
+        for &account_id in account_ids.iter() {
+            let list = context.directory.load_list(&context.store, account_id)?;
+            if context.directory.resolve_list(&context.store, account_id, 1)?.is_none() {
+                awaited_accounts.insert(account_id, 2);
+                if key_waits.is_overdue(account_id) {
+                    // The missing entries may revoke any of the devices.
+                    list_active_addresses(&list)
+                        .try_for_each(|peer| delete_sessions_shared_with(&context.store, peer))?;
+                }
+            }
+            lists.push(list);
         }
-        audience.recipients.push(build_recipient(list, Vec::new(), false));
-    }
-    Ok(is_ready.then_some(audience))
-}
 
-/// Encrypts and queues `operations`, and returns the send's sequence. The caller saves `audience.megolm`.
-pub fn send_operations(
-    context: &mut Context,
-    uplink: &mut Uplink<'_>,
-    audience: &mut PreparedAudience,
-    operations: &[Operation],
-) -> Result<u64> {
-    let mut recipients = attach_key_headers(context, uplink, audience)?;
-    let is_message =
-        |operation: &&Operation| operation.header.payload.action == Action::Message && operation.content.is_some();
-    let message = operations.iter().find(is_message);
-    let is_shared = operations.iter().any(|operation| operation.header.payload.lane != Lane::Private);
-    // Only another account's message notifies the user. Read markers and account state wake nobody.
-    for recipient in recipients.iter_mut().filter(|_| is_shared) {
-        let notifies = message.is_some() && recipient.account_id != context.account_id().0[..];
-        recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
-    }
-    let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
-    let plaintext = OperationBatch::from_operations(operations);
-    let ciphertext = audience.megolm.encrypt(&plaintext.encode_to_vec());
-    uplink.queue_send(context, recipients, Some(body::Kind::Megolm(ciphertext)), Some(&audience.key), trace_id)
-}
-
-/// Returns the recipients with their key headers. Headers that do not fit go ahead, in sends without a body.
-fn attach_key_headers(
-    context: &mut Context,
-    uplink: &mut Uplink<'_>,
-    audience: &mut PreparedAudience,
-) -> Result<Vec<Recipient>> {
-    let mut recipients = audience.recipients.clone();
-    if audience.keyless_devices.is_empty() {
-        return Ok(recipients);
-    }
-    // An incomplete send may have omitted one of the devices, which must be able to read it before this one.
-    let key = context.store.sends().find_earliest_key(audience.megolm.id())?.unwrap_or_else(|| audience.key.clone());
-
-    let mut header_bytes = 0;
-    for (index, peers) in std::mem::take(&mut audience.keyless_devices) {
-        if header_bytes > MAX_HEADER_BYTES_PER_SEND {
-            let early_recipients =
-                recipients.iter_mut().filter(|recipient| !recipient.headers.is_empty()).map(|recipient| {
-                    let headers = std::mem::take(&mut recipient.headers);
-                    Recipient { headers, explicit_devices: true, ..recipient.clone() }
-                });
-            uplink.queue_send(context, early_recipients.collect(), None, Some(&key), 0)?;
-            header_bytes = 0;
+        let megolm = OutboundSession::load_or_create(&context.store, &account_ids, context.relay_time_ms)?;
+        let mut keyless_devices = Vec::new();
+        for (index, list) in lists.iter().enumerate() {
+            if awaited_accounts.contains_key(&list.account_id()) {
+                continue;
+            }
+            let mut peers = context.list_peers(list);
+            peers.retain(|peer| !megolm.has_key(*peer));
+            if uplink.prepare_channels(context, &peers)? {
+                key_waits.mark_ready(list.account_id());
+                keyless_devices.extend((!peers.is_empty()).then_some((index, peers)));
+            } else {
+                awaited_accounts.insert(list.account_id(), 1);
+            }
         }
-        recipients[index].headers = encrypt_key(context, &key, &peers)?;
-        header_bytes += recipients[index].encoded_len();
+        let recipients = lists.iter().map(|list| build_recipient(list, Vec::new(), false)).collect();
+        let key = megolm.export_key();
+        Ok(Self { account_ids, megolm, key, recipients, keyless_devices, awaited_accounts, is_used: false })
     }
-    Ok(recipients)
+
+    pub fn can_encrypt_for(&self, account_ids: &Arc<[AccountId]>) -> bool {
+        self.account_ids == *account_ids && !self.megolm.is_exhausted()
+    }
+
+    pub fn awaited_accounts(&self) -> &AwaitedAccounts {
+        &self.awaited_accounts
+    }
+
+    /// Returns the session's ID if some accounts get its key later.
+    pub fn find_deferred_session_id(&self) -> Option<i64> {
+        (!self.awaited_accounts.is_empty()).then(|| self.megolm.id())
+    }
+
+    /// Call it in the transaction that stores the sends.
+    pub fn save(&self, store: &Store) -> Result<()> {
+        if self.is_used { self.megolm.save(store) } else { Ok(()) }
+    }
+
+    /// Encrypts and queues `operations`, and returns the send's sequence.
+    pub fn send_operations(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        operations: &[Operation],
+    ) -> Result<u64> {
+        let mut recipients = self.attach_key_headers(context, uplink)?;
+        let is_message =
+            |operation: &&Operation| operation.header.payload.action == Action::Message && operation.content.is_some();
+        let message = operations.iter().find(is_message);
+        let is_shared = operations.iter().any(|operation| operation.header.payload.lane != Lane::Private);
+        // Only another account's message notifies the user. Read markers and account state wake nobody.
+        for recipient in recipients.iter_mut().filter(|_| is_shared) {
+            let notifies = message.is_some() && recipient.account_id != context.account_id().0[..];
+            recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
+        }
+        let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
+        let plaintext = OperationBatch::from_operations(operations);
+        let ciphertext = self.megolm.encrypt(&plaintext.encode_to_vec());
+        let kind = Some(body::Kind::Megolm(ciphertext));
+        let send_sequence = uplink.queue_send(context, recipients, kind, Some(&self.key), trace_id)?;
+        if !std::mem::replace(&mut self.is_used, true) {
+            for &account_id in self.awaited_accounts.keys() {
+                context.store.backfills().insert(send_sequence, account_id, 0, 1)?;
+            }
+        }
+        Ok(send_sequence)
+    }
+
+    /// Returns the recipients with their key headers. Headers that do not fit go ahead, in sends without a body.
+    fn attach_key_headers(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<Vec<Recipient>> {
+        let mut recipients = self.recipients.clone();
+        if self.keyless_devices.is_empty() {
+            return Ok(recipients);
+        }
+        // An incomplete send may have omitted one of the devices, which must be able to read it before this one.
+        let key = context.store.sends().find_earliest_key(self.megolm.id())?.unwrap_or_else(|| self.key.clone());
+
+        let mut header_bytes = 0;
+        for (index, peers) in std::mem::take(&mut self.keyless_devices) {
+            if header_bytes > MAX_HEADER_BYTES_PER_SEND {
+                let early_recipients =
+                    recipients.iter_mut().filter(|recipient| !recipient.headers.is_empty()).map(|recipient| {
+                        let headers = std::mem::take(&mut recipient.headers);
+                        Recipient { headers, explicit_devices: true, ..recipient.clone() }
+                    });
+                uplink.queue_send(context, early_recipients.collect(), None, Some(&key), 0)?;
+                header_bytes = 0;
+            }
+            recipients[index].headers = encrypt_key(context, &key, &peers)?;
+            header_bytes += recipients[index].encoded_len();
+        }
+        Ok(recipients)
+    }
 }
 
 /// Returns a header for each of `peers` that is reachable, and records that it has the key.
@@ -157,7 +195,9 @@ pub fn upload_backfills(context: &mut Context, uplink: &mut Uplink<'_>) -> Resul
         }
         let headers = encrypt_key(context, &key, &peers)?;
         if !headers.is_empty() {
-            uplink.queue_send(context, vec![build_recipient(&list, headers, true)], None, None, 0)?;
+            let send_sequence =
+                uplink.queue_send(context, vec![build_recipient(&list, headers, true)], None, None, 0)?;
+            context.store.outbox().record_key_send(key.session_id, send_sequence)?;
         }
         context.store.backfills().delete(account_id, key.session_id)?;
     }

@@ -1,31 +1,47 @@
 //! The durable outbox: own operations, from their creation to their acknowledgement.
+//!
+//! - `upload` decides which operations are sealed now, with `mailbox_checks`, `holds` and `key_waits`.
+//! - `sealing` and `key_distribution` encrypt them.
+//! - `completion`, `failures` and `receipt` record and report their outcome.
 
+mod completion;
+mod failures;
+mod holds;
 mod key_distribution;
+mod key_waits;
+mod mailbox_checks;
 mod receipt;
 mod sealing;
+mod upload;
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
 
+pub use completion::handle_send_completion;
+pub use failures::{FailedOperation, FailureReason};
+pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_reason, list_held_operations};
 pub use key_distribution::discard_backfill_keys;
+use key_waits::KeyWaits;
+use mailbox_checks::MailboxChecks;
 pub use receipt::Receipt;
-use ruvo_history::Draft;
-use ruvo_protocol::wire::{self, SendResult};
+use ruvo_history::{Change, ConversationId, Draft, Header, OperationHandle, StateScope};
+use upload::UploadPass;
 
 use super::context::Context;
+use super::sync::HistorySync;
 use super::uplink::Uplink;
-use crate::{Event, Result};
-
-/// The operations that one step encrypts, which bounds how long other callers wait for the device.
-const MAX_STEP_OPERATION_COUNT: usize = 256;
+use crate::store::tables::outbox::Prerequisite;
+use crate::{Error, Result};
 
 /// Uploads the stored outbox during one session.
 #[derive(Default)]
 pub struct Outbox {
-    /// The last position at the last login. The group operations through it wait until the mailbox is applied, which may
-    /// remove a recipient.
-    login_position: i64,
-    /// Whether the last step left such an operation in the outbox.
+    mailbox_checks: MailboxChecks,
+    key_waits: KeyWaits,
+    /// Whether the last step left an operation that waits for a check of the mailbox.
     is_waiting_for_mailbox: bool,
+    /// Whether an operation for overdue accounts alone has delayed another recipient's.
+    must_bypass_overdue_accounts: bool,
 }
 
 impl Outbox {
@@ -33,95 +49,73 @@ impl Outbox {
         self.is_waiting_for_mailbox
     }
 
-    /// Records that the operations now in the outbox were created without a connection.
-    pub fn handle_login(&mut self, context: &Context) -> Result<()> {
-        self.login_position = context.store.outbox().find_last_position()?;
-        Ok(())
+    /// Returns when an operation stops waiting for keys.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.key_waits.find_deadline()
     }
 
-    /// Encrypts operations in creation order. One that waits for another shard delays only its own conversation.
-    pub fn upload(&mut self, context: &mut Context, uplink: &mut Uplink<'_>, is_catching_up: bool) -> Result<()> {
+    /// The time without a login does not count toward any wait for keys.
+    pub fn handle_disconnection(&mut self) {
+        self.key_waits = KeyWaits::default();
+    }
+
+    /// Sends what may be sent. `passed_check_id` is the inbox's.
+    pub fn upload(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        sync: &mut HistorySync,
+        passed_check_id: Option<u64>,
+        now: Instant,
+    ) -> Result<()> {
         key_distribution::upload_backfills(context, uplink)?;
-        let held_position = if is_catching_up { self.login_position } else { 0 };
+        completion::complete_deferred_keys(context, uplink.completed_sequence())?;
+        self.mailbox_checks.update(passed_check_id);
+        self.key_waits.start_step(now);
         self.is_waiting_for_mailbox = false;
-        let mut blocked_conversations = BTreeSet::new();
-        let mut audience = None;
-        let (mut position, mut encrypted_count) = (0, 0);
-        while uplink.has_operation_capacity()
-            && let Some(entry) = context.store.outbox().find_unsent_entry(position)?
-        {
-            if encrypted_count == MAX_STEP_OPERATION_COUNT {
-                context.has_more_work = true;
-                break;
-            }
-            position = entry.position;
-            if position <= held_position && entry.conversation_id.is_group() {
-                self.is_waiting_for_mailbox = true;
-                blocked_conversations.insert(entry.conversation_id);
-            }
-            if blocked_conversations.contains(&entry.conversation_id) {
-                continue;
-            }
-            match sealing::upload_operation(context, uplink, &mut audience, entry.handle)? {
-                Some(send_sequence) => {
-                    context.store.outbox().mark_sent(position, send_sequence)?;
-                    encrypted_count += 1;
-                }
-                None => drop(blocked_conversations.insert(entry.conversation_id)),
-            }
-        }
-        sealing::release_audience(context, &mut audience)
+        UploadPass::new(self, context, uplink, sync, now).run()
+    }
+
+    /// Sends the group's held operations to the members that the device knows.
+    pub fn release_held_operations(
+        &mut self,
+        context: &mut Context,
+        sync: &mut HistorySync,
+        conversation_id: ConversationId,
+    ) -> Result<Receipt> {
+        let held_handles = context.store.holds().list_handles(conversation_id)?;
+        let first_entry = held_handles.first().map(|&handle| context.store.outbox().find_entry(handle)).transpose()?;
+        let first_entry = first_entry.flatten().ok_or(Error::NotHeld { conversation_id, operation_id: None })?;
+        self.mailbox_checks.invalidate(first_entry.position);
+        holds::end_hold(context, conversation_id)?;
+        context.store.holds().release_entries(conversation_id)?;
+        sync.accept_members(context, conversation_id)?;
+        let operation_id = load_header(context, first_entry.handle)?.payload.identity.id;
+        let positions = first_entry.position..context.store.outbox().find_last_position()? + 1;
+        Ok(Receipt { conversation_id, operation_id, positions, is_one_conversation: true })
     }
 }
 
 /// Applies `draft` locally and appends its operations to the outbox.
 pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Result<Receipt> {
-    let opens_direct_conversation = matches!(draft, Draft::OpenDirect { .. });
+    let (opens_direct_conversation, prerequisite) =
+        (matches!(draft, Draft::OpenDirect { .. }), select_prerequisite(&draft));
     let created =
         context.history.run(&context.store, |history| history.create(draft, wall_time_ms, &mut rand::rng()))?;
     for &handle in &created.handles {
-        context.store.outbox().append(handle, created.conversation_id)?;
+        context.store.outbox().append(handle, created.conversation_id, prerequisite)?;
     }
     if opens_direct_conversation {
         context.history.mark_control_operation();
     }
     let end_position = context.store.outbox().find_last_position()? + 1;
     let positions = end_position - created.handles.len() as i64..end_position;
-    Ok(Receipt { conversation_id: created.conversation_id, operation_id: created.operation_id, positions })
-}
-
-pub fn handle_send_completion(
-    context: &mut Context,
-    uplink: &mut Uplink<'_>,
-    send_sequence: u64,
-    result: SendResult,
-) -> Result<()> {
-    let is_out_of_order = uplink.complete_send(send_sequence);
-    if is_out_of_order || result != SendResult::default() {
-        let send = context.store.sends().load(send_sequence)?;
-        key_distribution::plan_backfills(context, &send, &result)?;
-        // Until the earlier sends complete, a new session needs this one's sequence and IDs.
-        context.store.sends().discard_payload(send)?;
-    }
-    complete_entry(context, send_sequence, result.refusal)
-}
-
-/// Removes the operation of a completed send. A refused one becomes a no-op, so that its dot leaves no hole, unless it
-/// cannot be undone; sync then supplies it.
-fn complete_entry(context: &mut Context, send_sequence: u64, refusal: Option<wire::Error>) -> Result<()> {
-    let outbox = context.store.outbox();
-    let Some(entry) = outbox.find_sent_entry(send_sequence)? else { return Ok(()) };
-    context.history.run(&context.store, |history| history.mark_changed(entry.handle))?;
-    let refusal = refusal.filter(|_| !entry.is_no_op);
-    if refusal.is_some() && context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
-        outbox.mark_no_op(entry.position)?;
-    } else {
-        outbox.delete_entry(entry.position)?;
-    }
-    let Some(error) = refusal else { return Ok(()) };
-    outbox.insert_refusal(entry.position, &error)?;
-    context.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
-    Ok(())
+    Ok(Receipt {
+        conversation_id: created.conversation_id,
+        operation_id: created.operation_id,
+        positions,
+        is_one_conversation: false,
+    })
 }
 
 /// Moves every unacknowledged operation to the current incarnation. Recipients deduplicate by operation ID.
@@ -129,5 +123,27 @@ pub fn reissue_operations(context: &mut Context) -> Result<()> {
     for handle in context.store.outbox().list_handles()? {
         context.history.run(&context.store, |history| history.reissue(handle))?;
     }
+    for conversation_id in context.store.holds().list_groups()? {
+        holds::end_hold(context, conversation_id)?;
+    }
     context.store.outbox().mark_all_unsent()
+}
+
+fn select_prerequisite(draft: &Draft) -> Prerequisite {
+    match draft {
+        Draft::Change { change: Change::MarkRead | Change::SetState { scope: StateScope::Account, .. }, .. } => {
+            Prerequisite::None
+        }
+        // A delete goes to its target's audience.
+        Draft::CreateGroup { .. } | Draft::Change { change: Change::Delete { .. }, .. } => {
+            Prerequisite::EarlierOperations
+        }
+        Draft::Change { .. } => Prerequisite::Membership,
+        // The device's own drafts repair gaps, so a gap must not hold them.
+        _ => Prerequisite::Mailbox,
+    }
+}
+
+fn load_header(context: &mut Context, handle: OperationHandle) -> Result<Arc<Header>> {
+    context.history.run(&context.store, |history| Ok(history.get_operation(handle)?.header))
 }

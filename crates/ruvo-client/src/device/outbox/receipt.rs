@@ -5,7 +5,7 @@ use std::ops::Range;
 use ruvo_history::{ConversationId, OperationId};
 
 use crate::store::Store;
-use crate::{Error, Result};
+use crate::{Error, FailureReason, Result};
 
 /// Identifies what one call added to the outbox.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -16,6 +16,9 @@ pub struct Receipt {
     pub operation_id: OperationId,
     /// Positions in the outbox. Empty if the call changed nothing.
     pub(super) positions: Range<i64>,
+    /// Whether it covers only the operations of its conversation that were not cancelled, among `positions`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_one_conversation: bool,
 }
 
 impl Receipt {
@@ -33,16 +36,26 @@ impl Receipt {
             (_, true) => self.positions,
             _ => self.positions.start.min(other.positions.start)..self.positions.end.max(other.positions.end),
         };
-        Self { positions, ..self }
+        Self { positions, is_one_conversation: false, ..self }
     }
 
-    /// Whether the relay has acknowledged all of its operations. Fails if it refused one.
+    /// Whether the relay has acknowledged all of its operations. Fails if one of them has failed.
     pub(in crate::device) fn is_acknowledged(&self, store: &Store) -> Result<bool> {
-        let outbox = store.outbox();
-        if let Some(error) = outbox.find_first_refusal(&self.positions)? {
+        let (outbox, scope) = (store.outbox(), self.is_one_conversation.then_some(self.conversation_id));
+        let own_failure = store.failures().find(self.conversation_id, self.operation_id)?;
+        let failure = store.failures().list_in(&self.positions)?.into_iter().find(|failure| {
+            scope.is_none_or(|id| id == failure.conversation_id && failure.reason != FailureReason::Cancelled)
+        });
+        // The relay's refusals have their own error, which says more.
+        if (scope.is_none() || failure.is_some())
+            && let Some(error) = outbox.find_first_refusal(&self.positions)?
+        {
             return Err(Error::Refused(error));
         }
-        let is_pending = if self.is_empty() {
+        if let Some(failure) = failure.or(own_failure) {
+            return Err(Error::OperationFailed(failure));
+        }
+        let is_pending = if self.is_empty() || self.is_one_conversation {
             outbox.has_entry_before(self.positions.end, self.conversation_id)?
         } else {
             outbox.has_entry_in(&self.positions)?

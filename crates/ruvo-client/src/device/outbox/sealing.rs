@@ -3,91 +3,114 @@
 use std::sync::Arc;
 
 use ruvo_history::{
-    ConversationId, Lane, MAX_OPERATION_BYTES, OperationHandle, Recipients, Sealed, SyncFilter, SyncRequest,
-    VersionVector,
+    ConversationId, Lane, MAX_OPERATION_BYTES, Recipients, Sealed, SyncFilter, SyncRequest, VersionVector,
 };
 use ruvo_protocol::AccountId;
 
-use super::key_distribution::{PreparedAudience, prepare_audience, send_operations};
+use super::key_distribution::PreparedAudience;
+use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::uplink::Uplink;
+use crate::store::tables::outbox::OutboxEntry;
 
-/// Returns the sequence of the operation's send, or `None` if it must wait. `audience` carries the loaded session
-/// from one operation to the next.
-pub fn upload_operation(
-    context: &mut Context,
-    uplink: &mut Uplink<'_>,
-    audience: &mut Option<PreparedAudience>,
-    handle: OperationHandle,
-) -> Result<Option<u64>> {
-    let Recipients { readers, withheld_accounts, added_accounts } =
-        context.history.run(&context.store, |history| history.list_recipients(handle))?;
-    let (withheld_accounts, added_accounts): (Arc<[_]>, Arc<[_]>) = (withheld_accounts.into(), added_accounts.into());
-    // It stays pending while it waits, so that a removal in the meantime still applies to it.
-    for account_ids in [&withheld_accounts, &added_accounts, &readers] {
-        if !account_ids.is_empty() && select_audience(context, uplink, audience, account_ids)?.is_none() {
-            return Ok(None);
-        }
-    }
-    let Sealed { operation, .. } = context.history.run(&context.store, |history| {
-        history.seal(handle, context.relay_time_ms, |text| context.identity.sign_text(text))
-    })?;
-    if !withheld_accounts.is_empty() {
-        let Some(audience) = select_audience(context, uplink, audience, &withheld_accounts)? else { return Ok(None) };
-        send_operations(context, uplink, audience, &[operation.strip_content()])?;
-    }
-    let conversation_id = operation.header.payload.conversation_id;
-    if !added_accounts.is_empty()
-        && !upload_control_operations(context, uplink, audience, conversation_id, added_accounts)?
-    {
-        return Ok(None);
-    }
-    let Some(audience) = select_audience(context, uplink, audience, &readers)? else { return Ok(None) };
-    context.progress.incarnation.shared_operation_count += u64::from(operation.header.payload.lane != Lane::Private);
-    send_operations(context, uplink, audience, &[operation]).map(Some)
+/// Carries the loaded Megolm session from one operation to the next. Call [`Self::finish`] before the commit.
+#[derive(Default)]
+pub struct Sealer {
+    audience: Option<PreparedAudience>,
 }
 
-/// Sends new members the group's membership operations and state. Returns false if it must wait.
-fn upload_control_operations(
+impl Sealer {
+    /// Requests the missing device lists and prekeys of `recipients`, and returns the accounts that lack them.
+    pub fn prepare(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        key_waits: &mut KeyWaits,
+        recipients: &Recipients,
+    ) -> Result<AwaitedAccounts> {
+        let mut awaited_accounts = AwaitedAccounts::new();
+        for account_ids in [&recipients.withheld_accounts, &recipients.added_accounts] {
+            if !account_ids.is_empty() {
+                let audience = self.select_audience(context, uplink, key_waits, &account_ids[..].into())?;
+                awaited_accounts.extend(audience.awaited_accounts());
+            }
+        }
+        let audience = self.select_audience(context, uplink, key_waits, &recipients.readers)?;
+        awaited_accounts.extend(audience.awaited_accounts());
+        Ok(awaited_accounts)
+    }
+
+    /// Seals and sends the operation of `entry`. The accounts that [`Self::prepare`] returned get its keys later.
+    pub fn send(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        key_waits: &mut KeyWaits,
+        entry: &OutboxEntry,
+        Recipients { readers, withheld_accounts, added_accounts, .. }: Recipients,
+    ) -> Result<()> {
+        let Sealed { operation, .. } = context.history.run(&context.store, |history| {
+            history.seal(entry.handle, context.relay_time_ms, |text| context.identity.sign_text(text))
+        })?;
+        if !withheld_accounts.is_empty() {
+            let audience = self.select_audience(context, uplink, key_waits, &withheld_accounts.into())?;
+            audience.send_operations(context, uplink, &[operation.strip_content()])?;
+        }
+        if let Some(&first_account_id) = added_accounts.first() {
+            let audience = self.select_audience(context, uplink, key_waits, &added_accounts.into())?;
+            send_control_operations(context, uplink, audience, entry.conversation_id, first_account_id)?;
+        }
+        let audience = self.select_audience(context, uplink, key_waits, &readers)?;
+        let is_shared = operation.header.payload.lane != Lane::Private;
+        context.progress.incarnation.shared_operation_count += u64::from(is_shared);
+        let send_sequence = audience.send_operations(context, uplink, &[operation])?;
+        context.store.outbox().mark_sent(entry.position, send_sequence, audience.find_deferred_session_id())
+    }
+
+    pub fn finish(&mut self, context: &Context) -> Result<()> {
+        self.audience.take().map_or(Ok(()), |audience| audience.save(&context.store))
+    }
+
+    fn select_audience(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        key_waits: &mut KeyWaits,
+        account_ids: &Arc<[AccountId]>,
+    ) -> Result<&mut PreparedAudience> {
+        let audience = match self.audience.take_if(|audience| audience.can_encrypt_for(account_ids)) {
+            Some(audience) => audience,
+            None => {
+                self.finish(context)?;
+                PreparedAudience::new(context, uplink, key_waits, Arc::clone(account_ids))?
+            }
+        };
+        Ok(self.audience.insert(audience))
+    }
+}
+
+/// Sends new members, of which `account_id` is one, the group's membership operations and state.
+fn send_control_operations(
     context: &mut Context,
     uplink: &mut Uplink<'_>,
-    audience: &mut Option<PreparedAudience>,
+    audience: &mut PreparedAudience,
     conversation_id: ConversationId,
-    added_accounts: Arc<[AccountId]>,
-) -> Result<bool> {
-    let Some(audience) = select_audience(context, uplink, audience, &added_accounts)? else { return Ok(false) };
+    account_id: AccountId,
+) -> Result<()> {
     let known = VersionVector::default();
-    let request =
-        SyncRequest { conversation_id, account_id: added_accounts[0], known: &known, filter: SyncFilter::Control };
+    let request = SyncRequest { conversation_id, account_id, known: &known, filter: SyncFilter::Control };
     let mut cursor = None;
     loop {
         let page = context
             .history
             .run(&context.store, |history| history.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES))?;
         if !page.operations.is_empty() {
-            send_operations(context, uplink, audience, &page.operations)?;
+            audience.send_operations(context, uplink, &page.operations)?;
         }
         cursor = page.next_cursor;
         if cursor.is_none() {
-            return Ok(true);
+            return Ok(());
         }
     }
-}
-
-fn select_audience<'a>(
-    context: &mut Context,
-    uplink: &mut Uplink<'_>,
-    audience: &'a mut Option<PreparedAudience>,
-    account_ids: &Arc<[AccountId]>,
-) -> Result<Option<&'a mut PreparedAudience>> {
-    if audience.as_ref().is_none_or(|audience| audience.account_ids != *account_ids || audience.megolm.is_exhausted()) {
-        release_audience(context, audience)?;
-        *audience = prepare_audience(context, uplink, Arc::clone(account_ids))?;
-    }
-    Ok(audience.as_mut())
-}
-
-pub fn release_audience(context: &Context, audience: &mut Option<PreparedAudience>) -> Result<()> {
-    audience.take().map_or(Ok(()), |audience| audience.megolm.save(&context.store))
 }

@@ -19,6 +19,7 @@ mod gaps;
 mod holes;
 mod incomplete_answers;
 mod losses;
+mod member_changes;
 mod peers;
 mod replaced_copy;
 mod requester;

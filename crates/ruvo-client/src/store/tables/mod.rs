@@ -2,6 +2,8 @@
 
 pub mod backfills;
 pub mod device_lists;
+pub mod failures;
+pub mod holds;
 pub mod outbox;
 pub mod receipts;
 pub mod sends;

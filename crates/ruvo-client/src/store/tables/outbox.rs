@@ -9,6 +9,16 @@ use ruvo_protocol::wire;
 use crate::Result;
 use crate::store::{Store, decode_message};
 
+/// Builds a query for [`read_entry`].
+macro_rules! select_entries {
+    ($condition:literal) => {
+        concat!(
+            "SELECT position, handle, conversation_id, is_no_op, prerequisite, key_session_id NOT NULL FROM outbox WHERE ",
+            $condition
+        )
+    };
+}
+
 pub struct OutboxTable<'a>(&'a Store);
 
 /// A row of `outbox`.
@@ -17,6 +27,27 @@ pub struct OutboxEntry {
     pub handle: OperationHandle,
     pub conversation_id: ConversationId,
     pub is_no_op: bool,
+    pub prerequisite: Prerequisite,
+    /// Whether it was sent before some of its recipients could get its key.
+    pub has_deferred_keys: bool,
+}
+
+/// What an operation in a group waits for before it is sealed. Each value includes the earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Prerequisite {
+    /// It is in the private lane.
+    None = 0,
+    /// The group's earlier operations outside the private lane are sent.
+    EarlierOperations = 1,
+    /// What the mailbox held at its creation is applied.
+    Mailbox = 2,
+    /// No gap may hide a change of members.
+    Membership = 3,
+}
+
+/// Adds the columns and tables of format 6.
+pub fn migrate(store: &Store) -> Result<()> {
+    Ok(store.connection().execute_batch(include_str!("outbox.sql"))?)
 }
 
 impl Store {
@@ -26,9 +57,9 @@ impl Store {
 }
 
 impl OutboxTable<'_> {
-    pub fn append(&self, handle: OperationHandle, conversation_id: ConversationId) -> Result<()> {
-        let sql = "INSERT INTO outbox (handle, conversation_id) VALUES (?, ?)";
-        self.0.execute(sql, (handle.0, conversation_id.0)).map(drop)
+    pub fn append(&self, handle: OperationHandle, id: ConversationId, prerequisite: Prerequisite) -> Result<()> {
+        let sql = "INSERT INTO outbox (handle, conversation_id, prerequisite) VALUES (?, ?, ?)";
+        self.0.execute(sql, (handle.0, id.0, prerequisite as u8)).map(drop)
     }
 
     pub fn count_entries(&self) -> Result<u64> {
@@ -64,31 +95,54 @@ impl OutboxTable<'_> {
         self.0.query_all("SELECT handle FROM outbox ORDER BY position", (), |row| row.get(0).map(OperationHandle))
     }
 
+    pub fn find_entry(&self, handle: OperationHandle) -> Result<Option<OutboxEntry>> {
+        self.0.query_optional(select_entries!("handle = ?"), [handle.0], read_entry)
+    }
+
     pub fn find_unsent_entry(&self, after_position: i64) -> Result<Option<OutboxEntry>> {
-        self.0.query_optional(
-            "SELECT position, handle, conversation_id, is_no_op FROM outbox
-             WHERE send_sequence IS NULL AND position > ? ORDER BY position LIMIT 1",
-            [after_position],
-            read_entry,
-        )
+        let sql = select_entries!("send_sequence IS NULL AND position > ? ORDER BY position LIMIT 1");
+        self.0.query_optional(sql, [after_position], read_entry)
     }
 
     pub fn find_sent_entry(&self, send_sequence: u64) -> Result<Option<OutboxEntry>> {
-        let sql = "SELECT position, handle, conversation_id, is_no_op FROM outbox WHERE send_sequence = ?";
-        self.0.query_optional(sql, [send_sequence], read_entry)
+        self.0.query_optional(select_entries!("send_sequence = ?"), [send_sequence], read_entry)
     }
 
-    pub fn mark_sent(&self, position: i64, send_sequence: u64) -> Result<()> {
-        self.0.execute("UPDATE outbox SET send_sequence = ? WHERE position = ?", (send_sequence, position)).map(drop)
+    /// Returns the entries that waited only for their deferred keys, and whose keys are in sends through
+    /// `completed_sequence`.
+    pub fn list_entries_with_sent_keys(&self, completed_sequence: u64) -> Result<Vec<OutboxEntry>> {
+        let sql = select_entries!(
+            "send_sequence = 0 AND key_sequence <= ? AND key_session_id NOT IN (SELECT session_id FROM backfills)"
+        );
+        self.0.query_all(sql, [completed_sequence], read_entry)
+    }
+
+    /// `key_session_id` is the operation's Megolm session, if some recipients get its key later.
+    pub fn mark_sent(&self, position: i64, send_sequence: u64, key_session_id: Option<i64>) -> Result<()> {
+        let sql = "UPDATE outbox SET send_sequence = ?, key_session_id = ?, key_sequence = 0 WHERE position = ?";
+        self.0.execute(sql, (send_sequence, key_session_id, position)).map(drop)
+    }
+
+    /// Records that the entry's own send is complete, and that it waits for its deferred keys.
+    pub fn mark_awaiting_keys(&self, position: i64) -> Result<()> {
+        self.0.execute("UPDATE outbox SET send_sequence = 0 WHERE position = ?", [position]).map(drop)
+    }
+
+    /// Records that the send `send_sequence` has a deferred key of the Megolm session `session_id`.
+    pub fn record_key_send(&self, session_id: i64, send_sequence: u64) -> Result<()> {
+        let sql = "UPDATE outbox SET key_sequence = ? WHERE key_session_id = ?";
+        self.0.execute(sql, (send_sequence, session_id)).map(drop)
     }
 
     pub fn mark_all_unsent(&self) -> Result<()> {
         self.0.execute("UPDATE outbox SET send_sequence = NULL WHERE send_sequence NOT NULL", ()).map(drop)
     }
 
-    /// Records that the entry's operation was replaced with a no-op, which is not sent yet.
+    /// Records that the entry's operation was replaced with a no-op, which is not sent yet and reveals nothing.
     pub fn mark_no_op(&self, position: i64) -> Result<()> {
-        self.0.execute("UPDATE outbox SET send_sequence = NULL, is_no_op = 1 WHERE position = ?", [position]).map(drop)
+        let sql = "UPDATE outbox SET send_sequence = NULL, is_no_op = 1, prerequisite = min(prerequisite, ?)
+            WHERE position = ?";
+        self.0.execute(sql, (Prerequisite::EarlierOperations as u8, position)).map(drop)
     }
 
     pub fn delete_entry(&self, position: i64) -> Result<()> {
@@ -108,7 +162,13 @@ impl OutboxTable<'_> {
 }
 
 fn read_entry(row: &rusqlite::Row<'_>) -> rusqlite::Result<OutboxEntry> {
-    let (position, handle, conversation_id, is_no_op) = row.try_into()?;
+    let (position, handle, conversation_id, is_no_op, prerequisite, has_deferred_keys) = row.try_into()?;
+    let prerequisite = match prerequisite {
+        0 => Prerequisite::None,
+        1 => Prerequisite::EarlierOperations,
+        2 => Prerequisite::Mailbox,
+        _ => Prerequisite::Membership,
+    };
     let (handle, conversation_id) = (OperationHandle(handle), ConversationId(conversation_id));
-    Ok(OutboxEntry { position, handle, conversation_id, is_no_op })
+    Ok(OutboxEntry { position, handle, conversation_id, is_no_op, prerequisite, has_deferred_keys })
 }

@@ -1,0 +1,55 @@
+//! Takes the outcome of sends, and removes acknowledged operations from the outbox.
+
+use ruvo_protocol::wire::{self, SendResult};
+
+use super::failures::{FailureReason, record_entry_failure};
+use super::key_distribution;
+use crate::device::context::Context;
+use crate::device::uplink::Uplink;
+use crate::store::tables::outbox::OutboxEntry;
+use crate::{Event, Result};
+
+pub fn handle_send_completion(
+    context: &mut Context,
+    uplink: &mut Uplink<'_>,
+    send_sequence: u64,
+    result: SendResult,
+) -> Result<()> {
+    let is_out_of_order = uplink.complete_send(send_sequence);
+    if is_out_of_order || result != SendResult::default() {
+        let send = context.store.sends().load(send_sequence)?;
+        key_distribution::plan_backfills(context, &send, &result)?;
+        // Until the earlier sends complete, a new session needs this one's sequence and IDs.
+        context.store.sends().discard_payload(send)?;
+    }
+    let Some(entry) = context.store.outbox().find_sent_entry(send_sequence)? else { return Ok(()) };
+    match result.refusal {
+        Some(error) if !entry.is_no_op => handle_refusal(context, &entry, error),
+        _ if entry.has_deferred_keys => context.store.outbox().mark_awaiting_keys(entry.position),
+        _ => remove_entry(context, &entry),
+    }
+}
+
+/// Acknowledges the operations whose deferred keys have reached their recipients' mailboxes too.
+pub(super) fn complete_deferred_keys(context: &mut Context, completed_sequence: u64) -> Result<()> {
+    let entries = context.store.outbox().list_entries_with_sent_keys(completed_sequence)?;
+    entries.iter().try_for_each(|entry| remove_entry(context, entry))
+}
+
+/// A refused operation becomes a no-op, so that its dot leaves no hole, unless it cannot be undone; sync then supplies it.
+fn handle_refusal(context: &mut Context, entry: &OutboxEntry, error: wire::Error) -> Result<()> {
+    context.store.outbox().insert_refusal(entry.position, &error)?;
+    context.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
+    record_entry_failure(context, entry, FailureReason::Refused)?;
+    context.history.run(&context.store, |history| history.mark_changed(entry.handle))?;
+    if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
+        context.store.outbox().mark_no_op(entry.position)
+    } else {
+        context.store.outbox().delete_entry(entry.position)
+    }
+}
+
+fn remove_entry(context: &mut Context, entry: &OutboxEntry) -> Result<()> {
+    context.history.run(&context.store, |history| history.mark_changed(entry.handle))?;
+    context.store.outbox().delete_entry(entry.position)
+}

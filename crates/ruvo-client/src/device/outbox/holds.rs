@@ -1,0 +1,115 @@
+//! Holds a group's operations while a gap may hide a change of its members, and lets the app release or cancel them.
+
+use ruvo_history::{ConversationId, OperationId};
+
+use super::failures::{FailureReason, record_entry_failure};
+use super::load_header;
+use crate::device::context::Context;
+use crate::{Error, Event, Result};
+
+/// Why an operation stays in the outbox although the device is connected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum HoldReason {
+    /// A gap may hide a change of the group's members. It ends when a device that can know has answered.
+    #[error("a gap may hide a change of the group's members, and no device that can know has answered yet")]
+    MembershipGap,
+}
+
+impl HoldReason {
+    /// A stable identifier, in snake case.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::MembershipGap => "membership_gap",
+        }
+    }
+}
+
+/// An own operation that waits until its hold ends, or until the app releases or cancels it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct HeldOperation {
+    /// The operation's group.
+    pub conversation_id: ConversationId,
+    /// The `operation_id` of its [`Receipt`](crate::Receipt). For a new message, its ID.
+    pub operation_id: OperationId,
+    /// Why it is held.
+    pub reason: HoldReason,
+}
+
+/// Holds the group's operations from `position` on.
+pub(super) fn start_hold(context: &mut Context, conversation_id: ConversationId, position: i64) -> Result<()> {
+    if context.store.holds().insert(conversation_id, position)? {
+        report_change(context, conversation_id, Some(HoldReason::MembershipGap))?;
+    }
+    Ok(())
+}
+
+pub(super) fn end_hold(context: &mut Context, conversation_id: ConversationId) -> Result<()> {
+    report_change(context, conversation_id, None)?;
+    context.store.holds().delete(conversation_id)
+}
+
+pub fn find_hold_reason(context: &Context, group_id: Option<ConversationId>) -> Result<Option<HoldReason>> {
+    let is_held = match group_id {
+        Some(id) => context.store.holds().find_position(id)?.is_some(),
+        None => !context.store.holds().list_groups()?.is_empty(),
+    };
+    Ok(is_held.then_some(HoldReason::MembershipGap))
+}
+
+/// Returns the held operations of one group or of all, each group's in creation order.
+pub fn list_held_operations(context: &mut Context, group_id: Option<ConversationId>) -> Result<Vec<HeldOperation>> {
+    let mut operations = Vec::new();
+    for conversation_id in group_id.map_or_else(|| context.store.holds().list_groups(), |id| Ok(vec![id]))? {
+        for handle in context.store.holds().list_handles(conversation_id)? {
+            let operation_id = load_header(context, handle)?.payload.identity.id;
+            operations.push(HeldOperation { conversation_id, operation_id, reason: HoldReason::MembershipGap });
+        }
+    }
+    Ok(operations)
+}
+
+/// Cancels one held operation of the group or all of them, along with the later ones that depend on it.
+pub fn cancel_held_operations(
+    context: &mut Context,
+    conversation_id: ConversationId,
+    operation_id: Option<OperationId>,
+) -> Result<Vec<OperationId>> {
+    let mut cancelled_ids = Vec::new();
+    for held_handle in context.store.holds().list_handles(conversation_id)? {
+        let held_id = load_header(context, held_handle)?.payload.identity.id;
+        if operation_id.is_some_and(|id| id != held_id) || !context.store.holds().contains_operation(held_handle)? {
+            continue;
+        }
+        for handle in context
+            .history
+            .run(&context.store, |history| history.replace_with_no_op(held_handle))?
+            .then_some(held_handle)
+            .into_iter()
+            .collect::<Vec<_>>()
+        {
+            if let Some(entry) = context.store.outbox().find_entry(handle)? {
+                context.store.outbox().mark_no_op(entry.position)?;
+                record_entry_failure(context, &entry, FailureReason::Cancelled)?;
+                cancelled_ids.push(load_header(context, handle)?.payload.identity.id);
+            }
+        }
+    }
+    if cancelled_ids.is_empty() {
+        return Err(Error::NotHeld { conversation_id, operation_id });
+    }
+    if context.store.holds().list_handles(conversation_id)?.is_empty() {
+        end_hold(context, conversation_id)?;
+    }
+    Ok(cancelled_ids)
+}
+
+fn report_change(context: &mut Context, conversation_id: ConversationId, reason: Option<HoldReason>) -> Result<()> {
+    let handles = context.store.holds().list_handles(conversation_id)?;
+    context
+        .history
+        .run(&context.store, |history| handles.iter().try_for_each(|&handle| history.mark_changed(handle)))?;
+    context.events.push(Event::HoldChanged { conversation_id, reason });
+    Ok(())
+}

@@ -1,0 +1,189 @@
+//! One pass over the unsent operations. It decides which of them may be sealed now.
+//!
+//! Each recipient gets the operations in creation order, across conversations. An operation that waits therefore blocks
+//! the later ones that share a recipient with it, and no others. A held operation is not sent yet, and blocks only
+//! its group.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use ruvo_history::{ConversationId, Recipients};
+use ruvo_protocol::AccountId;
+
+use super::key_waits::AwaitedAccounts;
+use super::sealing::Sealer;
+use super::{Outbox, holds};
+use crate::Result;
+use crate::device::context::Context;
+use crate::device::sync::HistorySync;
+use crate::device::uplink::Uplink;
+use crate::store::tables::outbox::{OutboxEntry, Prerequisite};
+
+/// The operations that one step encrypts, which bounds how long other callers wait for the device.
+const MAX_STEP_OPERATION_COUNT: usize = 256;
+
+/// What is known about the members of an operation's conversation.
+#[derive(PartialEq)]
+enum Membership {
+    Current,
+    /// The mailbox may contain a change.
+    Unchecked,
+    /// A gap may hide a change.
+    Held,
+}
+
+pub struct UploadPass<'a, 'session> {
+    outbox: &'a mut Outbox,
+    context: &'a mut Context,
+    uplink: &'a mut Uplink<'session>,
+    sync: &'a mut HistorySync,
+    now: Instant,
+    sealer: Sealer,
+    /// The conversations with an operation that is not sent, and whether that is in the private lane.
+    blocked_lanes: BTreeSet<(ConversationId, bool)>,
+    /// The recipients of the operations that wait.
+    blocked_accounts: BTreeSet<AccountId>,
+    /// Whether an operation waits only for overdue accounts, because it has no other recipient.
+    has_postponed_operation: bool,
+}
+
+impl<'a, 'session> UploadPass<'a, 'session> {
+    pub fn new(
+        outbox: &'a mut Outbox,
+        context: &'a mut Context,
+        uplink: &'a mut Uplink<'session>,
+        sync: &'a mut HistorySync,
+        now: Instant,
+    ) -> Self {
+        let (sealer, blocked_lanes, blocked_accounts) = Default::default();
+        Self {
+            outbox,
+            context,
+            uplink,
+            sync,
+            now,
+            sealer,
+            blocked_lanes,
+            blocked_accounts,
+            has_postponed_operation: false,
+        }
+    }
+
+    pub fn run(mut self) -> Result<()> {
+        let (mut position, mut sent_count) = (0, 0);
+        while self.uplink.has_operation_capacity()
+            && let Some(entry) = self.context.store.outbox().find_unsent_entry(position)?
+        {
+            if sent_count == MAX_STEP_OPERATION_COUNT {
+                self.context.has_more_work = true;
+                return self.sealer.finish(self.context);
+            }
+            position = entry.position;
+            let lane = (entry.conversation_id, entry.prerequisite == Prerequisite::None);
+            if self.blocked_lanes.contains(&lane) {
+                continue;
+            }
+            if self.upload_entry(&entry)? {
+                sent_count += 1;
+            } else {
+                self.blocked_lanes.insert(lane);
+            }
+        }
+        self.outbox.must_bypass_overdue_accounts &= self.has_postponed_operation;
+        self.sealer.finish(self.context)
+    }
+
+    /// Returns whether the operation was sent.
+    fn upload_entry(&mut self, entry: &OutboxEntry) -> Result<bool> {
+        let membership = self.check_membership(entry)?;
+        if membership == Membership::Held {
+            return Ok(false);
+        }
+        let context = &mut *self.context;
+        let recipients = context.history.run(&context.store, |history| history.list_recipients(entry.handle))?;
+        // The requests of all conversations run at the same time, whatever else they wait for.
+        let awaited_accounts = self.sealer.prepare(context, self.uplink, &mut self.outbox.key_waits, &recipients)?;
+        let is_waiting_for_keys =
+            self.outbox.key_waits.continue_wait(entry.conversation_id, &awaited_accounts, self.now);
+        let is_ready = membership == Membership::Current && !is_waiting_for_keys;
+        if !(is_ready && self.blocked_accounts.is_empty() && awaited_accounts.is_empty()) {
+            let account_ids = self.list_addressed_accounts(&recipients)?;
+            if !is_ready || !self.may_send(&account_ids, &awaited_accounts) {
+                self.block_accounts(entry, account_ids)?;
+                return Ok(false);
+            }
+        }
+        self.sealer.send(self.context, self.uplink, &mut self.outbox.key_waits, entry, recipients).map(|()| true)
+    }
+
+    fn check_membership(&mut self, entry: &OutboxEntry) -> Result<Membership> {
+        let OutboxEntry { conversation_id, position, prerequisite, .. } = *entry;
+        if !conversation_id.is_group() || prerequisite == Prerequisite::None {
+            return Ok(Membership::Current);
+        }
+        let is_held = self.context.store.holds().find_position(conversation_id)?.is_some();
+        if prerequisite == Prerequisite::EarlierOperations && !is_held {
+            return Ok(Membership::Current);
+        }
+        if self.outbox.mailbox_checks.covers(position) && self.sync.is_ready() {
+            if prerequisite == Prerequisite::Membership
+                && self.sync.may_hide_member_change(self.context, conversation_id, position)?
+            {
+                return holds::start_hold(self.context, conversation_id, position).map(|()| Membership::Held);
+            }
+            // The no-op of a cancelled operation says nothing about the hold of the later ones.
+            if !is_held || entry.is_no_op {
+                return Ok(Membership::Current);
+            }
+            // The operation counts as sent only now.
+            holds::end_hold(self.context, conversation_id)?;
+            self.outbox.mailbox_checks.invalidate(position);
+            return self.check_membership(entry);
+        }
+        self.outbox.mailbox_checks.request(self.uplink, position, self.context.store.outbox().find_last_position()?);
+        self.outbox.is_waiting_for_mailbox = true;
+        Ok(if is_held { Membership::Held } else { Membership::Unchecked })
+    }
+
+    /// Returns whether an operation for `account_ids` may be sent now, although the overdue `awaited_accounts` get its
+    /// key only later. That must help another recipient, because they would show a gap meanwhile.
+    fn may_send(&mut self, account_ids: &BTreeSet<AccountId>, awaited_accounts: &AwaitedAccounts) -> bool {
+        let has_ready_recipient = account_ids.iter().any(|account_id| !awaited_accounts.contains_key(account_id));
+        if !self.blocked_accounts.is_disjoint(account_ids) {
+            if self.has_postponed_operation && has_ready_recipient && !self.outbox.must_bypass_overdue_accounts {
+                (self.outbox.must_bypass_overdue_accounts, self.context.has_more_work) = (true, true);
+            }
+            return false;
+        }
+        // Under a rate limit, thousands of a group's members can be overdue although their shards are available.
+        let may_send = awaited_accounts.is_empty()
+            || (has_ready_recipient && !self.uplink.are_requests_rate_limited())
+            || self.outbox.must_bypass_overdue_accounts;
+        self.has_postponed_operation |= !may_send;
+        may_send
+    }
+
+    /// Returns the accounts that have a device to which the operation is sent.
+    fn list_addressed_accounts(&mut self, recipients: &Recipients) -> Result<BTreeSet<AccountId>> {
+        let mut account_ids: BTreeSet<_> =
+            recipients.readers.iter().chain(&recipients.withheld_accounts).copied().collect();
+        let context = &mut *self.context;
+        let own_list = context.directory.load_list(&context.store, context.account_id())?;
+        if context.list_peers(&own_list).is_empty() {
+            account_ids.remove(&context.account_id());
+        }
+        Ok(account_ids)
+    }
+
+    fn block_accounts(&mut self, entry: &OutboxEntry, account_ids: BTreeSet<AccountId>) -> Result<()> {
+        self.blocked_accounts.extend(account_ids);
+        if entry.conversation_id.is_group() && entry.prerequisite != Prerequisite::None {
+            // The group's later operations wait too, and may have more recipients.
+            let context = &mut *self.context;
+            let members = context.history.run(&context.store, |history| history.list_members(entry.conversation_id))?;
+            let account_ids = members.into_iter().map(|member| member.account_id);
+            self.blocked_accounts.extend(account_ids.filter(|&account_id| account_id != context.account_id()));
+        }
+        Ok(())
+    }
+}

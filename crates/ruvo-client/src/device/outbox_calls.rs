@@ -1,0 +1,59 @@
+//! The app's calls that add to the outbox, change it or ask about it.
+
+use ruvo_history::{ConversationId, Draft, OperationId};
+
+use super::Device;
+use super::outbox::{self, FailedOperation, HeldOperation, HoldReason, Receipt};
+use crate::Result;
+
+impl Device {
+    /// Applies `drafts` locally and adds them to the outbox, all or none.
+    pub fn submit(&mut self, drafts: impl IntoIterator<Item = Draft>, wall_time_ms: u64) -> Result<Vec<Receipt>> {
+        self.run_transaction(|device| {
+            drafts.into_iter().map(|draft| outbox::add_draft(&mut device.context, draft, wall_time_ms)).collect()
+        })
+    }
+
+    /// Whether the relay has acknowledged all operations of `receipt`. Fails if one of them has failed.
+    pub fn is_acknowledged(&self, receipt: &Receipt) -> Result<bool> {
+        receipt.is_acknowledged(&self.context.store)
+    }
+
+    /// Returns the number of own operations that are not acknowledged.
+    pub fn count_pending_operations(&self) -> Result<u64> {
+        self.context.store.outbox().count_entries()
+    }
+
+    pub fn count_held_operations(&self) -> Result<u64> {
+        self.context.store.holds().count_operations()
+    }
+
+    /// Returns why operations are held in one conversation, or with `None` in any.
+    pub fn find_hold_reason(&self, conversation_id: Option<ConversationId>) -> Result<Option<HoldReason>> {
+        outbox::find_hold_reason(&self.context, conversation_id)
+    }
+
+    pub fn list_held_operations(&mut self, conversation_id: Option<ConversationId>) -> Result<Vec<HeldOperation>> {
+        outbox::list_held_operations(&mut self.context, conversation_id)
+    }
+
+    pub fn release_held_operations(&mut self, conversation_id: ConversationId) -> Result<Receipt> {
+        self.run_transaction(|Self { outbox, context, sync, .. }| {
+            outbox.release_held_operations(context, sync, conversation_id)
+        })
+    }
+
+    pub fn cancel_held_operations(
+        &mut self,
+        conversation_id: ConversationId,
+        operation_id: Option<OperationId>,
+    ) -> Result<Vec<OperationId>> {
+        self.run_transaction(|device| {
+            outbox::cancel_held_operations(&mut device.context, conversation_id, operation_id)
+        })
+    }
+
+    pub fn list_failed_operations(&self, conversation_id: Option<ConversationId>) -> Result<Vec<FailedOperation>> {
+        self.context.store.failures().list(conversation_id)
+    }
+}
