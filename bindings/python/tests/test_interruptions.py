@@ -22,7 +22,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning
 
 
 async def cancel_and_repeat(start_call: Callable[[], Awaitable[Result]], iteration_count: int) -> Result:
-    """Cancels the call after `iteration_count` slow iterations of the event loop, and repeats it if it has no result."""
+    """Cancels the call after `iteration_count` slow iterations of the event loop, and then repeats it."""
     call = asyncio.ensure_future(start_call())
     for _ in range(iteration_count):
         await asyncio.sleep(0)
