@@ -45,8 +45,7 @@ impl Store {
     /// Starts a transaction.
     pub fn begin(&self, durability: Durability) -> Result<()> {
         if durability != self.log.borrow().durability {
-            let level = if durability == Durability::Immediate { "FULL" } else { "NORMAL" };
-            self.connection.pragma_update(None, "synchronous", level)?;
+            self.set_durability(durability)?;
             self.log.borrow_mut().durability = durability;
         }
         self.execute("BEGIN", ()).map(drop)
@@ -71,7 +70,11 @@ impl Store {
             // SQLite syncs the log only for a transaction that writes a page, which this statement always does.
             self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
         }
-        self.execute("COMMIT", ())?;
+        self.execute("COMMIT", ()).inspect_err(|_| {
+            if let Err(error) = self.invalidate_failed_commit(log) {
+                tracing::warn!(%error, "cannot overwrite a failed commit in the write-ahead log");
+            }
+        })?;
         self.list_payload_files().into_iter().for_each(|(_, file)| file.borrow_mut().confirm_commit());
         log.is_unsynced = log.durability == Durability::Deferred;
         // A later checkpoint repeats the work, and reports the error if it persists.
@@ -117,6 +120,23 @@ impl Store {
         self.log.borrow_mut().checkpoint = None;
         let is_busy: bool = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", (), |row| row.get(0))?;
         Ok(!is_busy)
+    }
+
+    /// A commit whose sync failed is complete in the log, where the next process would find it after a crash. An empty
+    /// transaction overwrites its first page, which breaks the checksums of the others.
+    fn invalidate_failed_commit(&self, log: &mut LogState) -> Result<()> {
+        self.roll_back()?;
+        // A sync would probably fail again, and before the write if the log is empty.
+        self.connection.pragma_update(None, "synchronous", "OFF")?;
+        let version: Result<u32> = self.query_value("PRAGMA user_version", ());
+        let result = version.and_then(|version| Ok(self.connection.pragma_update(None, "user_version", version)?));
+        log.is_unsynced = true;
+        self.set_durability(log.durability).and(result)
+    }
+
+    fn set_durability(&self, durability: Durability) -> Result<()> {
+        let level = if durability == Durability::Immediate { "FULL" } else { "NORMAL" };
+        Ok(self.connection.pragma_update(None, "synchronous", level)?)
     }
 
     pub(crate) fn is_log_empty(&self) -> Result<bool> {
