@@ -1,6 +1,7 @@
 //! A temporary cluster, and accounts on chosen shards.
 
 use std::ops::{Deref, DerefMut};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -115,6 +116,17 @@ impl Drop for TestCluster {
             eprintln!("{:?}\n{log_tail}\n", self.get_node_status(node.index()));
         }
     }
+}
+
+/// Compiles `source`, a path below `tests`, into `directory`, with the compiler that the build needs anyway.
+#[allow(dead_code, reason = "the tests of the cluster preload nothing")]
+pub fn build_preload_library(directory: &Path, source: &str) -> PathBuf {
+    let (source, path) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(source), directory.join("preload.so"));
+    let mut command = Command::new("cc");
+    command.args(["-shared", "-fPIC", "-Wall", "-Wextra", "-Werror"]).arg(source).arg("-o").arg(&path);
+    assert!(command.status().unwrap().success());
+    path
 }
 
 pub fn create_options() -> ClusterOptions {

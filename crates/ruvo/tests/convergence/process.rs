@@ -50,21 +50,6 @@ impl Installation {
     }
 }
 
-/// Compiles `wrong_clock.c` into `directory`, with the compiler that the build needs anyway.
-pub fn build_clock_library(directory: &Path) -> PathBuf {
-    let path = directory.join("wrong_clock.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/convergence/wrong_clock.c");
-    assert!(
-        Command::new("cc")
-            .args(["-shared", "-fPIC", "-Wall", "-Wextra", "-Werror", source, "-o"])
-            .arg(&path)
-            .status()
-            .unwrap()
-            .success()
-    );
-    path
-}
-
 /// Replaces `destination` with a copy of the files in `source`.
 pub fn copy_directory(source: &Path, destination: &Path) {
     if destination.exists() {

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use ruvo_cluster::LocalNode;
 
 use crate::fixture::TestCluster;
-use crate::process::{Installation, KILLED, Outcome, build_clock_library, copy_directory, get_text};
+use crate::process::{Installation, KILLED, Outcome, copy_directory, get_text};
 
 const RETENTION: Duration = Duration::from_secs(4);
 const ACCOUNT_COUNT: usize = 4;
@@ -96,7 +96,7 @@ impl World {
             resync_count: 0,
 
             loses_stores,
-            clock_library: build_clock_library(cluster.directory()),
+            clock_library: crate::fixture::build_preload_library(cluster.directory(), "convergence/wrong_clock.c"),
             cluster,
             installation_count: 0,
             command_duration: Duration::ZERO,

@@ -23,6 +23,7 @@ mod groups;
 mod interruptions;
 mod linking;
 mod merging;
+mod outbox;
 mod privacy;
 mod push;
 mod restores;
@@ -31,3 +32,4 @@ mod sync;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/two_devices.rs"]
 mod two_devices;
+mod write_failures;

@@ -1,0 +1,198 @@
+//! Own operations are sealed with current members and in order, or are reported as held or as failed.
+
+use std::time::Duration;
+
+use ruvo_client::{Change, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt};
+use serde_json::json;
+
+use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
+use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, run_sync_rounds};
+
+/// For a call that must time out.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Returns an admin, two members and their group, which all of them know.
+fn create_group(cluster: &TestCluster) -> ([SdkDevice; 3], ConversationId) {
+    let devices = [(); 3].map(|()| SdkDevice::create_account(cluster));
+    let [admin, first, second] = &devices;
+    let group_id = admin.upload(admin.create_group(&[first.account_id(), second.account_id()])).conversation_id;
+    run_sync_rounds(&[first, second, admin]);
+    (devices, group_id)
+}
+
+/// Like [`create_group`]. The admin then removes the last member, and is restored from an earlier backup.
+fn restore_admin_after_removal(cluster: &TestCluster) -> ([SdkDevice; 3], ConversationId) {
+    let ([admin, member, removed], group_id) = create_group(cluster);
+    let restored = admin.copy(cluster);
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    run_sync_rounds(&[&member, &removed, &admin]);
+    ([restored, member, removed], group_id)
+}
+
+#[track_caller]
+fn expect_failure(device: &SdkDevice, receipt: &Receipt, expected_reason: FailureReason) {
+    let result = device.wait_for_acknowledgement(receipt, TIMEOUT);
+    let Err(Error::OperationFailed(failure)) = result else { panic!("{result:?}") };
+    assert_eq!((failure.operation_id, failure.reason), (receipt.operation_id, expected_reason));
+    assert!(device.list_failed_operations(receipt.conversation_id).unwrap().contains(&failure));
+}
+
+#[test]
+fn call_that_only_sends_applies_a_removal_first_even_if_it_stayed_connected() {
+    let cluster = TestCluster::start();
+    let ([admin, sender, removed], group_id) = create_group(&cluster);
+    let direct_receipt = sender.open_direct_conversation(admin.account_id()).unwrap();
+    sender.wait_for_acknowledgement(&direct_receipt, TIMEOUT).unwrap();
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    sender.send_text(group_id, "after the removal").unwrap();
+    sender.flush(TIMEOUT).unwrap();
+    sender.disconnect();
+
+    assert_eq!(sender.list_members(group_id).unwrap().len(), 2);
+    run_sync_rounds(&[&removed, &admin, &sender]);
+    assert_converged(&[&admin, &sender], group_id, &["after the removal"]);
+    assert!(removed.read_texts(group_id).is_empty());
+}
+
+#[test]
+fn held_message_delays_nothing_else_and_is_sent_when_a_member_has_answered() {
+    let cluster = TestCluster::start();
+    let ([admin, member, removed], group_id) = restore_admin_after_removal(&cluster);
+    let events = admin.subscribe();
+    let receipt = admin.send_text(group_id, "held").unwrap();
+    admin.send(admin.open_conversation(&member), "direct");
+    let change = Change::SetState { scope: ruvo_client::StateScope::Account, key: "muted".into(), value: "1".into() };
+    admin.publish(group_id, change);
+
+    let report = admin.sync(TIMEOUT).unwrap();
+    assert_eq!((report.pending_count, report.held_count), (1, 1));
+    let expected_reason = Some(HoldReason::MembershipGap);
+    assert_eq!(
+        admin.wait_for_acknowledgement(&receipt, SHORT_TIMEOUT).unwrap_err().find_hold_reason(),
+        expected_reason
+    );
+    assert_eq!(admin.revoke_device(admin.device_id(), SHORT_TIMEOUT).unwrap_err().find_hold_reason(), expected_reason);
+    let reasons = std::iter::from_fn(|| events.wait_for_event(Duration::ZERO)).filter_map(|event| match event {
+        Event::HoldChanged { reason, .. } => Some(reason),
+        _ => None,
+    });
+    assert_eq!(reasons.collect::<Vec<_>>(), [expected_reason]);
+
+    let admin = admin.restart();
+    let conversation = admin.get_conversation(group_id).unwrap();
+    let message = conversation.last_message.unwrap();
+    assert_eq!((conversation.hold_reason, message.hold_reason), (expected_reason, expected_reason));
+    assert_eq!((message.state, message.time_ms()), (MessageState::Pending, None));
+
+    // The removed member's answer does not confirm its own membership.
+    run_sync_rounds(&[&removed, &admin]);
+    run_sync_rounds(&[&member, &admin, &removed]);
+    assert!(admin.list_held_operations(None).unwrap().is_empty());
+    assert_converged(&[&admin, &member], group_id, &["held"]);
+    assert!(removed.read_texts(group_id).is_empty());
+}
+
+#[test]
+fn app_cancels_one_held_message_and_releases_the_other() {
+    let cluster = TestCluster::start();
+    let ([admin, member, _removed], group_id) = restore_admin_after_removal(&cluster);
+    let [cancelled, released] = ["cancelled", "released"].map(|text| admin.send_text(group_id, text).unwrap());
+    assert_eq!(admin.release_held_operations(group_id).unwrap_err().code(), "not_held");
+    assert_eq!(admin.sync_once().held_count, 2);
+
+    assert_eq!(admin.cancel_held_operations(group_id, cancelled.operation_id).unwrap(), [cancelled.operation_id]);
+    assert_eq!(admin.sync_once().held_count, 1);
+    expect_failure(&admin, &cancelled, FailureReason::Cancelled);
+    assert_eq!(admin.upload(admin.release_held_operations(group_id)).operation_id, released.operation_id);
+    assert_eq!(admin.cancel_held_operations(group_id, released.operation_id).unwrap_err().code(), "not_held");
+
+    run_sync_rounds(&[&member, &admin]);
+    assert_eq!([&admin, &member].map(|device| device.read_texts(group_id)), [["released"]; 2]);
+    assert!(!member.has_gap(group_id));
+}
+
+#[test]
+fn commands_list_cancel_and_release_held_operations() {
+    let cluster = TestCluster::start();
+    let ([admin, member, _removed], group_id) = restore_admin_after_removal(&cluster);
+    let (directory, group) = (admin.close(), &group_id.to_string());
+    let run =
+        |arguments: &[&str]| run_command(&[&["device", "--dir", directory.to_str().unwrap()], arguments].concat());
+    let cancelled_id = run(&["--offline", "send", group, "cancelled"]).1["message_id"].clone();
+    assert_eq!(run(&["sync"]).1["held_count"], 1);
+    assert_eq!(run(&["history", group]).1["messages"][0]["hold_reason"], "membership_gap");
+    assert_eq!(run(&["list-held"]).1["operations"][0]["operation_id"], cancelled_id);
+    assert_eq!(run(&["--offline", "cancel", group]), (0, json!({"operation_ids": [cancelled_id]})));
+    assert_eq!(run(&["list-failed"]).1["operations"][0]["code"], "operation_cancelled");
+
+    run(&["--offline", "send", group, "released"]);
+    assert_eq!(run(&["sync"]).1["held_count"], 1);
+    assert_eq!(run(&["release", group]), (0, json!({"state": "acknowledged"})));
+    member.sync_once();
+    assert_eq!(member.read_texts(group_id), ["released"]);
+}
+
+#[test]
+fn direct_message_does_not_overtake_a_group_message_that_waits_for_the_mailbox_and_a_prekey() {
+    let cluster = TestCluster::start();
+    let ([admin, sender, _stranger], group_id) = create_group(&cluster);
+    let direct_id = sender.open_conversation(&admin);
+    let message_ids = [group_id, direct_id].map(|id| sender.send_text(id, "text").unwrap().operation_id);
+    sender.sync_once();
+
+    let device_id = json!(admin.device_id());
+    let [first, second] = message_ids.map(|message_id| {
+        let trace = cluster.run_admin(&["trace-message", &message_id.to_string()]);
+        let step = trace["steps"].as_array().unwrap().iter().find(|step| step["device_id"] == device_id).unwrap();
+        step["sequence"].as_u64().unwrap()
+    });
+    assert!(first < second, "the mailbox sequences are {first} and {second}");
+}
+
+#[test]
+fn recipient_on_an_unavailable_shard_delays_no_other_and_gets_its_keys_later() {
+    let cluster = TestCluster::start_with(|options| options.node_count = 5);
+    let failed_nodes = &cluster.list_replicas(cluster.list_shard_ids()[0])[..2];
+    let create_account = |is_unavailable| loop {
+        let device = SdkDevice::create_account(&cluster);
+        let replicas =
+            cluster.list_replicas(cluster.cluster_map().find_shard(device.account_id().shard_hash()).shard_id);
+        if failed_nodes.iter().all(|node| replicas.contains(node)) == is_unavailable {
+            break device;
+        }
+    };
+    let [sender, friend, absent] = [false, false, true].map(create_account);
+    failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
+
+    let absent_id = sender.open_direct_conversation(absent.account_id()).unwrap().conversation_id;
+    sender.send_text(absent_id, "first").unwrap();
+    let group_id = sender.create_group(&[friend.account_id(), absent.account_id()]).unwrap().conversation_id;
+    let group_receipt = sender.send_text(group_id, "second").unwrap();
+    let friend_id = sender.open_direct_conversation(friend.account_id()).unwrap().conversation_id;
+    sender.wait_for_acknowledgement(&sender.send_text(friend_id, "third").unwrap(), TIMEOUT).unwrap();
+    friend.connect().unwrap();
+    wait_until("the direct message", || friend.get_conversation(friend_id).is_ok_and(|it| it.last_message.is_some()));
+    assert_eq!(friend.read_texts(group_id), ["second"]);
+
+    // Once they are acknowledged, the recipient needs nothing more from the sender.
+    cluster.start_stopped_nodes();
+    sender.wait_for_acknowledgement(&group_receipt, TIMEOUT).unwrap();
+    drop((sender, friend));
+    absent.sync_once();
+    assert_converged(&[&absent], absent_id, &["first"]);
+    assert_converged(&[&absent], group_id, &["second"]);
+}
+
+#[test]
+fn device_uploads_its_outbox_before_it_revokes_itself() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let laptop = phone.link_device(&cluster);
+    let (conversation_id, texts) = (laptop.open_conversation(&friend), generate_texts("text", 2_000));
+    let changes = texts.iter().map(|text| Change::Send(ruvo_client::Content::from_text(text)));
+    laptop.submit_batch(conversation_id, changes).unwrap();
+    laptop.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+
+    friend.sync_once();
+    assert_eq!(friend.read_texts(conversation_id), texts);
+}
