@@ -189,7 +189,10 @@ impl<F: Fn(DeviceNumber) -> AccountId> Checker<F> {
             .filter_map(|(entry, &index)| Some((get_key(entry.operation_id()), index?)))
             .filter(|((_, id), _)| !self.repeatable_ids.contains(id))
             .collect();
-        let last_epoch_change_ms = list_epoch_changes(record).map(|gap| gap.received_ms).max();
+        let last_epoch_change_ms = list_epoch_changes(record)
+            .map(|gap| gap.received_ms)
+            .max()
+            .filter(|_| !record.keeps_envelopes_across_epochs);
 
         let describe = |entry: &Addressed| {
             let operation_id = entry.operation_id();

@@ -21,6 +21,8 @@ pub struct MailboxRecord {
     pub is_cloned: bool,
     /// Whether a majority of the home shard's replicas may have lost data, which justifies `EPOCH_CHANGED`.
     pub may_change_epoch: bool,
+    /// Whether a new epoch excuses no missing operation, because the caller makes optional those that it may lack.
+    pub keeps_envelopes_across_epochs: bool,
     pub(crate) gaps: Vec<Gap>,
     /// The expected and the actual sequence of each envelope or gap that did not follow its predecessor.
     pub(crate) sequence_errors: Vec<(u64, u64)>,

@@ -200,6 +200,11 @@ impl Node {
         &self.cluster_map
     }
 
+    /// The newest committed configuration that the replica of `shard_id` knows. Panics if [`Self::status`] lists none.
+    pub fn configuration(&self, shard_id: ShardId) -> &ruvo_replication::Configuration {
+        self.replication.configuration(shard_id)
+    }
+
     /// Returns the nodes that share a shard with this one. The runtime keeps connections to them open.
     pub fn list_replication_peers(&self) -> Vec<NodeId> {
         self.replication.list_peers().collect()

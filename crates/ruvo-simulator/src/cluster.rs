@@ -1,6 +1,7 @@
 //! The nodes and the network: what a runtime does for a node, with hooks for faults.
 
 mod device_network;
+mod durability;
 mod fault_point;
 mod host;
 mod membership;
@@ -9,18 +10,20 @@ mod replica_monitor;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ruvo_node::{AccountStatus, ConnectionId, Effect, JobResult, Node, NodeError};
 use ruvo_protocol::{AccountId, NodeId};
 use ruvo_replication::OpenError;
-use ruvo_storage::{Job, SimulatedDisk};
+use ruvo_storage::{Job, SimulatedDisk, Storage};
 
 use self::device_network::DeviceLink;
 pub use self::device_network::Segment;
+use self::durability::DurabilityOracle;
+pub use self::durability::{Damage, ReplicaView, Risk};
 pub use self::fault_point::FaultPoint;
-pub use self::host::{Host, Input, Work};
+pub use self::host::{Host, Input, Work, read_correct_wall_time_ms};
 pub use self::membership::Membership;
 use self::peer_network::PeerLink;
 use self::replica_monitor::ReplicaMonitor;
@@ -88,6 +91,7 @@ pub struct Cluster {
     pub armed_point: Option<(FaultPoint, bool)>,
     pub interruptions: VecDeque<Interruption>,
     monitor: ReplicaMonitor,
+    pub oracle: DurabilityOracle,
 }
 
 impl Cluster {
@@ -105,6 +109,7 @@ impl Cluster {
             scheduler.schedule_after(delay, ClusterTask::Start(node_id));
         }
         Self {
+            oracle: DurabilityOracle::new(&scenario.cluster_map, hosts.len(), scenario.severity.may_lose_data()),
             scenario,
             peer_links: BTreeMap::new(),
             device_links: Vec::new(),
@@ -164,6 +169,28 @@ impl Cluster {
         };
         scheduler.schedule_after(delay, ClusterTask::NoticeExit { node_id, generation: host.generation });
         self.drop_device_connections(node_id, is_silent, scheduler);
+        self.oracle.record_stop(node_id);
+    }
+
+    /// Reboots both nodes with each other's disks.
+    pub fn exchange_disks(&mut self, node_ids: [NodeId; 2], scheduler: &mut Scheduler) {
+        let images = node_ids.map(|node_id| {
+            self.stop_node(node_id, false, scheduler);
+            self.get_host(node_id).reboot();
+            self.get_host(node_id).disk.save_image()
+        });
+        for (node_id, image) in node_ids.into_iter().zip(images.iter().rev()) {
+            let host = self.get_host(node_id);
+            host.disk.restore_image(image);
+            host.has_foreign_disk = !host.has_foreign_disk;
+            scheduler.schedule_after(Duration::ZERO, ClusterTask::Start(node_id));
+        }
+    }
+
+    /// Ends the risk of each range that has one history again.
+    pub fn update_risks(&mut self, now: Time) {
+        let members = self.hosts.iter().filter(|host| host.membership == Membership::Member);
+        self.oracle.update_risks(&members.map(Host::node_id).collect::<Vec<_>>(), now);
     }
 
     /// Describes a node that is not ready or has operations to forward, or a change in progress, if there is one.
@@ -200,6 +227,14 @@ impl Cluster {
             scheduler.add_count("splits", (map.shards.len() - self.scenario.cluster_map.shards.len()) as u64);
             scheduler.add_count("retired_shard_ids", map.shards.iter().map(|it| it.retired_ids.len() as u64).sum());
         }
+        for risk in self.oracle.list_risks().filter(|_| self.scenario.severity.may_lose_data()) {
+            let name = match risk.loss_time {
+                None => "ranges.kept_majority",
+                Some(_) if risk.is_undetectable => "ranges.lost_majority_undetectably",
+                Some(_) => "ranges.lost_majority",
+            };
+            scheduler.add_count(name, 1);
+        }
         scheduler.add_count("added_voters", self.monitor.added_voter_count);
         self.hosts
             .iter()
@@ -220,16 +255,31 @@ impl Cluster {
     }
 
     fn start_node(&mut self, node_id: NodeId, scheduler: &mut Scheduler) -> CheckResult {
-        if self.get_host(node_id).process.is_some() || self.get_host(node_id).membership != Membership::Member {
+        let host = self.get_host(node_id);
+        if host.process.is_some() || host.is_absent || host.membership != Membership::Member {
             return Ok(());
         }
         let _span = tracing::error_span!("node", id = node_id.0).entered();
         self.reset_peer_connections(node_id, scheduler);
         self.prepare_disk_interruption(node_id, FaultPoint::DuringStart, 12, scheduler);
         let host = self.get_host(node_id);
+        let foreign_image = host.has_foreign_disk.then(|| host.disk.save_image());
         let storage = host.open_disk();
-        storage.iter().try_for_each(|storage| host.check_disk_condition(storage.condition()))?;
+        let condition = storage.as_ref().ok().map(Storage::condition);
+        let had_hidden_damage = host.has_hidden_damage;
+        condition.into_iter().try_for_each(|condition| host.check_disk_condition(condition))?;
         let result = storage.map_err(NodeError::from).and_then(|storage| host.start_process(storage, scheduler));
+        ensure!(
+            foreign_image.is_none_or(|image| result.is_err() && image == host.disk.save_image()),
+            "node {node_id} has used the disk of another node"
+        );
+        let is_rollback_undetected = host.has_unchecked_rollback && condition.is_some_and(|it| !it.is_data_lost());
+        host.has_unchecked_rollback &= result.is_err();
+        if is_rollback_undetected {
+            self.oracle.record_undetected_rollback();
+        } else if had_hidden_damage {
+            self.oracle.record_damage(node_id, Damage::Empty, Vec::new());
+        }
         result.or_else(|error| self.handle_exit(node_id, &error))
     }
 
@@ -261,6 +311,11 @@ impl Cluster {
                     self.send_to_peer(node_id, to, frame, scheduler);
                 }
                 Effect::UpdatePeers => self.update_persistent_peers(node_id, scheduler),
+                Effect::WakeDevice(wake_up) if scheduler.random.draw_bool(0.1) => {
+                    scheduler.add_count("invalid_push_tokens", 1);
+                    let input = Input::InvalidPushToken(wake_up.device, wake_up.token.to_string());
+                    self.get_host(node_id).push_input(input, scheduler);
+                }
                 Effect::WakeDevice(_) | Effect::CancelWakeUp { .. } => {}
                 Effect::RunJob(job) => self.get_host(node_id).submit_job(job, scheduler),
             }
@@ -276,7 +331,7 @@ impl Cluster {
         {
             self.interruptions.push_back(Interruption::Exited(node_id));
         }
-        // A status takes time in proportion to the map, and the large clusters have no faults to aim.
+        // A status takes time in proportion to the map, and the large clusters have no faults.
         if self.scenario.has_default_limits { Ok(()) } else { self.monitor_replicas(node_id) }
     }
 
@@ -287,7 +342,7 @@ impl Cluster {
             && (host.may_fail || host.has_hidden_damage);
         // The operator learns of a removal only at its next poll.
         ensure!(
-            is_explained || matches!(error, NodeError::RemovedNode { .. }),
+            is_explained || host.has_foreign_disk || matches!(error, NodeError::RemovedNode { .. }),
             "node {node_id} exited without cause: {error}"
         );
         self.interruptions.push_back(Interruption::Exited(node_id));

@@ -1,5 +1,6 @@
 //! All devices: their creation, their tasks, and the end of a seed.
 
+mod clock_probe;
 mod device;
 mod ledger;
 mod requests;
@@ -17,12 +18,16 @@ use self::device::{Context, Device, DeviceStore};
 use self::ledger::{AccountModel, FinalRecord, Ledger, MailboxKey};
 pub use self::workload::Activity;
 use crate::CheckResult;
-use crate::cluster::{Cluster, Segment};
+use crate::cluster::{Cluster, Risk, Segment};
+use crate::faults::Fault;
 use crate::scenario::{Scenario, Severity};
-use crate::scheduler::{Alarm, Scheduler, Time};
+use crate::scheduler::{Alarm, Scheduler};
 
 /// The initial links are requested until this time.
 pub const LAST_INITIAL_LINK_MS: u64 = 3_000;
+
+/// The expiry of a token that outlasts every clock jump.
+const DISTANT_TIME_MS: u64 = u64::MAX / 2;
 
 pub enum DeviceTask {
     PerformActivity,
@@ -32,6 +37,8 @@ pub enum DeviceTask {
     Restore(MailboxKey, Box<DeviceStore>),
     Link(usize),
     Vanish(usize),
+    /// A device whose account was unknown tries again.
+    Retry(usize),
     Timeout(usize),
     Store(usize),
 }
@@ -49,31 +56,18 @@ impl Devices {
     /// Schedules the sign-ups and some links.
     pub fn start(scenario: Rc<Scenario>, scheduler: &mut Scheduler) -> Self {
         let config = Arc::new(scenario.session_config.clone());
-        let ledger = Ledger { may_lose_data: scenario.severity == Severity::DataLoss, ..Ledger::default() };
+        let may_lose_data = scenario.severity.may_lose_data();
+        let may_lose_link_records = may_lose_data || scenario.has_fault(Fault::CorrelatedClockJump);
+        let ledger = Ledger { may_lose_data, may_lose_link_records, ..Ledger::default() };
         let mut devices = Self { scenario, config, devices: Vec::new(), ledger, is_workload_running: true };
-        for account_index in 0..=devices.scenario.account_count {
-            let has_devices = account_index < devices.scenario.account_count;
-            let identity = TestAccount::new(scheduler.random.draw_nonzero().into());
-            let mailboxes = BTreeMap::new();
-            devices.ledger.accounts.push(AccountModel {
-                identity,
-                confirmed_version: 0,
-                pending_change: None,
-                first_epoch: None,
-                final_epoch: 0,
-                has_devices,
-                mailboxes,
-                blocks: BTreeMap::new(),
-                deletion: None,
-            });
-            if has_devices {
-                devices.install_device(MailboxKey { account_index, device_index: FIRST_DEVICE_INDEX }, scheduler);
-                for _ in 0..scheduler.random.draw_index(3) {
-                    let delay = scheduler.random.draw_millis(300..=LAST_INITIAL_LINK_MS);
-                    scheduler.schedule_after(delay, DeviceTask::Link(account_index));
-                }
+        for account_index in 0..devices.scenario.account_count {
+            devices.add_account(Some(DISTANT_TIME_MS), scheduler);
+            for _ in 0..scheduler.random.draw_index(3) {
+                let delay = scheduler.random.draw_millis(300..=LAST_INITIAL_LINK_MS);
+                scheduler.schedule_after(delay, DeviceTask::Link(account_index));
             }
         }
+        devices.add_account(None, scheduler);
         devices
     }
 
@@ -88,6 +82,12 @@ impl Devices {
                 let device = &mut self.devices[index];
                 device.store_alarm.take_if_due(scheduler.now).then(|| device.store_events(scheduler)).map(|()| index)
             }
+            DeviceTask::Retry(index) if std::mem::take(&mut self.devices[index].awaits_retry) => {
+                self.devices[index].is_online |= !self.is_workload_running;
+                self.restart_device(index, scheduler);
+                Some(index)
+            }
+            DeviceTask::Retry(_) => None,
             _ if !self.is_workload_running => None,
             DeviceTask::PerformActivity => {
                 let delay = scheduler.random.draw_around(self.scenario.activity_interval);
@@ -95,7 +95,7 @@ impl Devices {
                 self.perform_activity(cluster, scheduler)
             }
             DeviceTask::Install(mailbox) => {
-                self.install_device(mailbox, scheduler);
+                self.install_device(mailbox, None, scheduler);
                 None
             }
             DeviceTask::Restore(mailbox, store) => {
@@ -158,10 +158,25 @@ impl Devices {
     /// Describes a device that has an incomplete send or request, if there is one.
     pub fn find_busy_device(&self) -> Option<String> {
         self.devices.iter().find_map(|device| {
+            if device.awaits_retry {
+                return Some(format!("the account of device {}", device.number));
+            }
             let session = &device.process.as_ref()?.session;
             let is_idle = session.completed_sequence() == session.last_sequence() && session.request_count() == 0;
             (!is_idle || !session.is_established()).then(|| describe_device(device))
         })
+    }
+
+    /// Removes the devices of each account that was lost with a majority of its shard. Every node must be ready.
+    pub fn remove_lost_accounts(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+        for index in 0..self.devices.len() {
+            let account_id = self.ledger.get_account_id(self.devices[index].mailbox.account_index);
+            let may_be_lost = cluster.oracle.get_risk(account_id.shard_hash()).loss_time.is_some();
+            if may_be_lost && cluster.inspect_replicas(account_id).is_empty() {
+                self.devices[index].awaits_retry = false;
+                self.remove_device(index, cluster, scheduler);
+            }
+        }
     }
 
     /// Notes the epoch of each account's home shard, once every node is ready.
@@ -188,7 +203,8 @@ impl Devices {
     }
 
     /// Makes every device store and acknowledge what it has received, and checks the records against the promises.
-    pub fn check_records(&mut self, data_loss_time: Option<Time>, scheduler: &mut Scheduler) -> CheckResult {
+    pub fn check_records(&mut self, cluster: &Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        self.update_risks(cluster);
         let mut records = Vec::new();
         for device in &mut self.devices {
             device.store_events(scheduler);
@@ -197,9 +213,10 @@ impl Devices {
             let mut record = device.store.record.clone();
             record.is_cloned = self.ledger.get_mailbox(device.mailbox).is_cloned;
             record.may_change_epoch = self.scenario.severity > Severity::Minority;
+            record.keeps_envelopes_across_epochs = !record.is_cloned;
             records.push(FinalRecord { mailbox: device.mailbox, record });
         }
-        self.ledger.check_records(self.scenario.cluster_map.retention, data_loss_time, &records)
+        self.ledger.check_records(self.scenario.cluster_map.retention, &records)
     }
 
     /// Describes a replica that has not trimmed exactly what a drained device has stored, if there is one.
@@ -219,14 +236,40 @@ impl Devices {
         )
     }
 
-    fn install_device(&mut self, mailbox: MailboxKey, scheduler: &mut Scheduler) {
+    /// Adds an account, which signs up with a token that expires at `token_expiry_ms`, or never without one.
+    fn add_account(&mut self, token_expiry_ms: Option<u64>, scheduler: &mut Scheduler) {
+        let account_index = self.ledger.accounts.len();
+        self.ledger.accounts.push(AccountModel {
+            identity: TestAccount::new(scheduler.random.draw_nonzero().into()),
+            confirmed_version: 0,
+            pending_change: None,
+            epochs: Vec::new(),
+            final_epoch: 0,
+            risk: Risk::default(),
+            has_devices: token_expiry_ms.is_some(),
+            mailboxes: BTreeMap::new(),
+            blocks: BTreeMap::new(),
+            deletion: None,
+        });
+        if token_expiry_ms.is_some() {
+            let mailbox = MailboxKey { account_index, device_index: FIRST_DEVICE_INDEX };
+            self.install_device(mailbox, token_expiry_ms, scheduler);
+        }
+    }
+
+    fn update_risks(&mut self, cluster: &Cluster) {
+        for account in self.ledger.accounts.iter_mut().filter(|_| self.ledger.may_lose_data) {
+            account.risk = cluster.oracle.get_risk(account.identity.account_id().shard_hash());
+        }
+    }
+
+    fn install_device(&mut self, mailbox: MailboxKey, token_expiry_ms: Option<u64>, scheduler: &mut Scheduler) {
         self.ledger.get_mailbox(mailbox);
         let account = &self.ledger.accounts[mailbox.account_index].identity;
         let mut credentials =
             Credentials::new(account.build_identity(mailbox.device_index), scheduler.random.draw_nonzero());
-        if mailbox.device_index == FIRST_DEVICE_INDEX {
-            credentials.sign_up = Some(account.build_sign_up(self.scenario.issue_token(&mut scheduler.random)));
-        }
+        let token = token_expiry_ms.map(|time_ms| self.scenario.issue_token(time_ms, &mut scheduler.random));
+        credentials.sign_up = token.map(|token| account.build_sign_up(token));
         let store = DeviceStore { credentials, sends: Default::default(), record: MailboxRecord::default() };
         self.add_device(mailbox, store, scheduler);
     }
@@ -242,6 +285,7 @@ impl Devices {
             process: None,
             is_online: mailbox.device_index == FIRST_DEVICE_INDEX || online_probability > 0.0,
             online_probability,
+            awaits_retry: false,
             timeout_alarm: Alarm::default(),
             store_alarm: Alarm::default(),
         };
@@ -272,6 +316,7 @@ impl Devices {
 
     /// Handles the session's events, executes its actions and sets its alarms.
     fn drive_device(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        self.update_risks(cluster);
         let store_delay = self.scenario.device_store_delay;
         let (device, mut context) = self.borrow_device(index, scheduler);
         let has_ended = device.handle_events(&mut context).map_err(|message| format!("device {index}: {message}"))?;
@@ -284,7 +329,7 @@ impl Devices {
         {
             match action {
                 Action::Connect(address) => {
-                    device.record_connect(ledger);
+                    device.record_connect(ledger, scheduler.now);
                     cluster.open_device_connection(index, &address, scheduler);
                 }
                 Action::Transmit(frame) => cluster.send_from_device(index, frame, scheduler),

@@ -1,17 +1,19 @@
 //! Injects faults.
 //!
-//! Any number of nodes may crash, reboot, pause or be cut off, and one per seed may have a wrong clock. The scenario's
-//! [`Severity`] limits the damage to disks.
+//! Any number of nodes may crash, reboot, pause or be cut off, and one or all may have a wrong clock. The scenario's
+//! [`crate::scenario::Severity`] limits the damage to disks.
+
+mod disks;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use ruvo_protocol::NodeId;
-use ruvo_storage::DiskImage;
 
-use crate::cluster::{Cluster, ClusterTask, FaultPoint, Input, Interruption, Membership};
-use crate::scenario::{Scenario, Severity};
-use crate::scheduler::{Scheduler, Time};
+use self::disks::SavedState;
+use crate::cluster::{Cluster, ClusterTask, Damage, FaultPoint, Input, Interruption, Membership};
+use crate::scenario::Scenario;
+use crate::scheduler::Scheduler;
 
 /// How long a node may take to shut down before it is killed, as in the relay.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,6 +33,10 @@ pub enum Fault {
     /// On two nodes or on all.
     CorrelatedPowerLoss,
     Pause,
+    /// For longer than any timeout of a node.
+    LongPause,
+    /// Stops the node for as long, and spares it all other faults. Its peers may be replaced meanwhile.
+    Absence,
     /// Cuts the node off from all peers, in one or both directions, and possibly from the devices.
     Isolate,
     /// Cuts a random set of directions between nodes.
@@ -39,23 +45,41 @@ pub enum Fault {
     /// Loses, duplicates and reorders frames between nodes, and delays those of devices.
     UnreliableNetwork,
     ClockJump,
+    /// On all nodes, by the same amount.
+    CorrelatedClockJump,
     SlowDisk,
     FullDisk,
     /// A later write or sync fails.
     FailedWrite,
-    /// The operator may then bootstrap the node again.
+    /// One later sync fails. What it has not written stays readable until a reboot.
+    FailedSync,
     WipeDisk,
+    /// Wipes the disk, and bootstraps it with the first map.
+    BootstrapAgain,
+    /// On the controller's first nodes, or on all first nodes.
+    CorrelatedBootstrap,
+    /// Wipes or rolls back the disks of all nodes that have no replica, and ends every absence.
+    DamageFormerReplicas,
+    /// Reboots two nodes with each other's disks, and later with their own.
+    SwapDisks,
+    /// Restores an earlier image of the disk together with its sync counter, like a snapshot of a virtual machine.
+    RevertMachine,
     /// Restores an earlier image of the disk, with or without a reboot that hides it.
     RollBackDisk,
     /// On two nodes or on all.
     CorrelatedRollBack,
+    /// On two nodes or on all.
+    CorrelatedWipe,
     FlipBit,
     TruncateFile,
 }
 
 pub enum FaultTask {
     Inject,
-    SaveImage(NodeId),
+    SaveState(NodeId),
+    BeginAbsence(NodeId),
+    /// Damages the former replicas soon after the controller's first nodes have lost their last one.
+    AwaitReplacement,
     KillAfterShutdown {
         node_id: NodeId,
         generation: u64,
@@ -69,9 +93,12 @@ pub enum FaultTask {
 enum Repair {
     Start(NodeId),
     Resume(NodeId),
+    EndAbsence(NodeId),
+    ExchangeDisks([NodeId; 2]),
     Heal { directions: Vec<(NodeId, NodeId)>, device_node_id: Option<NodeId> },
     RestoreNetwork,
     RestoreClock(NodeId),
+    RestoreAllClocks,
     RestoreDisk(NodeId),
 }
 
@@ -80,32 +107,39 @@ pub struct FaultInjector {
     /// `None` once performed.
     repairs: Vec<Option<Repair>>,
     /// The fault that waits for the cluster's armed point, and that point.
-    aimed_fault: (Fault, FaultPoint),
+    targeted_fault: (Fault, FaultPoint),
     /// By node ID.
-    images: Vec<Vec<DiskImage>>,
-    /// When a disk last lost data that no other replica may have had.
-    pub last_data_loss_time: Option<Time>,
+    saved_states: Vec<Vec<SavedState>>,
     is_stopped: bool,
 }
 
 impl FaultInjector {
     pub fn new(scenario: Rc<Scenario>) -> Self {
-        let images = scenario.list_node_ids().map(|_| Vec::new()).collect();
+        let saved_states = scenario.list_node_ids().map(|_| Vec::new()).collect();
         Self {
             scenario,
             repairs: Vec::new(),
-            aimed_fault: (Fault::Kill, FaultPoint::DuringStart),
-            images,
-            last_data_loss_time: None,
+            targeted_fault: (Fault::Kill, FaultPoint::DuringStart),
+            saved_states,
             is_stopped: false,
         }
     }
 
-    pub fn start(&self, scheduler: &mut Scheduler) {
-        let delay = scheduler.random.draw_millis(100..=3_000);
+    pub fn start(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+        // A replacement that meets many faults rarely completes within a seed.
+        let delay =
+            scheduler.random.draw_millis(if self.scenario.replaces_nodes { 1_000..=10_000 } else { 100..=3_000 });
         scheduler.schedule_after(delay, FaultTask::Inject);
         for node_id in self.scenario.list_node_ids() {
-            scheduler.schedule_after(Duration::ZERO, FaultTask::SaveImage(node_id));
+            self.run_task(FaultTask::SaveState(node_id), cluster, scheduler);
+        }
+        if self.scenario.has_fault(Fault::DamageFormerReplicas) {
+            scheduler.schedule_after(Duration::ZERO, FaultTask::AwaitReplacement);
+        }
+        if let Some(node_id) = self.scenario.absent_node_id {
+            // Its map may or may not have the new nodes.
+            let delay = Duration::from_millis(scheduler.random.choose(&[0, 400]));
+            scheduler.schedule_after(delay, FaultTask::BeginAbsence(node_id));
         }
     }
 
@@ -118,15 +152,19 @@ impl FaultInjector {
                 }
             }
             _ if self.is_stopped => {}
-            FaultTask::SaveImage(node_id) => {
-                let host = cluster.get_host(node_id);
-                // If every replica went back to an empty disk, the shard would wait for an operator.
-                let may_be_empty = host.has_lost_data && self.scenario.severity == Severity::DataLoss;
-                if !host.has_hidden_damage && !may_be_empty {
-                    self.images[node_id.0 as usize].push(host.disk.save_image());
-                }
+            FaultTask::SaveState(node_id) => {
+                self.save_state(node_id, cluster);
                 let delay = scheduler.random.draw_around(Duration::from_millis(1_500));
-                scheduler.schedule_after(delay, FaultTask::SaveImage(node_id));
+                scheduler.schedule_after(delay, FaultTask::SaveState(node_id));
+            }
+            FaultTask::BeginAbsence(node_id) => self.inject_fault(Fault::Absence, node_id, cluster, scheduler),
+            FaultTask::AwaitReplacement => {
+                if self.scenario.cluster_map.controller.replicas.iter().any(|&id| cluster.oracle.is_voter(id)) {
+                    let delay = scheduler.random.draw_millis(50..=2_000);
+                    scheduler.schedule_after(delay, FaultTask::AwaitReplacement);
+                } else {
+                    self.damage_former_replicas(cluster, scheduler);
+                }
             }
             FaultTask::Inject => {
                 // Faults come in bursts, so that many fall into the recovery from another.
@@ -135,7 +173,7 @@ impl FaultInjector {
                 scheduler.schedule_after(delay, FaultTask::Inject);
                 let Some(fault) = scheduler.random.choose_weighted(&self.scenario.fault_weights) else { return };
                 if scheduler.random.draw_bool(0.5) {
-                    self.aim_fault(fault, scheduler.random.choose(self.scenario.fault_points), cluster);
+                    self.arm_fault(fault, scheduler.random.choose(self.scenario.fault_points), cluster);
                 } else {
                     let node_id = NodeId(scheduler.random.draw_index(cluster.hosts.len()) as u32);
                     self.inject_fault(fault, node_id, cluster, scheduler);
@@ -144,16 +182,16 @@ impl FaultInjector {
         }
     }
 
-    /// Injects the aimed fault, or restarts a node that has exited, if the last task asks for it.
+    /// Injects the targeted fault, or restarts a node that has exited, if the last task asks for it.
     pub fn handle_interruptions(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
         while let Some(interruption) = cluster.interruptions.pop_front() {
             let (fault, node_id) = match interruption {
                 Interruption::PointReached(node_id) => {
-                    let (fault, point) = self.aimed_fault;
-                    scheduler.add_count(&format!("aimed_faults.{point:?}"), 1);
+                    let (fault, point) = self.targeted_fault;
+                    scheduler.add_count(&format!("targeted_faults.{point:?}"), 1);
                     // Many bugs need the same accident twice in a row, such as the loss of two new leaders.
                     if scheduler.random.draw_bool(0.4) {
-                        self.aim_fault(fault, point, cluster);
+                        self.arm_fault(fault, point, cluster);
                     }
                     (fault, node_id)
                 }
@@ -170,18 +208,18 @@ impl FaultInjector {
     pub fn stop(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
         self.is_stopped = true;
         cluster.armed_point = None;
-        (0..self.repairs.len()).for_each(|index| self.perform_repair(index, cluster, scheduler));
+        self.perform_repairs(|_| true, cluster, scheduler);
         cluster.hosts.iter_mut().for_each(|host| host.disk_latency = host.disk_latency.min(FINAL_DISK_LATENCY));
     }
 
-    fn aim_fault(&mut self, fault: Fault, point: FaultPoint, cluster: &mut Cluster) {
+    fn arm_fault(&mut self, fault: Fault, point: FaultPoint, cluster: &mut Cluster) {
         let ends_process = matches!(fault, Fault::Kill | Fault::Reboot | Fault::PowerLoss | Fault::CorrelatedPowerLoss);
         cluster.armed_point = Some((point, ends_process));
-        self.aimed_fault = (fault, point);
+        self.targeted_fault = (fault, point);
     }
 
     fn inject_fault(&mut self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {
-        if cluster.get_host(node_id).membership != Membership::Member {
+        if cluster.get_host(node_id).membership != Membership::Member || cluster.get_host(node_id).is_absent {
             return cluster.stop_node(node_id, false, scheduler);
         }
         update_recovery_states(cluster);
@@ -196,17 +234,37 @@ impl FaultInjector {
             | Fault::Reboot
             | Fault::PowerLoss
             | Fault::WipeDisk
+            | Fault::BootstrapAgain
             | Fault::RollBackDisk
+            | Fault::RevertMachine
             | Fault::TruncateFile => {
                 cluster.stop_node(node_id, fault == Fault::PowerLoss, scheduler);
                 self.modify_stopped_disk(fault, node_id, cluster, scheduler);
                 Repair::Start(node_id)
             }
-            Fault::CorrelatedPowerLoss | Fault::CorrelatedRollBack => {
-                let fault = if fault == Fault::CorrelatedPowerLoss { Fault::PowerLoss } else { Fault::RollBackDisk };
+            Fault::CorrelatedPowerLoss | Fault::CorrelatedRollBack | Fault::CorrelatedWipe => {
+                let fault = match fault {
+                    Fault::CorrelatedPowerLoss => Fault::PowerLoss,
+                    Fault::CorrelatedWipe => Fault::WipeDisk,
+                    _ => random.choose(&[Fault::RollBackDisk, Fault::RollBackDisk, Fault::RevertMachine]),
+                };
                 let node_ids = if random.draw_bool(0.5) { vec![random.choose(&other_ids)] } else { other_ids };
                 return (node_ids.into_iter().chain([node_id]))
                     .for_each(|node_id| self.inject_fault(fault, node_id, cluster, scheduler));
+            }
+            Fault::CorrelatedBootstrap => return self.repeat_bootstrap(cluster, scheduler),
+            Fault::DamageFormerReplicas => return self.damage_former_replicas(cluster, scheduler),
+            Fault::SwapDisks => {
+                let node_ids = [node_id, random.choose(&other_ids)];
+                match self.swap_disks(node_ids, cluster, scheduler) {
+                    Some(repair) => repair,
+                    None => return self.inject_fault(Fault::Kill, node_id, cluster, scheduler),
+                }
+            }
+            Fault::Absence => {
+                host.is_absent = true;
+                cluster.stop_node(node_id, false, scheduler);
+                Repair::EndAbsence(node_id)
             }
             Fault::KillController => {
                 let replicas = cluster.find_newest_map().map(|map| map.controller.replicas.clone()).unwrap_or_default();
@@ -220,7 +278,7 @@ impl FaultInjector {
                 );
                 return host.push_input(Input::Shutdown, scheduler);
             }
-            Fault::Pause => {
+            Fault::Pause | Fault::LongPause => {
                 host.set_paused(true, scheduler);
                 Repair::Resume(node_id)
             }
@@ -234,9 +292,13 @@ impl FaultInjector {
             }
             Fault::ClockJump => {
                 let node_id = self.scenario.wrong_clock_node_id;
-                cluster.get_host(node_id).clock_offset_ms =
-                    random.choose(&[-1, 1]) * random.draw_size(100..=1 << 37) as i64;
+                cluster.get_host(node_id).clock_offset_ms = draw_clock_offset_ms(scheduler);
                 Repair::RestoreClock(node_id)
+            }
+            Fault::CorrelatedClockJump => {
+                let offset_ms = draw_clock_offset_ms(scheduler);
+                cluster.hosts.iter_mut().for_each(|host| host.clock_offset_ms = offset_ms);
+                Repair::RestoreAllClocks
             }
             Fault::SlowDisk => {
                 host.disk_latency = random.draw_millis(10..=400);
@@ -250,67 +312,25 @@ impl FaultInjector {
                 host.may_fail = true;
                 return host.disk.fail_after(random.draw_index(20) as u64);
             }
+            Fault::FailedSync => {
+                host.may_fail = true;
+                return host.disk.fail_sync_after(random.draw_index(8) as u64);
+            }
             Fault::FlipBit => {
                 host.has_hidden_damage = true;
-                return host.disk.flip_random_bit();
+                host.disk.flip_random_bit();
+                return cluster.oracle.record_damage(node_id, Damage::Empty, Vec::new());
             }
         };
         // A restart within milliseconds meets the frames that were meant for the previous process.
         let is_brief = self.is_stopped || scheduler.random.draw_bool(0.15);
-        let duration = scheduler.random.draw_millis(if is_brief { 1..=20 } else { 20..=5_000 });
+        let duration = scheduler.random.draw_millis(match fault {
+            Fault::LongPause | Fault::Absence => 7_000..=20_000,
+            _ if is_brief => 1..=20,
+            _ => 20..=5_000,
+        });
         scheduler.schedule_after(duration, FaultTask::Repair(self.repairs.len()));
         self.repairs.push(Some(repair));
-    }
-
-    /// Returns `fault`, or a milder one if it would exceed the severity.
-    fn limit_fault(&self, fault: Fault, node_id: NodeId, cluster: &Cluster) -> Fault {
-        let other_hosts =
-            || cluster.hosts.iter().filter(|host| host.node_id() != node_id && host.membership == Membership::Member);
-        let is_other_damaged = other_hosts().any(|host| host.has_lost_data || host.has_hidden_damage);
-        let is_other_rebooted = other_hosts().any(|host| host.has_rebooted);
-        let host = &cluster.hosts[node_id.0 as usize];
-        let is_allowed = match (fault, self.scenario.severity) {
-            // An old disk without its sync counter looks current, and nothing can detect a majority of those.
-            (Fault::Reboot | Fault::PowerLoss, Severity::DataLoss) => !host.has_lost_data,
-            (Fault::RollBackDisk, Severity::DataLoss) => !host.has_rebooted,
-            (Fault::Reboot | Fault::PowerLoss, Severity::Minority) => !is_other_damaged,
-            (Fault::WipeDisk | Fault::RollBackDisk | Fault::FlipBit | Fault::TruncateFile, severity) => {
-                !is_other_damaged && (severity > Severity::Minority || !is_other_rebooted)
-            }
-            _ => true,
-        };
-        if is_allowed { fault } else { Fault::Kill }
-    }
-
-    fn modify_stopped_disk(&mut self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {
-        let host = cluster.get_host(node_id);
-        match fault {
-            Fault::Kill => return,
-            Fault::Reboot => host.disk.reboot(),
-            Fault::PowerLoss => host.disk.lose_power(),
-            Fault::TruncateFile => host.disk.truncate_random_file(),
-            Fault::RollBackDisk => {
-                let images = &self.images[node_id.0 as usize];
-                host.disk.restore_image(
-                    &images[images.len() - scheduler.random.draw_size(1..=images.len() as u64) as usize],
-                );
-            }
-            _ => host.disk.wipe(),
-        }
-        match fault {
-            Fault::Reboot | Fault::PowerLoss => host.has_rebooted = true,
-            Fault::TruncateFile => host.has_hidden_damage = true,
-            _ => (host.has_lost_data, host.has_hidden_damage) = (true, false),
-        }
-        if self.scenario.severity == Severity::DataLoss {
-            self.last_data_loss_time = Some(scheduler.now).filter(|_| host.has_lost_data).or(self.last_data_loss_time);
-        } else if !host.has_rebooted && scheduler.random.draw_bool(0.5) {
-            host.disk.reboot();
-            host.has_rebooted = true;
-            if fault == Fault::WipeDisk && host.bootstrap_disk() {
-                scheduler.add_count("repeated_bootstraps", 1);
-            }
-        }
     }
 
     fn start_partition(
@@ -340,12 +360,25 @@ impl FaultInjector {
         Repair::Heal { directions, device_node_id }
     }
 
+    fn perform_repairs(&mut self, is_selected: fn(&Repair) -> bool, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+        for index in 0..self.repairs.len() {
+            if self.repairs[index].as_ref().is_some_and(is_selected) {
+                self.perform_repair(index, cluster, scheduler);
+            }
+        }
+    }
+
     fn perform_repair(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) {
         let Some(repair) = self.repairs[index].take() else { return };
         tracing::debug!(?repair);
         match repair {
             Repair::Start(node_id) => scheduler.schedule_after(Duration::ZERO, ClusterTask::Start(node_id)),
             Repair::Resume(node_id) => cluster.get_host(node_id).set_paused(false, scheduler),
+            Repair::EndAbsence(node_id) => {
+                cluster.get_host(node_id).is_absent = false;
+                scheduler.schedule_after(Duration::ZERO, ClusterTask::Start(node_id));
+            }
+            Repair::ExchangeDisks(node_ids) => cluster.exchange_disks(node_ids, scheduler),
             Repair::Heal { directions, device_node_id } => {
                 for (from, to) in directions {
                     cluster.get_peer_link(from, to).partition_count -= 1;
@@ -362,12 +395,19 @@ impl FaultInjector {
             }
             Repair::RestoreNetwork => cluster.frame_fault_probability = 0.0,
             Repair::RestoreClock(node_id) => cluster.get_host(node_id).clock_offset_ms = 0,
+            Repair::RestoreAllClocks => cluster.hosts.iter_mut().for_each(|host| host.clock_offset_ms = 0),
             Repair::RestoreDisk(node_id) => {
                 let host = cluster.get_host(node_id);
                 (host.disk_latency, host.is_disk_full) = (self.scenario.disk_latency, false);
             }
         }
     }
+}
+
+/// Draws 0.1 s to 4 years, in either direction.
+fn draw_clock_offset_ms(scheduler: &mut Scheduler) -> i64 {
+    scheduler.add_count("clock_jumps", 1);
+    scheduler.random.choose(&[-1, 1]) * scheduler.random.draw_size(100..=1 << 37) as i64
 }
 
 /// Takes each node's word that it has recovered. If that is wrong, the next faults expose it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ruvo_controller::{ClusterMap, Policy};
 
 use crate::cluster::{Cluster, Work};
-use crate::scenario::{LONG_RETENTION, Scenario, build_node_info};
+use crate::scenario::{LONG_RETENTION, Scenario, Severity, build_node_info};
 use crate::scheduler::{Random, Scheduler, Time};
 use crate::simulation::Task;
 use crate::{CheckResult, ensure};
@@ -34,7 +34,7 @@ pub struct IdleCost {
 /// Runs `node_count` nodes without devices or faults, and returns the cost of each.
 pub fn measure_idle_costs(node_count: u32, read_heap_bytes: impl Fn() -> usize) -> CheckResult<Vec<IdleCost>> {
     let mut random = Random::new(0);
-    let mut scenario = Scenario::generate(&mut random);
+    let mut scenario = Scenario::generate_with_severity(Severity::Minority, &mut random);
     scenario.nodes = (0..node_count).map(build_node_info).collect();
     let ClusterMap { cluster_id, token_public_key, .. } = scenario.cluster_map;
     scenario.cluster_map =

@@ -24,6 +24,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use crate::idle_cost::{IdleCost, measure_idle_costs};
+use crate::scenario::Scenario;
 use crate::simulation::Simulation;
 
 /// The failures that a summary describes.
@@ -70,12 +71,12 @@ use ensure;
 
 /// Runs `seeds` in parallel, on rayon's threads.
 pub fn run_seeds(seeds: Range<u64>) -> Summary {
-    run_simulations(seeds, |seed| Simulation::run(seed, |_| {}))
+    run_simulations(seeds, |seed| Simulation::run(seed, Scenario::generate))
 }
 
 /// Runs one seed.
 pub fn run_seed(seed: u64) -> Summary {
-    summarize_seed(seed, |seed| Simulation::run(seed, |_| {}))
+    summarize_seed(seed, |seed| Simulation::run(seed, Scenario::generate))
 }
 
 /// A seed's result, trace hash and counters.

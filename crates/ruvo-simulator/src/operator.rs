@@ -1,15 +1,20 @@
 //! Changes the cluster as an operator would: adds, drains and removes nodes, splits shards and resizes the controller.
+//! It runs a command that may lose data only when a replica's status asks for it.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, Command, NodeState, Policy};
+use ruvo_protocol::{FEATURE_VERSION, NodeId, ShardId};
 
 use crate::cluster::{Cluster, Input, Membership};
 use crate::scenario::Scenario;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, Time};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
+/// How long a status must ask for a command before the operator runs it.
+const REACTION_DELAY: Duration = Duration::from_secs(3);
 /// Splits stop here, since each shard makes a seed slower.
 const MAX_SHARD_COUNT: usize = 12;
 
@@ -21,29 +26,83 @@ pub enum Change {
     RemoveNode,
     SplitShard,
     ResizeController,
+    FinalizeUpgrade,
 }
 
-pub struct OperatorTask;
+pub enum OperatorTask {
+    ChangeCluster,
+    CheckStatus,
+}
 
 pub struct Operator {
     scenario: Rc<Scenario>,
     /// The command that is repeated until a map shows its result or refuses it.
     command: Option<(Change, Command)>,
+    /// The commands that precede the random ones.
+    planned_commands: VecDeque<(Change, Command)>,
+    /// Since when the status of each replica has asked for a forced recovery.
+    request_times: BTreeMap<(ShardId, NodeId), Time>,
     pub is_stopped: bool,
 }
 
 impl Operator {
     pub fn new(scenario: Rc<Scenario>) -> Self {
-        Self { scenario, command: None, is_stopped: false }
+        let mut planned_commands = VecDeque::new();
+        if scenario.replaces_nodes {
+            let nodes = scenario.nodes[scenario.cluster_map.nodes.len()..].to_vec();
+            let node_ids = scenario.cluster_map.controller.replicas.clone();
+            planned_commands.extend([
+                (Change::AddNode, Command::AddNodes { nodes }),
+                (Change::DrainNode, Command::SetNodeState { node_ids, state: NodeState::Draining }),
+            ]);
+        }
+        Self { scenario, command: None, planned_commands, request_times: BTreeMap::new(), is_stopped: false }
     }
 
     pub fn start(&self, scheduler: &mut Scheduler) {
-        if !self.scenario.change_weights.is_empty() {
-            scheduler.schedule_at(scheduler.now, OperatorTask);
+        if !self.scenario.change_weights.is_empty() || self.scenario.replaces_nodes {
+            scheduler.schedule_at(scheduler.now, OperatorTask::ChangeCluster);
+        }
+        if self.scenario.severity.may_lose_data() {
+            scheduler.schedule_at(scheduler.now, OperatorTask::CheckStatus);
         }
     }
 
-    pub fn run_task(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+    pub fn run_task(&mut self, task: OperatorTask, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+        match task {
+            OperatorTask::ChangeCluster => self.change_cluster(cluster, scheduler),
+            OperatorTask::CheckStatus => self.check_status(cluster, scheduler),
+        }
+    }
+
+    fn check_status(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+        scheduler.schedule_after(RETRY_INTERVAL, OperatorTask::CheckStatus);
+        cluster.update_risks(scheduler.now);
+        let mut requests = Vec::new();
+        for group in
+            cluster.find_newest_map().filter(|_| cluster.is_connected()).iter().flat_map(|map| map.list_groups())
+        {
+            for &node_id in &group.replicas {
+                let Some(process) = &cluster.hosts[node_id.0 as usize].process else { continue };
+                let shards = process.node.status().shards;
+                let Some(status) = shards.iter().find(|status| status.shard_id == group.shard_id) else { continue };
+                if status.replica.recovery_obstacle.is_some()
+                    || status.replica.last_index == 0 && status.replica.waiting_for.is_none()
+                {
+                    requests.push((group.shard_id, node_id));
+                }
+            }
+        }
+        self.request_times.retain(|key, _| requests.contains(key));
+        for key @ (shard_id, node_id) in requests {
+            if *self.request_times.entry(key).or_insert(scheduler.now) + REACTION_DELAY * 4 <= scheduler.now {
+                self.request_times.retain(|&(id, _), _| id != shard_id);
+                cluster.get_host(node_id).push_input(Input::ForceRecovery(shard_id), scheduler);
+            }
+        }
+    }
+
+    fn change_cluster(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
         let mut delay = RETRY_INTERVAL;
         if let Some(map) = cluster.find_newest_map().cloned() {
             cluster.update_memberships(&map, scheduler);
@@ -56,9 +115,12 @@ impl Operator {
                 }
                 Some((change, result, _)) => {
                     scheduler.add_count(&format!("changes.{change:?}"), u64::from(result.is_ok()));
-                    delay = scheduler.random.draw_around(self.scenario.change_interval);
+                    if self.planned_commands.is_empty() {
+                        delay = scheduler.random.draw_around(self.scenario.change_interval);
+                    }
                 }
                 None if self.is_stopped => {}
+                None if !self.planned_commands.is_empty() => self.command = self.planned_commands.pop_front(),
                 None => {
                     let change = scheduler.random.choose_weighted(&self.scenario.change_weights);
                     self.command =
@@ -67,7 +129,7 @@ impl Operator {
                 }
             }
         }
-        scheduler.schedule_after(delay, OperatorTask);
+        scheduler.schedule_after(delay, OperatorTask::ChangeCluster);
     }
 
     fn build_command(
@@ -100,6 +162,8 @@ impl Operator {
                     last_hash: map.find_range(hash).last,
                 })
             }
+            Change::FinalizeUpgrade => (map.feature_version < FEATURE_VERSION && cluster.is_connected())
+                .then_some(Command::RaiseFeatureVersion { feature_version: FEATURE_VERSION }),
             Change::ResizeController => {
                 let controller_replica_count = if map.policy.controller_replica_count == 3 { 5 } else { 3 };
                 Some(Command::SetPolicy { policy: Policy { controller_replica_count, ..map.policy.clone() } })

@@ -13,14 +13,21 @@ use crate::faults::Fault;
 use crate::scenario::{Scenario, Severity};
 use crate::simulation::Simulation;
 
-fn assert_seeds_pass(seed_count: u64, faults: &[Fault], adjust_scenario: impl Fn(&mut Scenario) + Sync) {
+fn assert_seeds_pass(
+    seed_count: u64,
+    severity: Severity,
+    faults: &[Fault],
+    adjust_scenario: impl Fn(&mut Scenario) + Sync,
+) {
     let find_failure = |seed| {
-        let (result, ..) = Simulation::run(seed, |scenario| {
+        let (result, ..) = Simulation::run(seed, |random| {
+            let mut scenario = Scenario::generate_with_severity(severity, random);
             scenario.fault_weights = faults.iter().map(|&fault| (fault, 1)).collect();
             scenario.fault_duration = Duration::from_secs(8);
             scenario.fault_interval = Duration::from_millis(300);
             scenario.body_bytes = 16..=1_024;
-            adjust_scenario(scenario);
+            adjust_scenario(&mut scenario);
+            scenario
         });
         result.err().map(|message| (seed, message))
     };
@@ -30,23 +37,34 @@ fn assert_seeds_pass(seed_count: u64, faults: &[Fault], adjust_scenario: impl Fn
 
 #[test]
 fn link_record_survives_a_node_whose_clock_is_behind() {
-    assert_seeds_pass(30, &[Fault::ClockJump], |scenario| scenario.activity_weights = vec![(Activity::Request, 1)]);
+    assert_seeds_pass(30, Severity::Minority, &[Fault::ClockJump], |scenario| {
+        scenario.activity_weights = vec![(Activity::Request, 1)]
+    });
 }
 
 #[test]
 fn shard_accepts_sends_again_although_a_disk_level_was_lost() {
-    assert_seeds_pass(150, &[Fault::FullDisk, Fault::UnreliableNetwork, Fault::UnreliableNetwork], |scenario| {
-        scenario.activity_interval = Duration::from_millis(200);
-    });
+    assert_seeds_pass(
+        150,
+        Severity::Minority,
+        &[Fault::FullDisk, Fault::UnreliableNetwork, Fault::UnreliableNetwork],
+        |scenario| {
+            scenario.activity_interval = Duration::from_millis(200);
+        },
+    );
 }
 
 #[test]
 fn node_is_ready_only_once_its_recovery_is_durable() {
-    assert_seeds_pass(200, &[Fault::WipeDisk, Fault::CorrelatedPowerLoss], |scenario| {
-        scenario.severity = Severity::Minority;
-        scenario.activity_interval = Duration::from_millis(500);
-        scenario.fault_duration = Duration::from_secs(20);
-        scenario.fault_interval = Duration::from_millis(1_500);
-        scenario.fault_points = &[FaultPoint::AfterRecovery];
-    });
+    assert_seeds_pass(
+        200,
+        Severity::Minority,
+        &[Fault::WipeDisk, Fault::BootstrapAgain, Fault::CorrelatedPowerLoss],
+        |scenario| {
+            scenario.activity_interval = Duration::from_millis(500);
+            scenario.fault_duration = Duration::from_secs(20);
+            scenario.fault_interval = Duration::from_millis(1_500);
+            scenario.fault_points = &[FaultPoint::AfterRecovery];
+        },
+    );
 }

@@ -9,7 +9,7 @@ use ruvo_controller::{ClusterMap, NodeInfo, Policy};
 use ruvo_node::{NodeConfig, NodeOptions, Routing};
 use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
-use ruvo_protocol::{ClusterId, NodeId};
+use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId};
 use ruvo_session::{SessionConfig, SessionOptions};
 
 use crate::cluster::FaultPoint;
@@ -21,8 +21,11 @@ use crate::scheduler::Random;
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub const LONG_RETENTION: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
-const SEVERITY_WEIGHTS: [(Severity, u32); 3] =
-    [(Severity::Minority, 7), (Severity::EpochChange, 2), (Severity::DataLoss, 1)];
+/// The least `max_shard_bytes`.
+const SMALL_SHARD_BYTES: u64 = 1 << 20;
+
+const SEVERITY_WEIGHTS: [(Severity, u32); 4] =
+    [(Severity::Minority, 9), (Severity::EpochChange, 2), (Severity::MajorityPerShard, 0), (Severity::DataLoss, 0)];
 
 const ACTIVITY_WEIGHTS: [(Activity, u32); 14] = [
     (Activity::Send, 100),
@@ -41,7 +44,7 @@ const ACTIVITY_WEIGHTS: [(Activity, u32); 14] = [
     (Activity::Peek, 4),
 ];
 
-const FAULT_WEIGHTS: [(Fault, u32); 19] = [
+const FAULT_WEIGHTS: [(Fault, u32); 25] = [
     (Fault::Kill, 6),
     (Fault::KillController, 1),
     (Fault::Shutdown, 1),
@@ -49,18 +52,34 @@ const FAULT_WEIGHTS: [(Fault, u32); 19] = [
     (Fault::PowerLoss, 5),
     (Fault::CorrelatedPowerLoss, 2),
     (Fault::Pause, 4),
+    (Fault::LongPause, 1),
+    (Fault::Absence, 1),
     (Fault::Isolate, 6),
     (Fault::Partition, 4),
     (Fault::ResetPeerConnection, 3),
     (Fault::UnreliableNetwork, 4),
     (Fault::ClockJump, 2),
+    (Fault::CorrelatedClockJump, 0),
     (Fault::SlowDisk, 3),
     (Fault::FullDisk, 1),
     (Fault::FailedWrite, 2),
+    (Fault::FailedSync, 2),
     (Fault::WipeDisk, 2),
+    (Fault::BootstrapAgain, 1),
+    (Fault::SwapDisks, 1),
     (Fault::RollBackDisk, 3),
     (Fault::FlipBit, 1),
     (Fault::TruncateFile, 1),
+];
+
+/// The additional faults of the seeds that damage several disks at once.
+const CORRELATED_DISK_FAULT_WEIGHTS: [(Fault, u32); 6] = [
+    (Fault::CorrelatedBootstrap, 2),
+    (Fault::CorrelatedRollBack, 5),
+    (Fault::CorrelatedWipe, 2),
+    (Fault::RollBackDisk, 3),
+    (Fault::RevertMachine, 2),
+    (Fault::WipeDisk, 2),
 ];
 
 const CHANGE_WEIGHTS: [(Change, u32); 6] = [
@@ -82,6 +101,12 @@ pub struct Scenario {
     /// Empty if the operator changes nothing.
     pub change_weights: Vec<(Change, u32)>,
     pub change_interval: Duration,
+    /// Whether the operator starts by adding all spare nodes and draining the controller's first nodes.
+    pub replaces_nodes: bool,
+    /// Whether the operator never updates the map in a node's file.
+    pub keeps_old_maps: bool,
+    /// The size that the stores report for all shards together.
+    pub total_store_bytes: u64,
     operator_key: SigningKey,
     pub has_default_limits: bool,
     pub peer_latency: Duration,
@@ -101,9 +126,9 @@ pub struct Scenario {
     pub fault_weights: Vec<(Fault, u32)>,
     pub fault_points: &'static [FaultPoint],
     pub wrong_clock_node_id: NodeId,
+    /// A node whose absence is the first fault.
+    pub absent_node_id: Option<NodeId>,
     pub severity: Severity,
-    /// Whether the workload and the faults wait until the accounts and the initial links are on every replica.
-    pub has_setup_phase: bool,
 }
 
 /// How far the damage to disks goes.
@@ -113,20 +138,50 @@ pub enum Severity {
     Minority,
     /// Other nodes reboot meanwhile. No data is lost, but the replicas cannot know that, and may start a new epoch.
     EpochChange,
-    /// Any number of disks go back in time, as when backups are restored. Acknowledged operations may be lost, but
-    /// never silently.
+    /// Any number of disks are damaged, including all of the controller's, if each shard keeps a majority.
+    MajorityPerShard,
+    /// Shards lose their majorities too. Those may lose acknowledged operations, but never silently to a device or a node
+    /// that has evidence.
     DataLoss,
+}
+
+impl Severity {
+    /// Whether several disks are damaged at once, so that the oracle decides which ranges may lose data.
+    pub fn may_lose_data(self) -> bool {
+        self >= Self::MajorityPerShard
+    }
 }
 
 impl Scenario {
     pub fn generate(random: &mut Random) -> Self {
-        let (node_count, shards_per_node) =
-            random.choose(&[(3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1), (6, 1), (9, 1)]);
         let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
-        let has_changes = random.draw_bool(0.5) && severity != Severity::DataLoss;
-        let spare_count = if has_changes { random.choose(&[1, 2, 3]) } else { 0 };
+        Self::generate_with_severity(severity, random)
+    }
+
+    pub fn generate_with_severity(severity: Severity, random: &mut Random) -> Self {
+        let (change_probability, replacement_probability) = match severity {
+            Severity::Minority | Severity::EpochChange => (0.5, 0.3),
+            Severity::MajorityPerShard => (0.95, 0.8),
+            Severity::DataLoss => (0.6, 0.5),
+        };
+        let has_changes = random.draw_bool(change_probability);
+        let replaces_nodes = has_changes && random.draw_bool(replacement_probability);
+        let (node_count, shards_per_node) = match replaces_nodes {
+            true => random.choose(&[(3, 1), (3, 1), (4, 1)]),
+            false => random.choose(&[(3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1), (6, 1), (9, 1)]),
+        };
+        let spare_count = match (has_changes, replaces_nodes) {
+            (false, _) => 0,
+            (true, false) => random.choose(&[1, 2, 3]),
+            (true, true) => 3,
+        };
         let nodes: Vec<_> = (0..node_count + spare_count).map(build_node_info).collect();
-        let mut policy = Policy { shards_per_node, is_balancing_enabled: has_changes, ..Policy::default() };
+        let mut policy = Policy {
+            shards_per_node,
+            is_balancing_enabled: has_changes && random.draw_bool(if replaces_nodes { 0.5 } else { 1.0 }),
+            max_shard_bytes: SMALL_SHARD_BYTES,
+            ..Policy::default()
+        };
         if has_changes && random.draw_bool(0.5) {
             policy.dead_node_timeout = random.draw_millis(1_000..=3_000);
         }
@@ -136,16 +191,25 @@ impl Scenario {
             addresses: nodes.iter().map(|node| node.device_address.clone()).collect(),
             options: draw_session_options(random),
         };
-        let cluster_map = ClusterMap::new(
+        let mut cluster_map = ClusterMap::new(
             CLUSTER_ID,
             if random.draw_bool(0.4) { random.draw_millis(1_000..=4_000) } else { LONG_RETENTION },
             operator_key.verifying_key().to_bytes(),
             nodes[..node_count as usize].to_vec(),
             policy,
         );
+        let mut change_weights = if has_changes { draw_weights(&CHANGE_WEIGHTS, 0.2, random) } else { Vec::new() };
+        if replaces_nodes && random.draw_bool(0.8) {
+            change_weights.retain(|(change, _)| !matches!(change, Change::ResumeNode | Change::DrainNode));
+        }
+        // An old disk would take the cluster back to a version that does not promise to notice that.
+        if severity < Severity::DataLoss && random.draw_bool(0.15) {
+            cluster_map.feature_version = FEATURE_VERSION - 1;
+            change_weights.push((Change::FinalizeUpgrade, 6));
+        }
         let mut activity_weights = draw_weights(&ACTIVITY_WEIGHTS, 0.2, random);
         let mut fault_weights = draw_weights(&FAULT_WEIGHTS, 0.4, random);
-        if severity == Severity::DataLoss {
+        if severity.may_lose_data() {
             // Accounts and device lists are complete before the first disk image, so that no loss removes a device.
             activity_weights.retain(|(activity, _)| !matches!(activity, Activity::ChangeDeviceList | Activity::Clone));
             // A loss would undo these, or give a sequence another envelope.
@@ -154,18 +218,23 @@ impl Scenario {
             });
             // These take effect at an unknown later time.
             fault_weights.retain(|(fault, _)| !matches!(fault, Fault::FlipBit | Fault::TruncateFile));
-            fault_weights.extend([(Fault::RollBackDisk, 5), (Fault::CorrelatedRollBack, 10)]);
+            fault_weights.extend(draw_weights(&CORRELATED_DISK_FAULT_WEIGHTS, 0.3, random));
+            fault_weights.extend(replaces_nodes.then_some((Fault::DamageFormerReplicas, 4)));
         }
         // The limits of the outbox are constants of several MiB. Only large bodies reach them, at ten times the cost.
         let (body_bytes, fault_duration) = if random.draw_bool(0.01) {
             (MAX_BODY_BYTES as u64 / 2..=MAX_BODY_BYTES as u64, Duration::from_secs(5))
         } else {
-            (MIN_BODY_BYTES as u64..=random.draw_size(32..=8_192), random.draw_millis(6_000..=24_000))
+            let min_duration_ms = if replaces_nodes { 12_000 } else { 6_000 };
+            (MIN_BODY_BYTES as u64..=random.draw_size(32..=8_192), random.draw_millis(min_duration_ms..=24_000))
         };
         Self {
             cluster_map,
             nodes,
-            change_weights: if has_changes { draw_weights(&CHANGE_WEIGHTS, 0.2, random) } else { Vec::new() },
+            change_weights,
+            replaces_nodes,
+            keeps_old_maps: random.draw_bool(0.6),
+            total_store_bytes: SMALL_SHARD_BYTES * if random.draw_bool(0.15) { 5 } else { 1 },
             change_interval: random.draw_millis(100..=3_000),
             operator_key,
             has_default_limits: false,
@@ -185,7 +254,8 @@ impl Scenario {
             fault_points: &FaultPoint::ALL,
             wrong_clock_node_id: NodeId(random.draw_index(node_count as usize) as u32),
             severity,
-            has_setup_phase: severity == Severity::DataLoss,
+            absent_node_id: (replaces_nodes && random.draw_bool(0.7))
+                .then(|| NodeId(random.draw_index(node_count as usize) as u32)),
         }
     }
 
@@ -195,8 +265,10 @@ impl Scenario {
 
     /// Draws limits so small that checkpoints, snapshots, evictions and refusals occur within seconds.
     pub fn draw_node_config(&self, node_id: NodeId, random: &mut Random) -> NodeConfig {
-        // No seed bootstraps the controller's majority again, so the delay would only shorten its activity.
-        let default_options = NodeOptions { first_start_delay: Duration::ZERO, ..NodeOptions::default() };
+        let mut default_options = NodeOptions::default();
+        if !self.severity.may_lose_data() {
+            default_options.first_start_delay = Duration::ZERO;
+        }
         if self.has_default_limits {
             return NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options: default_options };
         }
@@ -228,12 +300,15 @@ impl Scenario {
         NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options }
     }
 
-    /// Returns a token that outlasts every clock jump.
-    pub fn issue_token(&self, random: &mut Random) -> SignUpToken {
+    pub fn has_fault(&self, fault: Fault) -> bool {
+        self.fault_weights.iter().any(|&(kind, _)| kind == fault)
+    }
+
+    pub fn issue_token(&self, expires_at_ms: u64, random: &mut Random) -> SignUpToken {
         let claims = SignUpClaims {
             token_id: random.draw_id(),
             cluster_id: CLUSTER_ID.to_bytes(),
-            expires_at_ms: u64::MAX / 2,
+            expires_at_ms,
             reusable: random.draw_bool(0.5),
         };
         SignUpToken::issue(&claims, &self.operator_key)

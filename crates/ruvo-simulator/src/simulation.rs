@@ -8,7 +8,7 @@ use crate::cluster::{Cluster, ClusterTask};
 use crate::devices::{DeviceTask, Devices, LAST_INITIAL_LINK_MS};
 use crate::faults::{FaultInjector, FaultTask};
 use crate::operator::{Operator, OperatorTask};
-use crate::scenario::Scenario;
+use crate::scenario::{LONG_RETENTION, Scenario};
 use crate::scheduler::{Random, Scheduler, Time};
 use crate::{CheckResult, ensure};
 
@@ -17,6 +17,8 @@ use crate::{CheckResult, ensure};
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(25);
 /// Without faults, every follower has stored an entry this long after its commit.
 const REPLICATION_DELAY: Duration = Duration::from_secs(1);
+/// How long a corrected clock may take to reach every shard.
+const CLOCK_CORRECTION_DELAY: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// About 100 times the usual count. A seed beyond it is in a loop that takes almost no virtual time.
 const MAX_TASK_COUNT: u64 = 5_000_000;
@@ -26,7 +28,7 @@ pub enum Task {
     Cluster(ClusterTask),
     Device(DeviceTask),
     Fault(FaultTask),
-    Operator,
+    Operator(OperatorTask),
     /// Something has arrived on the connection of the device with this index.
     ReceiveAtDevice(usize),
 }
@@ -50,8 +52,8 @@ impl From<FaultTask> for Task {
 }
 
 impl From<OperatorTask> for Task {
-    fn from(_: OperatorTask) -> Self {
-        Self::Operator
+    fn from(task: OperatorTask) -> Self {
+        Self::Operator(task)
     }
 }
 
@@ -65,12 +67,13 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Returns the seed's result, trace hash and counters. `adjust_scenario` may replace what the seed has drawn.
-    pub fn run(seed: u64, adjust_scenario: impl FnOnce(&mut Scenario)) -> (CheckResult, u64, BTreeMap<String, u64>) {
+    /// Returns the seed's result, trace hash and counters. `draw_scenario` is [`Scenario::generate`], or restricts it.
+    pub fn run(
+        seed: u64,
+        draw_scenario: impl FnOnce(&mut Random) -> Scenario,
+    ) -> (CheckResult, u64, BTreeMap<String, u64>) {
         let mut random = Random::new(seed);
-        let mut scenario = Scenario::generate(&mut random);
-        adjust_scenario(&mut scenario);
-        let scenario = Rc::new(scenario);
+        let scenario = Rc::new(draw_scenario(&mut random));
         tracing::debug!("{scenario:#?}");
         let mut scheduler = Scheduler::new(random);
         let cluster = Cluster::bootstrap(Rc::clone(&scenario), &mut scheduler);
@@ -80,12 +83,13 @@ impl Simulation {
         let mut simulation = Self { scenario, scheduler, cluster, devices, faults, operator };
 
         let result = simulation.run_phases();
-        let Self { mut scheduler, mut cluster, .. } = simulation;
+        let Self { scenario, mut scheduler, mut cluster, .. } = simulation;
         if result.is_err() {
             cluster.log_state();
         }
         cluster.collect_counters(&mut scheduler);
         scheduler.add_count("virtual_ms", scheduler.now.as_millis() as u64);
+        scheduler.add_count(&format!("severities.{:?}", scenario.severity), 1);
         scheduler.add_count("tasks", scheduler.task_count);
         (
             result.map_err(|message| format!("at {:?}: {message}", scheduler.now)),
@@ -95,13 +99,14 @@ impl Simulation {
     }
 
     fn run_phases(&mut self) -> CheckResult {
-        if self.scenario.has_setup_phase {
+        // The accounts and the initial links must be in every disk image.
+        if self.scenario.severity.may_lose_data() {
             self.run_until(Duration::from_millis(LAST_INITIAL_LINK_MS) + POLL_INTERVAL)?;
             self.wait_until_complete("setup", |this| Ok(this.devices.find_unconfirmed_account()))?;
             self.run_until(self.scheduler.now + REPLICATION_DELAY)?;
         }
         self.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
-        self.faults.start(&mut self.scheduler);
+        self.faults.start(&mut self.cluster, &mut self.scheduler);
         self.operator.start(&mut self.scheduler);
         self.run_until(self.scheduler.now + self.scenario.fault_duration)?;
         tracing::debug!("the faults stop");
@@ -110,14 +115,30 @@ impl Simulation {
         self.devices.stop_workload(&mut self.cluster, &mut self.scheduler)?;
         // The outboxes must be empty too, because they hold the operations of senders that have vanished.
         self.wait_until_complete("recovery", |this| {
-            Ok(this.cluster.find_busy_node().or_else(|| this.devices.find_busy_device()))
+            Ok(this.cluster.find_busy_node().or_else(|| {
+                this.devices.remove_lost_accounts(&mut this.cluster, &mut this.scheduler);
+                this.devices.find_busy_device()
+            }))
         })?;
         self.devices.record_final_epochs(&self.cluster);
         self.wait_until_complete("delivery", |this| {
             this.devices.drain_mailboxes(&mut this.cluster, &mut this.scheduler)
         })?;
-        self.devices.check_records(self.faults.last_data_loss_time, &mut self.scheduler)?;
-        self.wait_until_complete("trimming", |this| Ok(this.devices.find_untrimmed_mailbox(&mut this.cluster)))
+        self.devices.check_records(&self.cluster, &mut self.scheduler)?;
+        self.wait_until_complete("trimming", |this| Ok(this.devices.find_untrimmed_mailbox(&mut this.cluster)))?;
+        if self.scheduler.counters.contains_key("clock_jumps") { self.probe_clocks() } else { Ok(()) }
+    }
+
+    fn probe_clocks(&mut self) -> CheckResult {
+        self.run_until(self.scheduler.now + CLOCK_CORRECTION_DELAY)?;
+        self.devices.start_clock_probe(&mut self.cluster, &mut self.scheduler)?;
+        self.wait_until_complete("the sign-up", |this| Ok(this.devices.find_busy_device()))?;
+        self.devices.read_link_records(&mut self.cluster, &mut self.scheduler)?;
+        self.wait_until_complete("the link", |this| Ok(this.devices.find_busy_device()))?;
+        if self.scenario.cluster_map.retention == LONG_RETENTION {
+            return Ok(());
+        }
+        self.wait_until_complete("expiry", |this| Ok(this.devices.find_unexpired_mailbox(&mut this.cluster)))
     }
 
     /// Runs until `find_obstacle` returns `None`.
@@ -151,7 +172,7 @@ impl Simulation {
                 Task::Cluster(task) => cluster.run_task(task, scheduler)?,
                 Task::Device(task) => devices.run_task(task, cluster, scheduler)?,
                 Task::Fault(task) => faults.run_task(task, cluster, scheduler),
-                Task::Operator => operator.run_task(cluster, scheduler),
+                Task::Operator(task) => operator.run_task(task, cluster, scheduler),
                 Task::ReceiveAtDevice(index) => devices.receive_segments(index, cluster, scheduler)?,
             }
             faults.handle_interruptions(cluster, scheduler);

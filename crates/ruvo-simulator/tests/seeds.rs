@@ -8,11 +8,11 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
     assert_eq!(summary.failures, []);
     for name in [
         "added_voters",
-        "aimed_faults.AfterCheckpoint",
-        "aimed_faults.AfterVoterChange",
-        "aimed_faults.AtForwardAck",
-        "aimed_faults.DuringSnapshot",
-        "aimed_faults.DuringSplit",
+        "targeted_faults.AfterCheckpoint",
+        "targeted_faults.AfterVoterChange",
+        "targeted_faults.AtForwardAck",
+        "targeted_faults.DuringSnapshot",
+        "targeted_faults.DuringSplit",
         "changes.RemoveNode",
         "deferred_sends.DiskFull",
         "deferred_sends.Overloaded",

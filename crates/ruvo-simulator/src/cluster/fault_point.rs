@@ -1,4 +1,4 @@
-//! The moments at which a fault can be aimed.
+//! The moments at which a fault can be targeted.
 
 use prost::Message;
 use ruvo_node::peer_wire::{PeerFrame, peer_message};
@@ -9,9 +9,8 @@ use ruvo_protocol::wire::server_message::Kind;
 use ruvo_shard::format::{LogEntry, command};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
-use super::{Cluster, Interruption};
+use super::{Cluster, Interruption, ReplicaView};
 use crate::CheckResult;
-use crate::scenario::Severity;
 use crate::scheduler::Scheduler;
 
 /// A step of the protocol. A crash at a frame falls just before or just after it, and loses the rest of the round.
@@ -131,15 +130,26 @@ impl Cluster {
     /// Checks the node's replicas after a round, and interrupts it if one of them is at the armed point.
     pub(super) fn monitor_replicas(&mut self, node_id: NodeId) -> CheckResult {
         let Some(process) = &self.hosts[node_id.0 as usize].process else { return Ok(()) };
-        for shard in process.node.status().shards {
+        let (shards, point) = (process.node.status().shards, self.armed_point.map(|(point, _)| point));
+        let (mut views, mut is_reached) = (Vec::with_capacity(shards.len()), false);
+        for status in shards {
             // A majority that goes back in time may repeat a term.
-            if self.scenario.severity != Severity::DataLoss {
-                self.monitor.check_leader(node_id, &shard)?;
+            if !self.scenario.severity.may_lose_data() {
+                self.monitor.check_leader(node_id, &status)?;
             }
-            let is_reached = self.monitor.record_status(node_id, &shard, self.armed_point.map(|(point, _)| point));
-            self.reach_point(node_id, |_| is_reached);
+            is_reached |= self.monitor.record_status(node_id, &status, point);
+            let configuration = process.node.configuration(status.shard_id);
+            views.extend(configuration.range().map(|range| ReplicaView {
+                status,
+                range,
+                version: configuration.version(),
+            }));
         }
-        Ok(())
+        let count_hashes = |view: &ReplicaView| (view.range.last - view.range.first) as f64;
+        let hash_share = views.iter().map(count_hashes).sum::<f64>() / u64::MAX as f64;
+        self.get_host(node_id).store_bytes = (hash_share * self.scenario.total_store_bytes as f64) as u64;
+        self.reach_point(node_id, |_| is_reached);
+        self.oracle.record_views(node_id, views)
     }
 
     pub(super) fn run_job(

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ruvo_controller::Command;
+use ruvo_controller::{ClusterMap, Command};
 use ruvo_node::{ConnectionId, JobResult, Node, NodeConfig, NodeError};
-use ruvo_protocol::{NodeId, Now};
+use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_storage::{DiskCondition, Job, JobQueue, SimulatedDisk, Storage, StorageError};
 
 use super::{ClusterTask, Membership};
@@ -32,6 +32,8 @@ pub enum Input {
     PeerDisconnected(NodeId),
     JobResult(Box<Result<JobResult, StorageError>>),
     Command(Box<Command>),
+    ForceRecovery(ShardId),
+    InvalidPushToken(DeviceAddress, String),
     Shutdown,
 }
 
@@ -54,6 +56,14 @@ pub struct Host {
     pub has_lost_data: bool,
     /// Whether the machine rebooted, and the node has not been ready since.
     pub has_rebooted: bool,
+    /// Whether the disk went back in time, and no start has examined it since.
+    pub has_unchecked_rollback: bool,
+    /// Whether the disk is that of another node.
+    pub has_foreign_disk: bool,
+    /// Whether the machine is kept from starting.
+    pub is_absent: bool,
+    /// The size that the store reports.
+    pub store_bytes: u64,
 }
 
 /// What a host's processes have done. No decision of a seed depends on it.
@@ -97,9 +107,13 @@ impl Host {
             has_hidden_damage: false,
             has_lost_data: false,
             has_rebooted: false,
+            has_unchecked_rollback: false,
+            has_foreign_disk: false,
+            is_absent: false,
+            store_bytes: 0,
         };
         // A bootstrapped replica starts as after a reboot.
-        host.has_rebooted = host.bootstrap_disk();
+        host.has_rebooted = membership == Membership::Member && host.bootstrap_disk(&host.config.cluster_map);
         host
     }
 
@@ -108,15 +122,20 @@ impl Host {
         self.disk.open_as(ruvo_replication::build_disk_claim(self.config.cluster_map.cluster_id, self.config.node_id))
     }
 
-    /// Bootstraps the empty disk if the node is in the cluster's first map, and returns whether it is.
-    pub fn bootstrap_disk(&mut self) -> bool {
-        let NodeConfig { node_id, cluster_map, .. } = &self.config;
-        let is_initial_member = cluster_map.version == 0 && cluster_map.has_member(*node_id);
+    /// Bootstraps the empty disk if the node is in `first_map`, and returns whether it is.
+    pub fn bootstrap_disk(&self, first_map: &ClusterMap) -> bool {
+        let is_initial_member = first_map.has_member(self.node_id());
         if is_initial_member {
             let storage = self.open_disk().expect("an empty disk opens");
-            Node::bootstrap(&self.config, &storage).expect("an empty disk can be bootstrapped");
+            let config = NodeConfig { cluster_map: first_map.clone(), ..self.config.clone() };
+            Node::bootstrap(&config, &storage).expect("an empty disk can be bootstrapped");
         }
         is_initial_member
+    }
+
+    pub fn reboot(&mut self) {
+        self.disk.reboot();
+        self.has_rebooted = true;
     }
 
     pub fn node_id(&self) -> NodeId {
@@ -189,6 +208,7 @@ impl Host {
         if scheduler.now >= process.next_disk_report_time {
             process.next_disk_report_time = scheduler.now + DISK_REPORT_INTERVAL;
             node.handle_disk_space(if self.is_disk_full { 0 } else { TOTAL_DISK_BYTES }, TOTAL_DISK_BYTES);
+            node.handle_store_size(self.store_bytes);
         }
         let record_failure = |error: &NodeError| {
             if let NodeError::Storage(error) = error {
@@ -215,6 +235,12 @@ impl Host {
                 Input::PeerDisconnected(node_id) => node.handle_peer_disconnected(node_id, now),
                 Input::JobResult(result) => node.handle_job_result(*result, now),
                 Input::Command(command) => _ = node.change_cluster(&command, now),
+                Input::ForceRecovery(shard_id) => {
+                    let result = node.force_recovery(shard_id, false, now);
+                    tracing::debug!(?result, "forced a recovery");
+                    scheduler.add_count("forced_recoveries", u64::from(result.is_ok()));
+                }
+                Input::InvalidPushToken(device, token) => node.handle_invalid_push_token(device, token, now),
                 Input::Shutdown => {
                     process.is_shutting_down = true;
                     node.begin_shutdown();
@@ -225,6 +251,8 @@ impl Host {
             node.handle_timeout(now);
         }
         node.start_append(now).and_then(|()| node.flush(now)).inspect_err(record_failure)?;
+        // A node with a slow disk stands for an overloaded one.
+        node.record_round_time(self.disk_latency);
         let time = scheduler.convert_instant(node.poll_timeout()).max(scheduler.now + Duration::from_micros(50));
         process.timeout_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         Ok(true)
@@ -252,7 +280,11 @@ impl Host {
     }
 
     fn read_clocks(&self, scheduler: &Scheduler) -> Now {
-        let wall_time_ms = START_WALL_TIME_MS + scheduler.now.as_millis() as u64;
-        Now { instant: scheduler.instant(), wall_time_ms: wall_time_ms.saturating_add_signed(self.clock_offset_ms) }
+        let wall_time_ms = read_correct_wall_time_ms(scheduler).saturating_add_signed(self.clock_offset_ms);
+        Now { instant: scheduler.instant(), wall_time_ms }
     }
+}
+
+pub fn read_correct_wall_time_ms(scheduler: &Scheduler) -> u64 {
+    START_WALL_TIME_MS + scheduler.now.as_millis() as u64
 }

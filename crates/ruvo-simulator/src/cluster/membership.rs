@@ -34,12 +34,22 @@ impl Cluster {
                 scheduler.schedule_after(delay, ClusterTask::Start(node.node_id));
             }
         }
-        // An empty disk needs a file in which some node is still a member.
+        if self.scenario.keeps_old_maps {
+            return;
+        }
         for host in self.hosts.iter_mut().filter(|host| map.has_member(host.node_id())) {
             if host.config.cluster_map.list_members().any(|node| !map.has_member(node.node_id)) {
                 host.config.cluster_map = map.clone();
             }
         }
+    }
+
+    /// Whether every member runs and can reach every other, as an operator ensures before a command that may lose data.
+    pub fn is_connected(&self) -> bool {
+        let mut members = self.hosts.iter().filter(|host| host.membership == Membership::Member);
+        members.all(|host| host.process.as_ref().is_some_and(|process| !process.is_paused))
+            && self.peer_links.values().all(|link| link.partition_count == 0)
+            && self.frame_fault_probability == 0.0
     }
 
     /// Logs the newest map and every replica, which explain a stall.

@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ruvo_checker::{DeviceNumber, MailboxRecord, OperationId};
-use ruvo_protocol::wire::{self, ErrorCode, ResyncRequired, Send, Welcome};
+use ruvo_protocol::wire::{self, ErrorCode, ResyncRequired, Send, Welcome, request};
 use ruvo_replication::is_recovered_epoch;
 use ruvo_session::{Credentials, DisconnectReason, Event, Session, SessionConfig, StopReason};
 
+use super::DeviceTask;
 use super::ledger::{Exclusion, Ledger, MailboxKey};
 use super::requests::Expectation;
-use crate::scheduler::{Alarm, Scheduler};
+use crate::scheduler::{Alarm, Scheduler, Time};
 use crate::{CheckResult, ensure};
+
+/// How long a device waits after the answer that its account does not exist.
+const RETRY_DELAY: Duration = Duration::from_millis(700);
 
 pub struct Device {
     pub number: DeviceNumber,
@@ -22,6 +27,8 @@ pub struct Device {
     pub is_online: bool,
     /// The probability of being online after each change.
     pub online_probability: f64,
+    /// Whether it has stopped because its account was unknown, and will try again.
+    pub awaits_retry: bool,
     pub timeout_alarm: Alarm,
     pub store_alarm: Alarm,
 }
@@ -50,6 +57,7 @@ pub struct DeviceProcess {
     pub final_check_id: Option<u64>,
     unstored: Vec<Unstored>,
     /// What was known when the current connection began.
+    connect_time: Time,
     min_sequence: u64,
     min_device_list_version: u32,
     /// The least sequence that may answer each outstanding check.
@@ -98,6 +106,7 @@ impl Device {
             expectations: BTreeMap::new(),
             final_check_id: None,
             unstored: Vec::new(),
+            connect_time: Time::ZERO,
             min_sequence: 0,
             min_device_list_version: 0,
             checks: VecDeque::new(),
@@ -105,10 +114,17 @@ impl Device {
     }
 
     /// Notes what the answers on a connection that begins now must reflect.
-    pub fn record_connect(&mut self, ledger: &mut Ledger) {
+    pub fn record_connect(&mut self, ledger: &mut Ledger, now: Time) {
         if let Some(process) = &mut self.process {
+            process.connect_time = now;
             process.min_sequence = ledger.get_mailbox(self.mailbox).acknowledged_count;
             process.min_device_list_version = ledger.accounts[self.mailbox.account_index].confirmed_version;
+        }
+    }
+
+    pub fn send_request(&mut self, (kind, expectation): (request::Kind, Expectation)) {
+        if let Some(process) = &mut self.process {
+            process.expectations.insert(process.session.send_request(kind), expectation);
         }
     }
 
@@ -125,6 +141,7 @@ impl Device {
         let Some(process) = &self.process else { return Ok(false) };
         let accepted_count = process.session.accepted_sequence() - self.store.credentials.confirmed_sequence;
         for stored in self.store.sends.range(..accepted_count as usize) {
+            context.ledger.check_history(stored.operation_id, self.store.credentials.epoch)?;
             context.ledger.record_acceptance(stored.operation_id)?;
         }
         while let Some(event) = self.process.as_mut().and_then(|process| process.session.poll_event()) {
@@ -227,12 +244,15 @@ impl Device {
         ensure!(version >= min_version, "Welcome has device_list_version {version}, expected at least {min_version}");
 
         let account = &mut context.ledger.accounts[self.mailbox.account_index];
-        if is_recovered_epoch(welcome.epoch) {
+        let epoch = welcome.epoch;
+        if is_recovered_epoch(epoch) {
             ensure!(context.may_change_epoch, "the epoch changed, although no data could be lost");
         } else {
-            let (epoch, first_epoch) = (welcome.epoch, *account.first_epoch.get_or_insert(welcome.epoch));
+            let first_epoch = account.find_first_epoch().unwrap_or(epoch);
             ensure!(epoch == first_epoch && epoch != 0, "Welcome has the first epoch {epoch}, expected {first_epoch}");
         }
+        let connect_time = self.process.as_ref().map_or(Time::ZERO, |process| process.connect_time);
+        account.record_epoch(epoch, connect_time..context.scheduler.now);
         account.confirmed_version = account.confirmed_version.max(1);
         let credentials = &mut self.store.credentials;
         (credentials.epoch, credentials.replaced_incarnation, credentials.sign_up) = (Some(welcome.epoch), 0, None);
@@ -258,6 +278,11 @@ impl Device {
                 ErrorCode::DeviceSuperseded => {
                     ("stops.Superseded", context.scheduler.random.draw_bool(0.6).then_some(error.current_incarnation))
                 }
+                ErrorCode::UnknownAccount => {
+                    self.awaits_retry = true;
+                    context.scheduler.schedule_after(RETRY_DELAY, DeviceTask::Retry(self.number as usize));
+                    ("stops.UnknownAccount", None)
+                }
                 ErrorCode::AccountDeleted => ("stops.Deleted", None),
                 _ => ("stops.Revoked", None),
             },
@@ -276,12 +301,16 @@ impl Device {
     }
 }
 
-/// Whether `error` says that the device was revoked, superseded or deleted, and that may be so.
+/// Whether `error` says that the device was revoked, superseded, deleted or lost, and that may be so.
 fn is_access_error_justified(error: &wire::Error, key: MailboxKey, ledger: &mut Ledger) -> bool {
     let mailbox = ledger.get_mailbox(key);
     match error.code() {
         ErrorCode::DeviceRevoked => mailbox.revoked_version.is_some(),
         ErrorCode::DeviceSuperseded => mailbox.is_cloned,
+        ErrorCode::UnknownAccount => {
+            let risk = ledger.accounts[key.account_index].risk;
+            risk.loss_time.is_some() || risk.has_second_bootstrap
+        }
         ErrorCode::AccountDeleted => {
             let deletion = &mut ledger.accounts[key.account_index].deletion;
             *deletion = deletion.and(Some(Exclusion::Confirmed));

@@ -1,6 +1,7 @@
 //! What all devices have done and been told, from which follows what the relay owes them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_replication::is_recovered_epoch;
 use ruvo_session::test_identity::TestAccount;
 
+use crate::cluster::Risk;
 use crate::scheduler::Time;
 use crate::{CheckResult, ensure};
 
@@ -25,6 +27,8 @@ pub struct MailboxKey {
 pub struct Ledger {
     /// Whether a new epoch may lack what an earlier one confirmed.
     pub may_lose_data: bool,
+    /// Whether a loss or the clocks may remove a link record early.
+    pub may_lose_link_records: bool,
     pub accounts: Vec<AccountModel>,
     pub operations: Vec<OperationModel>,
     /// The one-time keys that the relay has handed out.
@@ -40,10 +44,12 @@ pub struct AccountModel {
     pub confirmed_version: u32,
     /// The request that leads to the version after `confirmed_version`.
     pub pending_change: Option<request::Kind>,
-    /// The epoch of the home shard before any recovery started one, once a device has seen it.
-    pub first_epoch: Option<u64>,
+    /// The epochs of the home shard that devices have seen, each with the times of the first connect and `Welcome`.
+    pub epochs: Vec<(u64, Range<Time>)>,
     /// The epoch of the home shard at the end of the seed.
     pub final_epoch: u64,
+    /// What the faults so far may have done to the home shard.
+    pub risk: Risk,
     /// False for an account that never signs up.
     pub has_devices: bool,
     pub mailboxes: BTreeMap<DeviceIndex, MailboxModel>,
@@ -107,6 +113,24 @@ impl AccountModel {
         self.identity.device_list().version()
     }
 
+    /// Returns the epoch of the home shard before any recovery started one, once a device has seen it.
+    pub fn find_first_epoch(&self) -> Option<u64> {
+        self.epochs.iter().map(|&(epoch, _)| epoch).find(|&epoch| !is_recovered_epoch(epoch))
+    }
+
+    pub fn record_epoch(&mut self, epoch: u64, login_times: Range<Time>) {
+        if self.epochs.iter().all(|&(known_epoch, _)| known_epoch != epoch) {
+            self.epochs.push((epoch, login_times));
+        }
+    }
+
+    /// Whether the home shard may have lost what was sent at `sent_ms`. Unless its disks hid that, it must have admitted
+    /// to it with a new epoch.
+    fn may_have_lost(&self, sent_ms: u32) -> bool {
+        self.risk.loss_time.is_some_and(|time| u128::from(sent_ms) <= time.as_millis())
+            && (self.risk.is_undetectable || self.find_first_epoch() != Some(self.final_epoch))
+    }
+
     /// Returns what keeps the operations of the account with `sender_index` from this one.
     pub fn find_exclusion(&self, sender_index: usize) -> Option<Exclusion> {
         self.blocks.get(&sender_index).copied().max(self.deletion)
@@ -133,6 +157,25 @@ impl Ledger {
     pub fn is_revoked(&mut self, key: MailboxKey) -> bool {
         let confirmed_version = self.accounts[key.account_index].confirmed_version;
         self.get_mailbox(key).revoked_version.is_some_and(|version| version <= confirmed_version)
+    }
+
+    /// Checks that `epoch`, in which the operation was accepted, had not been replaced when the operation was created.
+    pub fn check_history(&self, operation_id: OperationId, epoch: Option<u64>) -> CheckResult {
+        let model = &self.operations[operation_id as usize];
+        let account = &self.accounts[model.sender.account_index];
+        let Some((epoch, login_times)) = account.epochs.iter().find(|&&(known_epoch, _)| Some(known_epoch) == epoch)
+        else {
+            return Ok(());
+        };
+        let is_successor = |times: &Range<Time>| {
+            login_times.end < times.start && times.end.as_millis() < model.operation.sent_ms.into()
+        };
+        let successor = account.epochs.iter().find(|(_, times)| is_successor(times)).map(|(epoch, _)| epoch);
+        ensure!(
+            successor.is_none() || account.risk.may_roll_back_silently(),
+            "two histories acknowledge sends: epoch {epoch} accepted operation {operation_id} after epoch {successor:?} began"
+        );
+        Ok(())
     }
 
     /// Records that the relay has promised to complete the operation without further action by its sender.
@@ -194,29 +237,30 @@ impl Ledger {
             "envelope {sequence}, of operation {operation_id}, has a wrong header or sender"
         );
         let position = (if self.may_lose_data { epoch } else { 0 }, sequence);
+        if self.accounts[key.account_index].risk.may_roll_back_silently() {
+            return Ok(operation_id);
+        }
         let earlier_id = *self.get_mailbox(key).operation_ids.entry(position).or_insert(operation_id);
         ensure!(earlier_id == operation_id, "envelope {sequence} was operation {earlier_id} and is now {operation_id}");
         Ok(operation_id)
     }
 
     /// Checks the records of all copies of all devices, which are in the order of their device numbers.
-    pub fn check_records(
-        &self,
-        retention: Duration,
-        data_loss_time: Option<Time>,
-        records: &[FinalRecord],
-    ) -> CheckResult {
+    pub fn check_records(&self, retention: Duration, records: &[FinalRecord]) -> CheckResult {
         let find_account_id = |sender| self.get_account_id(records[sender as usize].mailbox.account_index);
         let mut checker = Checker::new(retention, find_account_id);
         for (operation_id, model) in (0..).zip(&self.operations) {
             let mut addressees: BTreeMap<_, _> = self.list_addressees(operation_id).into_iter().collect();
-            // A loss excuses only earlier operations, and only if a shard on their path has admitted to it.
-            let precedes_loss =
-                data_loss_time.is_some_and(|time| u128::from(model.operation.sent_ms) <= time.as_millis());
-            let has_new_epoch = |key: &MailboxKey| is_recovered_epoch(self.accounts[key.account_index].final_epoch);
+            let (sent_ms, source) = (model.operation.sent_ms, &self.accounts[model.sender.account_index]);
+            let may_source_lose = source.may_have_lost(sent_ms);
+            // A complete operation is in its mailboxes, unless its source reused an outbox position unknowingly.
+            let depends_on_source = !model.is_complete || source.risk.is_undetectable;
             for (key, obligation) in &mut addressees {
-                if precedes_loss && (has_new_epoch(&model.sender) || has_new_epoch(key)) {
+                let may_destination_lose = self.accounts[key.account_index].may_have_lost(sent_ms);
+                if may_destination_lose || (may_source_lose && depends_on_source) {
                     *obligation = Obligation::Optional;
+                }
+                if may_destination_lose || may_source_lose {
                     checker.permit_repeats(operation_id);
                 }
             }
@@ -272,6 +316,7 @@ impl Ledger {
                 result.recipients.iter().filter(|report| report.account_id == account.identity.account_id().0[..]);
             let versions: Vec<_> = reports.map(|report| report.device_list_version).collect();
             let is_right = match versions[..] {
+                _ if account.risk.loss_time.is_some() => true,
                 [] => account.has_devices && recipient.min_version <= recipient.named_version,
                 [version] => {
                     (recipient.min_version..=account.requested_version()).contains(&version)

@@ -20,7 +20,7 @@ const MAX_ACTIVE_DEVICE_COUNT: usize = 4;
 pub enum Expectation {
     DeviceListChange { account_index: usize, version: u32 },
     DeviceList { account_index: usize, min_version: u32 },
-    ClaimedPrekeys { account_exists: bool },
+    ClaimedPrekeys { account_index: usize, account_exists: bool },
     PublishedPrekeys,
     StoredLinkRecord { link_id: Bytes },
     LinkRecord { link_id: Bytes },
@@ -89,19 +89,23 @@ pub fn build_request(ledger: &Ledger, scheduler: &mut Scheduler) -> (request::Ki
         }
         (2, _) => {
             let device_indexes = account.identity.device_list().active_devices().map(|device| device.index.0).collect();
-            let expectation = Expectation::ClaimedPrekeys { account_exists: account.confirmed_version > 0 };
+            let expectation =
+                Expectation::ClaimedPrekeys { account_index, account_exists: account.confirmed_version > 0 };
             (request::Kind::ClaimPrekeys(ClaimPrekeys { account_id, device_indexes }), expectation)
         }
-        (3, Some(link_id)) => (
-            request::Kind::GetLinkRecord(GetLinkRecord { link_id: link_id.clone() }),
-            Expectation::LinkRecord { link_id: link_id.clone() },
-        ),
-        _ => {
-            let link_id = random.draw_id();
-            let put = PutLinkRecord { link_id: link_id.clone(), record: link_id.clone() };
-            (request::Kind::PutLinkRecord(put), Expectation::StoredLinkRecord { link_id })
-        }
+        (3, Some(link_id)) => build_link_query(link_id),
+        _ => build_link_record(random.draw_id()),
     }
+}
+
+pub fn build_link_record(link_id: Bytes) -> (request::Kind, Expectation) {
+    let put = PutLinkRecord { link_id: link_id.clone(), record: link_id.clone() };
+    (request::Kind::PutLinkRecord(put), Expectation::StoredLinkRecord { link_id })
+}
+
+pub fn build_link_query(link_id: &Bytes) -> (request::Kind, Expectation) {
+    let query = GetLinkRecord { link_id: link_id.clone() };
+    (request::Kind::GetLinkRecord(query), Expectation::LinkRecord { link_id: link_id.clone() })
 }
 
 impl Expectation {
@@ -134,13 +138,19 @@ impl Expectation {
                     list.version
                 );
             }
-            (Self::DeviceList { min_version: 0, .. } | Self::ClaimedPrekeys { account_exists: false }, Err(error))
-                if error.code() == ErrorCode::UnknownAccount => {}
-            (Self::ClaimedPrekeys { .. }, Ok(Some(response::Kind::ClaimedPrekeys(claimed)))) => {
+            (
+                Self::DeviceList { min_version: 0, .. } | Self::ClaimedPrekeys { account_exists: false, .. },
+                Err(error),
+            ) if error.code() == ErrorCode::UnknownAccount => {}
+            (Self::DeviceList { account_index, .. } | Self::ClaimedPrekeys { account_index, .. }, Err(error))
+                if error.code() == ErrorCode::UnknownAccount
+                    && ledger.accounts[account_index].risk.loss_time.is_some() => {}
+            (Self::ClaimedPrekeys { account_index, .. }, Ok(Some(response::Kind::ClaimedPrekeys(claimed)))) => {
                 for prekey in
                     claimed.prekeys.into_iter().filter(|claim| !claim.is_fallback).flat_map(|claim| claim.prekey)
                 {
-                    ensure!(ledger.claimed_keys.insert(prekey.key), "a one-time key was claimed twice");
+                    let may_repeat = ledger.accounts[account_index].risk.may_roll_back_silently();
+                    ensure!(ledger.claimed_keys.insert(prekey.key) || may_repeat, "a one-time key was claimed twice");
                 }
             }
             (Self::PublishedPrekeys | Self::PushToken, Ok(None)) => {}
@@ -160,7 +170,7 @@ impl Expectation {
             }
             (Self::PeekedEnvelope { .. }, Err(error)) if error.code() == ErrorCode::NotFound => {}
             (Self::StoredLinkRecord { link_id }, Ok(None)) => {
-                ledger.link_ids.extend((!ledger.may_lose_data).then_some(link_id))
+                ledger.link_ids.extend((!ledger.may_lose_link_records).then_some(link_id))
             }
             (Self::LinkRecord { link_id }, Ok(Some(response::Kind::Record(record)))) if record == link_id => {}
             (expectation, result) => return Err(format!("a request got {result:?}, expected {expectation:?}")),

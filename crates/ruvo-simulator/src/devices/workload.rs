@@ -15,6 +15,9 @@ use crate::scheduler::{Random, Scheduler};
 /// Bounds the copies of all devices, and so the cost of a seed.
 const MAX_DEVICE_COUNT: usize = 24;
 
+/// With this many more recipients in one shard, its replicas deliver an operation in bulk.
+const BULK_RECIPIENT_COUNT: u8 = 48;
+
 /// Something that happens to one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Activity {
@@ -46,7 +49,7 @@ impl Devices {
     pub(super) fn perform_activity(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> Option<usize> {
         let activity = scheduler.random.choose_weighted(&self.scenario.activity_weights)?;
         let index = scheduler.random.draw_index(self.devices.len());
-        let has_room = self.devices.len() < MAX_DEVICE_COUNT;
+        let has_capacity = self.devices.len() < MAX_DEVICE_COUNT;
         let device = &mut self.devices[index];
         let process = device.process.as_mut()?;
         tracing::debug!(device = index, ?activity);
@@ -60,7 +63,7 @@ impl Devices {
             }
             Activity::CheckMailbox => drop(device.check_mailbox(&mut self.ledger)),
             Activity::Request => request = Some(requests::build_request(&self.ledger, scheduler)),
-            Activity::ChangeDeviceList if has_room => {
+            Activity::ChangeDeviceList if has_capacity => {
                 request = requests::build_device_list_change(device.mailbox, &mut self.ledger, scheduler);
             }
             Activity::ChangePresence => {
@@ -79,7 +82,7 @@ impl Devices {
             }
             // The SDK numbers a send at upload, so its store never has one without the epoch of its incarnation.
             Activity::Clone
-                if has_room && (device.store.credentials.epoch.is_some() || device.store.sends.is_empty()) =>
+                if has_capacity && (device.store.credentials.epoch.is_some() || device.store.sends.is_empty()) =>
             {
                 self.ledger.get_mailbox(device.mailbox).is_cloned = true;
                 let task = DeviceTask::Restore(device.mailbox, Box::new(device.store.clone()));
@@ -119,21 +122,17 @@ impl Devices {
             }
             Activity::ChangeDeviceList | Activity::Clone | Activity::DeleteAccount => {}
         }
-        if let Some((kind, expectation)) = request {
-            let process = self.devices[index].process.as_mut()?;
-            process.expectations.insert(process.session.send_request(kind), expectation);
-        }
+        request.into_iter().for_each(|request| self.devices[index].send_request(request));
         Some(index)
     }
 
     /// Makes the device add a device to its account.
     pub(super) fn link_device(&mut self, index: usize, scheduler: &mut Scheduler) {
         let device = &mut self.devices[index];
-        if let Some(process) = &mut device.process
-            && let Some((kind, expectation)) =
-                requests::build_device_list_change(device.mailbox, &mut self.ledger, scheduler)
+        if device.process.is_some()
+            && let Some(request) = requests::build_device_list_change(device.mailbox, &mut self.ledger, scheduler)
         {
-            process.expectations.insert(process.session.send_request(kind), expectation);
+            device.send_request(request);
         }
     }
 }
@@ -160,6 +159,14 @@ fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger
         push_collapse_id: (operation_id % 2).into(),
     };
     let mut recipients: Vec<_> = models.iter().map(build_recipient).collect();
+    if let Some(first_id) = recipients.first().filter(|_| random.draw_bool(0.02)).map(|first| first.account_id.clone())
+    {
+        // Accounts that do not exist, and have the hash of the first recipient.
+        recipients.extend((0..BULK_RECIPIENT_COUNT).map(|byte| Recipient {
+            account_id: [&first_id[..8], &[byte; 8]].concat().into(),
+            ..Recipient::default()
+        }));
+    }
     let is_invalid = !recipients.is_empty() && random.draw_bool(0.02);
     if is_invalid {
         recipients.push(recipients[0].clone());

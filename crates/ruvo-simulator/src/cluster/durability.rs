@@ -1,0 +1,335 @@
+//! The oracle that knows which ranges of hashes have kept a majority of their replicas, and what follows from that.
+//!
+//! It learns of damage from the fault injector, and of moves and splits only from leaders that have every entry that
+//! was committed before them. So a second history cannot convince it, whatever that reports.
+
+use std::collections::BTreeMap;
+
+use ruvo_controller::{ClusterMap, REPLICA_COUNT};
+use ruvo_node::ShardStatus;
+use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_replication::ReplicaCondition;
+
+use crate::scheduler::Time;
+use crate::{CheckResult, ensure};
+
+/// What replaced the contents of a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// Nothing, or corrupt files.
+    Empty,
+    Bootstrapped,
+    /// An earlier image, which a reboot makes look current.
+    OldImage,
+    /// An earlier image together with its sync counter, so that the node even votes at once.
+    OldSnapshot,
+}
+
+/// One replica of a shard, as its node last reported it.
+#[derive(Clone)]
+pub struct ReplicaView {
+    pub status: ShardStatus,
+    /// The range of its newest committed configuration.
+    pub range: HashRange,
+    /// The version of that configuration.
+    pub version: u64,
+}
+
+/// What no design can prevent in one range.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Risk {
+    /// What was sent until this time may be lost. It is `Time::MAX` until the range has one history again.
+    pub loss_time: Option<Time>,
+    /// Whether a disk went back in time unnoticed, so that the epoch may have stayed the same despite a loss.
+    pub is_undetectable: bool,
+    /// Whether a majority of the first replicas was bootstrapped again, and may serve an empty shard.
+    pub has_second_bootstrap: bool,
+}
+
+pub struct DurabilityOracle {
+    /// By first hash. Each ends where the next one starts.
+    ranges: BTreeMap<u64, RangeModel>,
+    /// By node ID: the replicas on each disk.
+    views: Vec<Vec<ReplicaView>>,
+    /// False if the fault injector itself keeps the damage to one disk at a time.
+    may_lose_data: bool,
+}
+
+/// The one history of a range that must survive.
+#[derive(Clone)]
+struct RangeModel {
+    shard_id: ShardId,
+    /// The shard's range, which may be wider than this one.
+    shard_range: HashRange,
+    version: u64,
+    epoch: u64,
+    /// The term of the latest leader, and its commit index.
+    term: u64,
+    commit_index: u64,
+    /// The sets of which a commit needs a majority: two in a joint configuration.
+    voter_sets: Vec<Vec<NodeId>>,
+    first_voters: Vec<NodeId>,
+    /// The disks that have not caught up with this range since their damage, each with the commit index at that time.
+    damages: BTreeMap<NodeId, (Damage, u64)>,
+    risk: Risk,
+}
+
+impl Risk {
+    /// Whether a rollback may have gone unnoticed by the nodes.
+    pub fn may_roll_back_silently(self) -> bool {
+        self.loss_time.is_some() && self.is_undetectable
+    }
+}
+
+impl DurabilityOracle {
+    pub fn new(map: &ClusterMap, host_count: usize, may_lose_data: bool) -> Self {
+        let ranges = map.shards.iter().map(|shard| {
+            let model = RangeModel {
+                shard_id: shard.shard_id,
+                shard_range: map.find_range(shard.first_hash),
+                version: shard.configuration_version,
+                epoch: 0,
+                term: 0,
+                commit_index: 0,
+                voter_sets: vec![shard.replicas.clone()],
+                first_voters: shard.replicas.clone(),
+                damages: BTreeMap::new(),
+                risk: Risk::default(),
+            };
+            (shard.first_hash, model)
+        });
+        Self { ranges: ranges.collect(), views: vec![Vec::new(); host_count], may_lose_data }
+    }
+
+    pub fn get_risk(&self, hash: u64) -> Risk {
+        self.ranges.range(..=hash).next_back().expect("the first range starts at 0").1.risk
+    }
+
+    pub fn list_risks(&self) -> impl Iterator<Item = Risk> {
+        self.ranges.values().map(|model| model.risk)
+    }
+
+    pub fn get_views(&self, node_id: NodeId) -> &[ReplicaView] {
+        &self.views[node_id.0 as usize]
+    }
+
+    /// Whether the node is a voter of any range.
+    pub fn is_voter(&self, node_id: NodeId) -> bool {
+        self.ranges.values().any(|model| model.has_voter(node_id))
+    }
+
+    /// Whether every range keeps a majority of its replicas if the node's disk is damaged too.
+    pub fn tolerates_damage(&self, node_id: NodeId) -> bool {
+        self.ranges.values().all(|model| !model.has_majority(|id| id == node_id || model.damages.contains_key(&id)))
+    }
+
+    /// Records that the node's disk now has the replicas in `views`.
+    pub fn record_damage(&mut self, node_id: NodeId, damage: Damage, views: Vec<ReplicaView>) {
+        self.views[node_id.0 as usize] = views;
+        self.record_stop(node_id);
+        for model in self.ranges.values_mut() {
+            model.damages.insert(node_id, (damage, model.commit_index));
+            let is_bootstrapped = |id| model.find_damage(id) == Some(Damage::Bootstrapped);
+            model.risk.has_second_bootstrap |= is_majority(&model.first_voters, is_bootstrapped);
+            // A voter that has forgotten its acknowledgements elects a leader that lacks them.
+            let is_lost = model.has_majority(|id| model.damages.contains_key(&id))
+                || (damage == Damage::OldSnapshot && model.has_voter(node_id));
+            if is_lost && self.may_lose_data {
+                model.risk.loss_time = Some(Time::MAX);
+            }
+        }
+        self.find_outdated_quorums();
+    }
+
+    /// Records that the node has started with an old disk, and found nothing wrong with it.
+    pub fn record_undetected_rollback(&mut self) {
+        self.ranges.values_mut().for_each(|model| model.risk.is_undetectable = true);
+    }
+
+    pub fn record_stop(&mut self, node_id: NodeId) {
+        self.views[node_id.0 as usize].iter_mut().for_each(|view| view.status.replica.is_current = false);
+    }
+
+    /// Checks and records the node's replicas after a round.
+    pub fn record_views(&mut self, node_id: NodeId, views: Vec<ReplicaView>) -> CheckResult {
+        for view in &views {
+            self.split_ranges(view.range);
+            for model in self.ranges.range_mut(view.range.first..=view.range.last).map(|(_, model)| model) {
+                if !model.is_at_risk() {
+                    model.record_view(node_id, view)?;
+                }
+            }
+        }
+        let previous_views = std::mem::replace(&mut self.views[node_id.0 as usize], views);
+        let is_destroyed = |previous: &&ReplicaView| {
+            let ShardStatus { shard_id, replica, .. } = previous.status;
+            let is_successor = |view: &ReplicaView| {
+                view.status.shard_id == shard_id && view.status.replica.checkpoint_index >= replica.checkpoint_index
+            };
+            replica.condition == ReplicaCondition::Intact && !self.get_views(node_id).iter().any(is_successor)
+        };
+        for view in previous_views.iter().filter(is_destroyed) {
+            let shard_id = view.status.shard_id;
+            let is_needed = |model: &&RangeModel| {
+                model.shard_id == shard_id
+                    && !model.is_at_risk()
+                    && !model.damages.contains_key(&node_id)
+                    && model.voter_sets.iter().all(|voters| voters.contains(&node_id))
+            };
+            if let Some(RangeModel { voter_sets, .. }) = self.ranges.values().find(is_needed) {
+                return Err(format!(
+                    "node {node_id} destroyed its intact replica of shard {shard_id}, whose voters are {voter_sets:?}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the risk of each range whose replicas on `member_ids` all follow one leader again.
+    pub fn update_risks(&mut self, member_ids: &[NodeId], now: Time) {
+        for (&hash, model) in self.ranges.iter_mut().filter(|(_, model)| model.is_at_risk()) {
+            let views: Vec<_> = member_ids
+                .iter()
+                .flat_map(|&node_id| Some((node_id, find_view(&self.views, node_id, hash)?)))
+                .collect();
+            let Some(&(_, leader)) = views.iter().find(|(_, view)| view.status.replica.is_leader) else { continue };
+            let identify = |view: &ReplicaView| (view.status.shard_id, view.status.epoch, view.status.replica.term);
+            let is_following = |(_, view): &(NodeId, &ReplicaView)| {
+                view.is_caught_up(leader.status.replica.commit_index) && identify(view) == identify(leader)
+            };
+            let has_view = |voter: &NodeId| views.iter().any(|(node_id, _)| node_id == voter);
+            let voters = &leader.status.voters;
+            if voters.len() == REPLICA_COUNT && voters.iter().all(has_view) && views.iter().all(is_following) {
+                model.adopt_configuration(leader);
+                (model.epoch, model.term) = (leader.status.epoch, leader.status.replica.term);
+                model.commit_index = leader.status.replica.commit_index;
+                model.damages.retain(|node_id, _| !has_view(node_id));
+                model.damages.values_mut().for_each(|(_, commit_index)| *commit_index = 0);
+                model.risk.loss_time = Some(now);
+            }
+        }
+        self.find_outdated_quorums();
+    }
+
+    /// Old disks can restore a quorum of a former configuration, which nothing tells of the later ones. After a reboot
+    /// it asks all of its voters first, so one of them that knows more is enough.
+    fn find_outdated_quorums(&mut self) {
+        for (&hash, model) in self.ranges.iter_mut().filter(|_| self.may_lose_data) {
+            let is_outdated = |node_id| match model.find_damage(node_id) {
+                Some(damage) => matches!(damage, Damage::OldImage | Damage::OldSnapshot),
+                None => find_view(&self.views, node_id, hash).is_some_and(|view| view.version < model.version),
+            };
+            let has_outdated_quorum = model.damages.iter().any(|(&node_id, &(damage, _))| {
+                let Some(view) = find_view(&self.views, node_id, hash).filter(|_| is_outdated(node_id)) else {
+                    return false;
+                };
+                let voters = &view.status.voters;
+                let witness_count =
+                    voters.iter().filter(|&&id| !is_outdated(id) && !model.damages.contains_key(&id)).count();
+                voters.iter().filter(|&&id| is_outdated(id)).count() > REPLICA_COUNT / 2
+                    && (damage == Damage::OldSnapshot || witness_count == 0)
+            });
+            if has_outdated_quorum {
+                model.risk.loss_time = Some(Time::MAX);
+            }
+        }
+    }
+
+    /// Makes a range start at each end of `range`.
+    fn split_ranges(&mut self, range: HashRange) {
+        for first_hash in [Some(range.first), range.last.checked_add(1)].into_iter().flatten() {
+            let (&found_hash, model) = self.ranges.range(..=first_hash).next_back().expect("a range starts at 0");
+            if found_hash != first_hash {
+                self.ranges.insert(first_hash, model.clone());
+            }
+        }
+    }
+}
+
+impl ReplicaView {
+    fn is_caught_up(&self, commit_index: u64) -> bool {
+        let replica = &self.status.replica;
+        replica.is_current && replica.condition == ReplicaCondition::Intact && replica.last_index >= commit_index
+    }
+}
+
+impl RangeModel {
+    fn is_at_risk(&self) -> bool {
+        self.risk.loss_time == Some(Time::MAX)
+    }
+
+    fn find_damage(&self, node_id: NodeId) -> Option<Damage> {
+        self.damages.get(&node_id).map(|&(damage, _)| damage)
+    }
+
+    fn has_voter(&self, node_id: NodeId) -> bool {
+        self.voter_sets.iter().any(|voters| voters.contains(&node_id))
+    }
+
+    fn has_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
+        self.voter_sets.iter().any(|voters| is_majority(voters, &is_included))
+    }
+
+    fn record_view(&mut self, node_id: NodeId, view: &ReplicaView) -> CheckResult {
+        let (shard_id, replica) = (view.status.shard_id, &view.status.replica);
+        let is_same_shard = shard_id == self.shard_id;
+        if let Some(&(_, commit_index)) = self.damages.get(&node_id)
+            && (is_same_shard && view.status.epoch == self.epoch && view.version >= self.version)
+            && view.is_caught_up(commit_index)
+        {
+            self.damages.remove(&node_id);
+        }
+        let is_damaged = self.damages.contains_key(&node_id);
+        if is_damaged && self.risk.has_second_bootstrap {
+            return Ok(());
+        }
+        let is_latest_leader = is_same_shard && replica.is_leader && replica.term >= self.term;
+        if is_latest_leader {
+            ensure!(
+                replica.last_index >= self.commit_index,
+                "shard {shard_id} has a second history: node {node_id} leads it with last_index {}, but voters {:?} \
+                 have committed index {}",
+                replica.last_index,
+                self.voter_sets,
+                self.commit_index
+            );
+            (self.term, self.commit_index) = (replica.term, self.commit_index.max(replica.commit_index));
+        }
+        if view.version < self.version || !self.shard_range.contains_range(view.range) {
+            return Ok(());
+        }
+        // A follower may have heard of a configuration from another history. A leader commits no change without itself.
+        let is_child_leader = !is_same_shard && replica.is_leader && (!is_damaged || view.status.epoch == self.epoch);
+        if (is_latest_leader || is_child_leader) && view.status.voters.contains(&node_id) {
+            if is_child_leader {
+                (self.term, self.commit_index) = (replica.term, replica.commit_index);
+                self.damages.values_mut().for_each(|(_, commit_index)| *commit_index = 0);
+            }
+            self.adopt_configuration(view);
+            if replica.is_current {
+                self.epoch = view.status.epoch;
+            }
+        }
+        Ok(())
+    }
+
+    /// The voters of a joint configuration start with the next ones, and the previous ones are already known.
+    fn adopt_configuration(&mut self, view: &ReplicaView) {
+        let identity = (view.status.shard_id, view.range, view.version);
+        if identity != (self.shard_id, self.shard_range, self.version) || self.is_at_risk() {
+            (self.shard_id, self.shard_range, self.version) = identity;
+            let voters = &view.status.voters;
+            self.voter_sets.truncate(usize::from(voters.len() > REPLICA_COUNT));
+            self.voter_sets.push(voters.iter().copied().take(REPLICA_COUNT).collect());
+        }
+    }
+}
+
+fn find_view(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> Option<&ReplicaView> {
+    let views = views[node_id.0 as usize].iter().filter(|view| (view.range.first..=view.range.last).contains(&hash));
+    views.min_by_key(|view| view.version)
+}
+
+fn is_majority(voters: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {
+    voters.iter().filter(|&&node_id| is_included(node_id)).count() * 2 > voters.len()
+}
