@@ -5,6 +5,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let descriptors = protox::compile(["log.proto", "state.proto"], ["proto", "../ruvo-protocol/proto"])?;
     prost_build::Config::new()
         .bytes(["."])
+        .btree_map(["."])
         .extern_path(".ruvo.v1", "::ruvo_protocol::wire")
         .compile_fds(descriptors)?;
     Ok(())

@@ -1,6 +1,6 @@
 //! The stored state that is not in a table of its own.
 
-use ruvo_protocol::wire::Cursor;
+use ruvo_protocol::wire::{Cursor, HistoryPosition};
 use ruvo_protocol::{ClientConfig, ClusterId, DeviceAddress};
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,8 @@ pub struct Incarnation {
     /// The incarnation that this one replaces, until the first login.
     pub replaced_id: u64,
     pub epoch: Option<u64>,
+    /// That of the last login.
+    pub position: Option<StoredPosition>,
     /// The outcome of every send through this sequence is stored.
     pub confirmed_sequence: u64,
     pub confirmed_send_id: u64,
@@ -123,17 +125,42 @@ pub struct ReplacedCopy {
 pub struct StoredCursor {
     pub epoch: u64,
     pub sequence: u64,
+    pub position: Option<StoredPosition>,
+}
+
+/// The serializable form of a [`HistoryPosition`].
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct StoredPosition {
+    branch_id: u64,
+    index: u64,
+}
+
+impl From<HistoryPosition> for StoredPosition {
+    fn from(HistoryPosition { branch_id, index }: HistoryPosition) -> Self {
+        Self { branch_id, index }
+    }
+}
+
+impl From<StoredPosition> for HistoryPosition {
+    fn from(StoredPosition { branch_id, index }: StoredPosition) -> Self {
+        Self { branch_id, index }
+    }
 }
 
 impl StoredCursor {
     pub fn to_wire(self, cluster_id: ClusterId) -> Cursor {
-        Cursor { cluster_id: cluster_id.to_bytes(), epoch: self.epoch, sequence: self.sequence }
+        Cursor {
+            cluster_id: cluster_id.to_bytes(),
+            epoch: self.epoch,
+            sequence: self.sequence,
+            position: self.position.map(Into::into),
+        }
     }
 }
 
 impl From<&Cursor> for StoredCursor {
     fn from(cursor: &Cursor) -> Self {
-        Self { epoch: cursor.epoch, sequence: cursor.sequence }
+        Self { epoch: cursor.epoch, sequence: cursor.sequence, position: cursor.position.map(Into::into) }
     }
 }
 

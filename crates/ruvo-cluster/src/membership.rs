@@ -100,6 +100,11 @@ impl Administrator {
         Ok(self.run_command(&Command::RaiseFeatureVersion { feature_version: FEATURE_VERSION })?.feature_version)
     }
 
+    /// Changes how long an unacknowledged envelope is kept, also one that is queued.
+    pub fn set_retention(&self, retention: Duration) -> Result<()> {
+        update_operator_files(&self.cluster_map_path, &self.run_command(&Command::SetRetention { retention })?)
+    }
+
     /// Replaces the controller's settings.
     pub fn set_policy(&self, policy: Policy) -> Result<()> {
         self.run_command(&Command::SetPolicy { policy }).map(drop)

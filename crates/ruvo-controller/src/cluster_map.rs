@@ -23,7 +23,7 @@ pub(crate) const EPOCH_MASK: u64 = u64::MAX >> 1;
 pub struct ClusterMap {
     /// Drawn at bootstrap.
     pub cluster_id: ClusterId,
-    /// How long an unacknowledged envelope is kept. Each node takes it from its own file.
+    /// How long an unacknowledged envelope is kept. With feature version 1, each node takes it from its own file.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
     /// The Ed25519 public key that verifies sign-up tokens. Each node takes it from its own file.
@@ -144,6 +144,10 @@ pub enum ClusterMapError {
     InvalidPolicy { key: &'static str, expectation: &'static str },
 }
 
+pub(crate) fn check_retention(retention: Duration) -> Result<(), ClusterMapError> {
+    if retention >= Duration::from_secs(1) { Ok(()) } else { Err(ClusterMapError::RetentionTooShort { retention }) }
+}
+
 impl ClusterMap {
     /// Returns the map of a new cluster, with a balanced placement on `nodes`.
     pub fn new(
@@ -171,9 +175,7 @@ impl ClusterMap {
 
     /// Checks the invariants on which the other methods rely.
     pub fn validate(&self) -> Result<(), ClusterMapError> {
-        if self.retention < Duration::from_secs(1) {
-            return Err(ClusterMapError::RetentionTooShort { retention: self.retention });
-        }
+        check_retention(self.retention)?;
         self.policy.validate()?;
         if !self.nodes.is_sorted_by(|left, right| left.node_id < right.node_id) {
             return Err(ClusterMapError::NodeOrder);

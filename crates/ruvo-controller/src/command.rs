@@ -1,10 +1,12 @@
 //! The changes that an operator requests. Each is idempotent, so a client repeats it until the map shows it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_map::check_retention;
 use crate::{ClusterMap, ClusterMapError, MapDelta, NodeInfo, NodeState, Policy, REPLICA_COUNT};
 
 /// One change.
@@ -28,6 +30,11 @@ pub enum Command {
     },
     SetPolicy {
         policy: Policy,
+    },
+    /// It also applies to the envelopes that are queued.
+    SetRetention {
+        #[serde(with = "humantime_serde")]
+        retention: Duration,
     },
     /// Every member must have reported that it understands `feature_version`.
     RaiseFeatureVersion {
@@ -61,6 +68,8 @@ pub enum CommandError {
         "node {node_id} has not reported that it understands feature version {feature_version}; upgrade, start or remove it"
     )]
     OldNode { node_id: NodeId, feature_version: u32 },
+    #[error("each node has its own retention until the upgrade is finalized; run `ruvo admin finalize-upgrade` first")]
+    RetentionNotShared,
     #[error(transparent)]
     InvalidPolicy(#[from] ClusterMapError),
 }
@@ -76,13 +85,19 @@ impl Command {
             &Self::RaiseFeatureVersion { feature_version } => {
                 delta.feature_version = feature_version.max(map.feature_version)
             }
+            Self::SetRetention { .. } if map.feature_version < BRANCH_FEATURE_VERSION => {
+                return Err(CommandError::RetentionNotShared);
+            }
+            &Self::SetRetention { retention } => {
+                check_retention(retention)?;
+                delta.retention = Some(retention);
+            }
             Self::SetPolicy { policy } => {
                 policy.validate()?;
                 delta.policy = policy.clone();
             }
         }
-        Ok((delta.has_rows() || delta.policy != map.policy || delta.feature_version != map.feature_version)
-            .then_some(delta))
+        Ok((delta != MapDelta::start(map)).then_some(delta))
     }
 }
 

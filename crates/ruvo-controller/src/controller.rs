@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{NodeId, Now, ShardId};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, Now, ShardId};
 
 use crate::cluster_map::EPOCH_MASK;
 use crate::liveness::Liveness;
@@ -84,13 +84,16 @@ impl Controller {
 
     /// Makes the change that `command` requests, unless the map already has it.
     pub fn handle_command(&mut self, command: &Command) -> Result<(), CommandError> {
-        if let Some(delta) = command.build_delta(&self.map)? {
+        if let Some(mut delta) = command.build_delta(&self.map)? {
             let feature_version = delta.feature_version;
             let is_old = |node: &&NodeInfo| self.liveness.get_feature_version(node.node_id) < Some(feature_version);
             if feature_version > self.map.feature_version
                 && let Some(node) = self.map.list_members().find(is_old)
             {
                 return Err(CommandError::OldNode { node_id: node.node_id, feature_version });
+            }
+            if delta.retention.is_none() && feature_version >= BRANCH_FEATURE_VERSION {
+                delta.retention = self.liveness.find_longest_retention().max(Some(self.map.retention));
             }
             self.apply_delta(delta);
         }

@@ -1,6 +1,8 @@
 //! The difference between two versions of the map: the controller's log entry, and what nodes exchange and store.
 
-use ruvo_protocol::{NodeId, ShardId};
+use std::time::Duration;
+
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, Policy, ShardInfo};
@@ -12,6 +14,9 @@ pub struct MapDelta {
     pub base_version: u64,
     pub version: u64,
     pub feature_version: u32,
+    /// `None` with feature version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "humantime_serde")]
+    pub retention: Option<Duration>,
     pub controller_leader: Option<NodeId>,
     pub controller_term: u64,
     pub controller_epoch: u64,
@@ -28,6 +33,7 @@ impl ClusterMap {
             base_version,
             version: self.version,
             feature_version: self.feature_version,
+            retention: (self.feature_version >= BRANCH_FEATURE_VERSION).then_some(self.retention),
             controller_leader: self.controller_leader,
             controller_term: self.controller_term,
             controller_epoch: self.controller_epoch,
@@ -39,6 +45,10 @@ impl ClusterMap {
 
     /// Applies `delta` and returns true, unless the map already has it or lacks its base.
     pub fn apply_delta(&mut self, delta: MapDelta) -> bool {
+        // The map may come from a file of the same version, in which the retention was edited.
+        if (delta.base_version..=delta.version).contains(&self.version) {
+            self.retention = delta.retention.unwrap_or(self.retention);
+        }
         if !(delta.base_version..delta.version).contains(&self.version) {
             return false;
         }

@@ -81,6 +81,11 @@ impl Liveness {
         self.reports.get(&node_id).filter(|_| self.is_available(node_id)).map(|report| report.feature_version)
     }
 
+    /// Returns the longest retention that a node has reported.
+    pub fn find_longest_retention(&self) -> Option<Duration> {
+        self.reports.values().map(|report| report.retention).max()
+    }
+
     pub fn is_disk_low(&self, node_id: NodeId) -> bool {
         self.reports.get(&node_id).is_some_and(|report| report.is_disk_low)
     }

@@ -22,6 +22,9 @@ const MIN_STORED_BYTES: u64 = 1 << 20;
 pub struct NodeReport {
     /// The latest feature version that its build understands.
     pub feature_version: u32,
+    /// The retention in its map. The longest one becomes the cluster's when the feature version rises from 1.
+    #[serde(default, with = "humantime_serde")]
+    pub retention: Duration,
     /// The Raft groups that the node leads.
     pub shards: Vec<ShardReport>,
     /// The replication peers from which it has not heard for some seconds.

@@ -217,7 +217,7 @@ impl Node {
             cluster_id: self.cluster_map.cluster_id.to_bytes(),
             min_protocol_version: PROTOCOL_VERSION,
             max_protocol_version: PROTOCOL_VERSION,
-            relay_time_ms: now.wall_time_ms,
+            relay_time_ms: self.estimate_cluster_time_ms(),
         };
         self.connections.queue_message(connection_id, server_message::Kind::Challenge(challenge));
     }
@@ -368,7 +368,7 @@ impl Node {
             match (message.kind, is_requests_only) {
                 (None, _) => return Err(Error::new(ErrorCode::Malformed, "the message has no known kind").into()),
                 (Some(Kind::Ping(_)), _) => {
-                    let pong = Pong { relay_time_ms: self.now.wall_time_ms };
+                    let pong = Pong { relay_time_ms: self.estimate_cluster_time_ms() };
                     self.connections.queue_message(connection_id, server_message::Kind::Pong(pong));
                 }
                 (Some(Kind::Login(login)), _) => self.handle_login(connection_id, login)?,

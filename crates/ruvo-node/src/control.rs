@@ -266,6 +266,7 @@ impl Node {
         let silences = self.replication.list_follower_silences();
         NodeReport {
             feature_version: FEATURE_VERSION,
+            retention: self.cluster_map.retention,
             shards,
             silent_peers: silences.filter(|&(_, silence)| silence >= SILENCE_TIMEOUT).map(|(id, _)| id).collect(),
             is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ruvo_protocol::wire::{Ack, CaughtUp, Error, ErrorCode, Subscribe, server_message};
+use ruvo_protocol::wire::{Ack, CaughtUp, Error, ErrorCode, HistoryPosition, Subscribe, server_message};
 use ruvo_shard::format::{Trim, command};
 use ruvo_shard::{MailboxReader, Page, ReadStatus};
 use ruvo_storage::{Job, JobQueue, StorageError};
@@ -24,6 +24,8 @@ const URGENT_TRIM_DELAY: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Delivery {
     subscription: Subscription,
+    /// The branch in the connection's `Welcome`, which a `Deliver` does not repeat.
+    welcome_branch_id: u64,
     credit_bytes: i64,
     /// The highest sequence that the device may acknowledge.
     delivered_sequence: u64,
@@ -210,7 +212,11 @@ impl Node {
             }
             has_room
         })?;
-        self.output.finish_deliver(delivery.delivered_sequence + 1);
+        let position = shard.history_position().map(|position| match position.branch_id {
+            branch_id if branch_id == delivery.welcome_branch_id => HistoryPosition { branch_id: 0, ..position },
+            _ => position,
+        });
+        self.output.finish_deliver(delivery.delivered_sequence + 1, position);
         self.counters.delivered_envelope_count += reader.delivered_sequence() - delivery.delivered_sequence;
         delivery.delivered_sequence = reader.delivered_sequence();
 
@@ -249,6 +255,10 @@ impl Node {
 }
 
 impl Delivery {
+    pub fn new(welcome_position: Option<HistoryPosition>) -> Self {
+        Self { welcome_branch_id: welcome_position.unwrap_or_default().branch_id, ..Self::default() }
+    }
+
     /// Lets the subscription continue after its shard was loaded anew.
     pub fn forget_log_addresses(&mut self) {
         if let Subscription::Active(reader) = &mut self.subscription {

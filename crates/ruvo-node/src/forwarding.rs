@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use ruvo_shard::format::{ForwardAck, command};
 
 use crate::node::Node;
@@ -161,7 +161,11 @@ impl Node {
         while let Some(batch) =
             replica.shard.build_forward_batch(first_hash, stream.sent_position, BATCH_BYTES, self.node_id)
         {
-            stream.sent_position = batch.header.map_or(0, |header| header.last_position);
+            let header = batch.header.unwrap_or_default();
+            stream.sent_position = header.last_position;
+            if header.branch_id != 0 {
+                self.submissions.submit(destination, command::Kind::RequireFeatureVersion(BRANCH_FEATURE_VERSION), now);
+            }
             self.submissions.submit(destination, command::Kind::ApplyForward(batch), now);
         }
     }

@@ -10,6 +10,7 @@
 mod admission;
 mod catch_up;
 mod checkpoints;
+mod cluster_clock;
 mod config;
 mod connection;
 mod control;
@@ -19,6 +20,7 @@ mod effect;
 mod forwarding;
 mod grid;
 mod held_logins;
+mod log_writer;
 mod login;
 mod map_store;
 mod migration;

@@ -8,7 +8,9 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use ruvo_protocol::wire::{AppendDeviceList, Error, ErrorCode, Login, SignUp, Welcome, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
 use ruvo_shard::format::{CreateAccount, Fence, RedeemToken, StartIncarnation, shard_request};
-use ruvo_shard::{build_deleted_error, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation};
+use ruvo_shard::{
+    PositionStatus, build_deleted_error, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation,
+};
 use ruvo_storage::StorageError;
 
 use crate::connection::{ConnectionState, MessageError, Session, build_origin};
@@ -145,7 +147,8 @@ impl Node {
         let (shard_id, device, mut incarnation) = (pending.shard_id, pending.device, pending.login.incarnation);
         let is_peek_only = pending.login.is_peek_only;
         let shard = &mut self.replicas.get_mut(&shard_id).expect("a login's shard is local").shard;
-        let epoch = shard.epoch();
+        let (epoch, position) = (shard.epoch(), shard.history_position());
+        let is_rolled_back = pending.login.position.is_some_and(|it| shard.check_position(it) == PositionStatus::Lost);
         if let Some(sign_up) = pending.login.sign_up.as_ref().filter(|sign_up| !sign_up.later_entries.is_empty())
             && shard.load_account(device.account_id)?.is_some()
             && let Some(entry) = shard.find_next_list_entry(device.account_id, &sign_up.later_entries)?
@@ -165,7 +168,9 @@ impl Node {
         }
         let mut welcome = Welcome {
             epoch,
-            relay_time_ms: self.now.wall_time_ms,
+            position,
+            is_rolled_back,
+            relay_time_ms: self.cluster_clock.estimate_time_ms(self.now),
             device_list_version: account.device_list_version(),
             ..Welcome::default()
         };
@@ -185,12 +190,15 @@ impl Node {
                 });
             };
             let has_incarnation = (listed_device.sends.incarnation, listed_device.sends.epoch) == (incarnation, epoch);
+            // The incarnation that the shard has may be one that the device replaced in the lost entries.
+            let replaced_incarnation =
+                if is_rolled_back { listed_device.sends.incarnation } else { pending.login.replaced_incarnation };
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
             welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(|_| true));
             let keys = shard.read_login_keys(device, incarnation)?;
             pending.verify(&keys.signing_key)?;
             if !has_incarnation && !is_peek_only {
-                let start = StartIncarnation { replaced_incarnation: pending.login.replaced_incarnation };
+                let start = StartIncarnation { replaced_incarnation };
                 self.send_login_request(connection_id, shard_request::Kind::StartIncarnation(start));
                 return Ok(());
             }
@@ -208,7 +216,7 @@ impl Node {
             device_list_version: welcome.device_list_version,
             fence,
             sends: SendTracker::new(welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence)),
-            delivery: Delivery::default(),
+            delivery: Delivery::new(position),
         });
         let replicas = self.order_replicas(self.replicas[&shard_id].get_route_key());
         welcome.replica_addresses = self.list_device_addresses(&replicas);
@@ -252,7 +260,7 @@ impl Node {
         };
         check_prekey(&fallback_key)?;
         let claims = token
-            .verify(&self.cluster_map.token_public_key, self.cluster_map.cluster_id, self.now.wall_time_ms)
+            .verify(&self.cluster_map.token_public_key, self.cluster_map.cluster_id, self.estimate_cluster_time_ms())
             .map_err(|error| Error::new(ErrorCode::InvalidToken, error.to_string()))?;
         let pending = self.get_pending_login(connection_id).expect("only a pending login signs up");
         let mut list = DeviceList::new(pending.device.account_id);

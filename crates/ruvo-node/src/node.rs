@@ -13,6 +13,7 @@ use ruvo_shard::ShardEvent;
 use ruvo_storage::{DiskCondition, Storage, StorageError};
 
 use crate::catch_up::CatchUpQueue;
+use crate::cluster_clock::ClusterClock;
 use crate::config::{NodeConfig, NodeOptions};
 use crate::connection::Connections;
 use crate::control::Control;
@@ -46,6 +47,7 @@ pub struct Node {
     pub(crate) cluster_map: ClusterMap,
     pub(crate) options: NodeOptions,
     pub(crate) now: Now,
+    pub(crate) cluster_clock: ClusterClock,
     pub(crate) rng: ChaCha12Rng,
     pub(crate) output: Output,
     pub(crate) counters: Counters,
@@ -70,7 +72,7 @@ pub struct Node {
     pub(crate) is_apply_paused: bool,
     /// The nodes whose disks are not at the normal level: this one and its replication peers.
     pub(crate) disk_levels: BTreeMap<NodeId, DiskLevel>,
-    /// The retention that each replication peer last reported.
+    /// The retention that each replication peer last reported, with feature version 1.
     pub(crate) peer_retentions: BTreeMap<NodeId, Duration>,
     pub(crate) router: Router,
     pub(crate) paths: Paths,
@@ -150,6 +152,7 @@ impl Node {
         let mut node = Self {
             node_id,
             now,
+            cluster_clock: ClusterClock::new(now),
             output: Output::new(node_id),
             counters: Counters::default(),
             failure: None,

@@ -7,7 +7,7 @@ use bytes::{Bytes, BytesMut};
 use prost::Message;
 use prost::encoding::{self, WireType};
 use ruvo_protocol::NodeId;
-use ruvo_protocol::wire::{ServerMessage, server_message};
+use ruvo_protocol::wire::{HistoryPosition, ServerMessage, server_message};
 use ruvo_shard::EnvelopeView;
 
 use crate::effect::{ConnectionId, Effect};
@@ -25,6 +25,7 @@ const MESSAGES_TAG: u32 = 1;
 const SERVER_MESSAGE_DELIVER_TAG: u32 = 1;
 const DELIVER_FIRST_SEQUENCE_TAG: u32 = 1;
 const DELIVER_ENVELOPES_TAG: u32 = 2;
+const DELIVER_POSITION_TAG: u32 = 3;
 
 pub struct Output {
     node_id: NodeId,
@@ -101,9 +102,12 @@ impl Output {
     }
 
     /// Adds a `Deliver` with the written envelopes, if there are any. Building the message itself would clone each.
-    pub fn finish_deliver(&mut self, first_sequence: u64) {
+    pub fn finish_deliver(&mut self, first_sequence: u64, position: Option<HistoryPosition>) {
         if self.envelopes.is_empty() {
             return;
+        }
+        if let Some(position) = position {
+            encoding::message::encode(DELIVER_POSITION_TAG, &position, &mut self.envelopes);
         }
         let deliver_size =
             encoding::uint64::encoded_len(DELIVER_FIRST_SEQUENCE_TAG, &first_sequence) + self.envelopes.len();
@@ -147,10 +151,11 @@ mod tests {
         let mut output = Output::new(NodeId(0));
         output.write_envelope((&envelope).into());
         output.write_envelope((&envelope).into());
-        output.finish_deliver(1_000);
+        let position = Some(HistoryPosition { branch_id: 7, index: 300 });
+        output.finish_deliver(1_000, position);
         output.finish_device_frame(ConnectionId(1));
 
-        let deliver = Deliver { first_sequence: 1_000, envelopes: vec![envelope; 2] };
+        let deliver = Deliver { first_sequence: 1_000, envelopes: vec![envelope; 2], position };
         let expected =
             ServerFrame { messages: vec![ServerMessage { kind: Some(server_message::Kind::Deliver(deliver)) }] };
         let Some(Effect::SendToDevice { frame, .. }) = output.effects.pop_front() else { panic!("no frame") };

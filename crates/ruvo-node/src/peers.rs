@@ -19,6 +19,7 @@ impl Node {
         self.paths.handle_link_up(node_id);
         self.router.record_activity(node_id);
         let is_replication_peer = self.replication.list_peers().any(|peer| peer == node_id);
+        self.send_clock_reading(node_id);
         self.exchange_retention(node_id, is_replication_peer);
         if is_replication_peer {
             self.announce_map_version(node_id);
@@ -35,6 +36,9 @@ impl Node {
         }
         self.rewind_streams(|stream| stream.intermediate_node == Some(node_id));
         self.set_disk_level(node_id, DiskLevel::Normal);
+        if !self.replication.list_peers().any(|peer| peer == node_id) {
+            self.cluster_clock.forget_peer(node_id);
+        }
     }
 
     /// Handles a frame from the authenticated peer `node_id`. A malformed one is logged and ignored.
@@ -78,6 +82,7 @@ impl Node {
             Kind::Relayed(relayed) => self.handle_relayed(source, relayed),
             Kind::Unreachable(unreachable) => self.handle_unreachable(source, NodeId(unreachable.node_id)),
             Kind::Probe(_) => {}
+            Kind::ClockReading(reading) => self.cluster_clock.record_reading(source, reading, self.now),
             Kind::Retention(retention) => self.handle_retention(source, retention),
             Kind::DiskLevel(level) => self.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),
         }

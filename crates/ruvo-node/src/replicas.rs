@@ -17,6 +17,7 @@ use crate::admission::SendLoad;
 use crate::checkpoints::CheckpointState;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
 use crate::forwarding::Streams;
+use crate::log_writer::LogWriter;
 use crate::migration::Migration;
 use crate::node::Node;
 use crate::peer_wire::peer_message;
@@ -47,7 +48,7 @@ pub struct Replica {
     pub read_checks: ReadChecks,
     pub checkpoint: CheckpointState,
     pub is_checkpoint_required: bool,
-    pub next_time_entry_at: Instant,
+    pub log_writer: LogWriter,
 }
 
 impl Replica {
@@ -127,8 +128,7 @@ impl Node {
                         tracing::warn!(%shard, epoch, "the shard may have lost data, and its devices will resync");
                     }
                     self.get_replica(shard).shard.apply_epoch(epoch);
-                    self.redirect_shard_connections(shard);
-                    self.reset_streams(shard);
+                    self.handle_new_epoch(shard);
                 }
                 Event::StatusChanged { shard } => self.update_replica_status(shard),
                 Event::ReadIndexReached { shard, request_id } => self.complete_read_check(shard, request_id)?,
@@ -146,6 +146,11 @@ impl Node {
         Ok(())
     }
 
+    fn handle_new_epoch(&mut self, shard_id: ShardId) {
+        self.redirect_shard_connections(shard_id);
+        self.reset_streams(shard_id);
+    }
+
     fn load_replica(
         &mut self,
         shard_id: ShardId,
@@ -155,9 +160,7 @@ impl Node {
     ) -> Result<(), StorageError> {
         let now = self.now.instant;
         let mut shard = Shard::load(range, state, ShardOptions { account_cache_capacity: 0 })?;
-        if shard.epoch() != epoch {
-            shard.apply_epoch(epoch);
-        }
+        shard.apply_epoch(epoch);
         let continues_split = self.is_split_complete(shard_id);
         if self.replicas.contains_key(&shard_id) && !continues_split {
             self.redirect_shard_connections(shard_id);
@@ -180,7 +183,7 @@ impl Node {
             read_checks: read_checks.unwrap_or_default(),
             checkpoint: CheckpointState::Idle { began_at: now },
             is_checkpoint_required: false,
-            next_time_entry_at: now,
+            log_writer: LogWriter::new(now),
         };
         let previous = self.replicas.insert(shard_id, replica);
         self.replication.set_apply_paused(shard_id, self.is_apply_paused);
@@ -219,7 +222,7 @@ impl Node {
         let replica = self.get_replica(shard_id);
         if status.is_leader && !replica.is_leader {
             tracing::info!(%shard_id, status.term, "this node leads the shard");
-            replica.next_time_entry_at = now;
+            replica.log_writer.next_time_entry_at = now;
         }
         (replica.term, replica.leader, replica.is_leader) = (status.term, status.leader, status.is_leader);
         replica.schedule_migration(now);
@@ -248,7 +251,7 @@ impl Node {
         // Most followers have no connections, and only the leader answers other nodes.
         let is_leader = replica.is_leader;
         if !is_leader && replica.devices.is_empty() {
-            events.clear();
+            events.retain(|event| matches!(event, ShardEvent::RollbackProved));
         }
         self.prefetch_event_connections(shard_id, &events);
         for event in events.drain(..) {
@@ -272,6 +275,10 @@ impl Node {
                 }
                 ShardEvent::SendMismatched { device } => self.schedule_send_ack(shard_id, device, None),
                 ShardEvent::SendDeferred { device, reason } => self.handle_send_deferred(shard_id, device, reason),
+                ShardEvent::RollbackProved => {
+                    tracing::warn!(%shard_id, "another shard proved that this one was rolled back; its devices will resync");
+                    self.handle_new_epoch(shard_id);
+                }
                 ShardEvent::ForwardApplied(ack) if is_leader => {
                     let node_id = NodeId(ack.header.map_or(0, |header| header.source_node_id));
                     self.send_to_node(node_id, peer_message::Kind::ForwardAck(ack));

@@ -240,7 +240,7 @@ impl Node {
                 let lifetime_ms = self.cluster_map.retention.max(MIN_LINK_RECORD_LIFETIME).as_millis() as u64;
                 Kind::StoreLinkRecord(StoreLinkRecord {
                     put: Some(put),
-                    node_time_ms: self.now.wall_time_ms,
+                    node_time_ms: self.estimate_cluster_time_ms(),
                     lifetime_ms,
                 })
             }

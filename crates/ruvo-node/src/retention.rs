@@ -1,27 +1,26 @@
-//! The time entries with which a leader lets its shard's envelopes expire.
+//! The time entries of feature version 1, which a cluster uses until its upgrade is finalized.
 //!
 //! Each node has its own clock, and reads the retention from its own file. An entry needs both from a majority of the
 //! replicas, so that one wrong clock or one outdated file expires nothing early.
 
 use std::time::Duration;
 
-use prost::Message;
-use ruvo_protocol::NodeId;
-use ruvo_shard::format::{AdvanceTime, Command, LogEntry, command};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId};
+use ruvo_shard::PERIODS_PER_RETENTION;
+use ruvo_shard::format::{AdvanceTime, command};
 
+use crate::log_writer::encode_entry;
 use crate::node::Node;
 use crate::peer_wire::{Retention, peer_message};
 
-/// The time entries per retention period. An envelope expires up to two of their intervals late.
-const TIME_ENTRY_COUNT: u32 = 100;
-const MIN_TIME_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
+pub const MIN_TIME_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Added to the start of an envelope's age, since the peers' clocks are known with some delay.
 const CLOCK_MARGIN_MS: u64 = 500;
 
 impl Node {
     /// Call it for each new connection to `node_id`, since either node may have restarted with another file.
     pub(crate) fn exchange_retention(&mut self, node_id: NodeId, is_replication_peer: bool) {
-        if is_replication_peer {
+        if is_replication_peer && self.cluster_map.feature_version < BRANCH_FEATURE_VERSION {
             self.send_retention(node_id, false);
         } else {
             self.peer_retentions.remove(&node_id);
@@ -43,14 +42,17 @@ impl Node {
             );
         }
         if previous_retention.is_some_and(|previous| previous != retention) {
-            self.replicas.values_mut().for_each(|replica| replica.next_time_entry_at = self.now.instant);
+            self.replicas.values_mut().for_each(|replica| replica.log_writer.next_time_entry_at = self.now.instant);
         }
     }
 
-    pub(crate) fn submit_time_entries(&mut self) {
+    pub(crate) fn submit_unix_time_entries(&mut self) {
         let (now, mut unknown_nodes) = (self.now, Vec::new());
         for (&shard_id, replica) in &mut self.replicas {
-            if !replica.is_forwarding() || now.instant < replica.next_time_entry_at {
+            if !replica.is_forwarding()
+                || replica.shard.history_position().is_some()
+                || now.instant < replica.log_writer.next_time_entry_at
+            {
                 continue;
             }
             let (mut clocks_ms, mut retention) = (Vec::new(), self.cluster_map.retention);
@@ -67,11 +69,9 @@ impl Node {
             }
             let time = estimate_time(now.wall_time_ms, &mut clocks_ms, replica.nodes.len(), retention);
             let Some(time) = time else { continue };
-            // Never through the submission queue, which may pass it to a later leader. It would then date envelopes that
-            // are younger than its time, and they would expire early.
-            let entry = LogEntry { commands: vec![Command { kind: Some(command::Kind::AdvanceTime(time)) }] };
-            if self.replication.propose(shard_id, entry.encode_to_vec().into()).is_ok() {
-                replica.next_time_entry_at = now.instant + MIN_TIME_ENTRY_INTERVAL.max(retention / TIME_ENTRY_COUNT);
+            if self.replication.propose(shard_id, encode_entry([command::Kind::AdvanceTime(time)])).is_ok() {
+                replica.log_writer.next_time_entry_at =
+                    now.instant + MIN_TIME_ENTRY_INTERVAL.max(retention / PERIODS_PER_RETENTION);
             }
         }
         unknown_nodes.into_iter().for_each(|node_id| self.send_retention(node_id, true));
@@ -95,7 +95,7 @@ fn estimate_time(
     Some(AdvanceTime { latest_ms: time.latest_ms.max(own_clock_ms).saturating_add(CLOCK_MARGIN_MS), ..time })
 }
 
-fn convert_to_ms(duration: Duration) -> u64 {
+pub fn convert_to_ms(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 

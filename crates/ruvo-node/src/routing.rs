@@ -127,6 +127,7 @@ pub fn is_routed(kind: &Kind) -> bool {
         Kind::Replication(_)
             | Kind::DiskLevel(_)
             | Kind::Retention(_)
+            | Kind::ClockReading(_)
             | Kind::Relayed(_)
             | Kind::Unreachable(_)
             | Kind::Probe(_)

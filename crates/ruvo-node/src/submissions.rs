@@ -43,7 +43,10 @@ struct Queue {
 impl Submissions {
     /// Queues a command that may wait until `deadline` for others to share its entry.
     pub fn submit(&mut self, key: RouteKey, kind: command::Kind, deadline: Instant) {
-        assert!(!matches!(kind, command::Kind::AdvanceTime(_)), "a time entry must not wait for a later leader");
+        assert!(
+            !matches!(kind, command::Kind::AdvanceTime(_) | command::Kind::AdvanceClock(_)),
+            "a time entry must not wait for a later leader"
+        );
         let command = Command { kind: Some(kind) };
         let command_size = command.encoded_len();
         let size = prost::encoding::key_len(COMMANDS_TAG) + prost::length_delimiter_len(command_size) + command_size;
@@ -119,7 +122,7 @@ impl Node {
                 continue;
             };
             let Some(commands) = self.remove_unstorable_commands(shard_id, commands) else { continue };
-            if let Err(ProposeError::Overloaded) = self.replication.propose(shard_id, commands.clone()) {
+            if let Err(ProposeError::Overloaded) = self.propose_commands(shard_id, commands.clone()) {
                 queue.total_bytes += commands.len();
                 queue.refused_batches.push_front(commands);
                 queue.deadline = self.now.instant + PROPOSAL_RETRY_DELAY;

@@ -36,6 +36,7 @@ impl Node {
         self.release_held_logins();
         self.advance_migrations();
         self.submit_time_entries();
+        self.send_due_clock_readings();
         self.close_expired_connections();
         self.rate_limiter.forget_idle_accounts(self.now.instant);
         self.wake_unresponsive_devices();

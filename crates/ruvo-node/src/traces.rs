@@ -109,7 +109,7 @@ impl Node {
         if self.traces.len() >= self.options.trace_capacity && self.traces.pop_front().is_none() {
             return;
         }
-        self.traces.push_back(TraceRecord { trace_id, wall_time_ms: self.now.wall_time_ms, step });
+        self.traces.push_back(TraceRecord { trace_id, wall_time_ms: self.estimate_cluster_time_ms(), step });
     }
 
     fn find_send_stage(&self, device: DeviceAddress, send_sequence: u64) -> Option<SendStage> {

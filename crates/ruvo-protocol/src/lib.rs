@@ -37,5 +37,8 @@ pub const PROTOCOL_VERSION: u32 = 1;
 /// reached it. It then puts a `require_feature_version` command ahead of each new log command.
 pub const FEATURE_VERSION: u32 = 2;
 
+/// The feature version from which shards have branches and a monotonic clock, and the cluster map has the retention.
+pub const BRANCH_FEATURE_VERSION: u32 = 2;
+
 /// The path of the relay's WebSocket endpoint.
 pub const WEBSOCKET_PATH: &str = "/v1";

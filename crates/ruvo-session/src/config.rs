@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ruvo_protocol::wire::{Cursor, SignUp};
+use ruvo_protocol::wire::{Cursor, HistoryPosition, SignUp};
 use ruvo_protocol::{AccountId, ClientConfig, ClusterId};
 
 /// The settings that any number of sessions share.
@@ -98,6 +98,9 @@ pub struct Credentials {
     /// The shard's epoch in this incarnation's first `Welcome`, if there was one. Store it before the first send, or a
     /// restored copy may repeat its sends in an epoch that has forgotten them.
     pub epoch: Option<u64>,
+    /// The position of this incarnation's last `Welcome`. Without it, a shard that was rolled back to an earlier
+    /// incarnation refuses the login as superseded.
+    pub position: Option<HistoryPosition>,
     /// Creates the account at login. Keep it until the first `Welcome`.
     pub sign_up: Option<Box<SignUp>>,
     /// The caller has stored the outcome of every send through this sequence, and queues the later ones again.
@@ -122,6 +125,7 @@ impl Credentials {
             incarnation,
             replaced_incarnation: 0,
             epoch: None,
+            position: None,
             sign_up: None,
             confirmed_sequence: 0,
             confirmed_send_id: 0,

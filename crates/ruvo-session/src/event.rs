@@ -104,8 +104,6 @@ pub enum ProtocolViolation {
     ForeignCursor { epoch: u64 },
     #[error("CaughtUp names sequence {sequence}, but delivery has reached only {received_sequence}")]
     EarlyCaughtUp { sequence: u64, received_sequence: u64 },
-    #[error("Welcome has accepted_sequence {actual}, below the earlier {expected} in the same epoch")]
-    AcceptedSequenceRegressed { expected: u64, actual: u64 },
 }
 
 /// Why a session cannot continue.
@@ -121,6 +119,9 @@ pub enum StopReason {
     /// Start a new incarnation that replaces this one. Its sends may or may not be delivered.
     #[error("the home shard may have lost data, and has the new epoch {epoch:#x}")]
     EpochChanged { epoch: u64 },
+    /// Start a new incarnation that replaces this one. Even its acknowledged sends may not be delivered.
+    #[error("the home shard was rolled back, and has lost a login or a send of this device")]
+    RolledBack,
     #[error("the relay does not belong to cluster {expected}")]
     WrongCluster { expected: ClusterId },
     #[error("the relay speaks protocol versions {min_version} to {max_version}, and this device {PROTOCOL_VERSION}")]

@@ -101,7 +101,7 @@ impl Inbox {
         cluster_id: ClusterId,
         epoch: u64,
     ) -> Result<Option<Event>, ProtocolViolation> {
-        let Deliver { first_sequence, envelopes } = deliver;
+        let Deliver { first_sequence, envelopes, position } = deliver;
         let expected = self.check_subscription("Deliver", cluster_id, epoch)? + 1;
         if first_sequence != expected {
             return Err(ProtocolViolation::WrongSequence { expected, actual: first_sequence });
@@ -112,9 +112,10 @@ impl Inbox {
         let cursor = self.received_cursor.get_or_insert_with(|| Cursor {
             cluster_id: cluster_id.to_bytes(),
             epoch,
-            sequence: 0,
+            ..Cursor::default()
         });
         cursor.sequence += envelopes.len() as u64;
+        cursor.position = position;
         let credit_bytes = envelopes.iter().map(Envelope::credit_bytes).sum();
         self.unreleased_batches.push_back(Batch { last_sequence: cursor.sequence, credit_bytes });
         Ok(Some(Event::Envelopes { first_sequence, envelopes, cursor: cursor.clone() }))

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use ruvo_protocol::wire::{Error, Recipient, Send, SignUp, request};
+use ruvo_protocol::wire::{Error, HistoryPosition, Recipient, Send, SignUp, request};
 
 use crate::addresses::AddressSelector;
 use crate::inbox::Inbox;
@@ -60,6 +60,7 @@ struct LoginState {
     incarnation: u64,
     replaced_incarnation: u64,
     epoch: Option<u64>,
+    position: Option<HistoryPosition>,
     sign_up: Option<Box<SignUp>>,
     is_peek_only: bool,
 }
@@ -90,8 +91,17 @@ impl Session {
     /// Creates an offline session. `seed` must be random: it determines the send IDs, by which clones are detected.
     pub fn new(config: Arc<SessionConfig>, credentials: Credentials, now: Instant, seed: u64) -> Self {
         let Credentials { identity, incarnation, replaced_incarnation, epoch, sign_up, is_peek_only, .. } = credentials;
+        let position = credentials.position;
         Self {
-            login: Some(LoginState { identity, incarnation, replaced_incarnation, epoch, sign_up, is_peek_only }),
+            login: Some(LoginState {
+                identity,
+                incarnation,
+                replaced_incarnation,
+                epoch,
+                position,
+                sign_up,
+                is_peek_only,
+            }),
             outbox: Outbox::new(credentials.confirmed_sequence, credentials.confirmed_send_id),
             inbox: Inbox::new(credentials.cursor, credentials.subscribe),
             ..Self::without_login(config, now, seed)
@@ -292,7 +302,8 @@ impl Session {
         self.requests.count()
     }
 
-    /// Returns the relay's wall clock in Unix milliseconds, once a `Challenge` has reported it.
+    /// Returns the relay's time in Unix milliseconds, once the session has been established. It moves backward when the
+    /// relay's clocks are corrected.
     pub fn estimate_relay_time_ms(&self, now: Instant) -> Option<u64> {
         let (time_ms, received_at) = self.relay_time?;
         Some(time_ms.saturating_add(now.saturating_duration_since(received_at).as_millis() as u64))

@@ -11,7 +11,6 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
-use crate::FORMAT_VERSION;
 use crate::account::AccountCapture;
 use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
 use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
@@ -21,6 +20,7 @@ use crate::keys::Table;
 use crate::record_expiry::reclaim_records;
 use crate::record_overlay::RecordChanges;
 use crate::shard::Shard;
+use crate::{FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
 
 /// The state of a shard's checkpoint.
 #[derive(Default)]
@@ -77,9 +77,13 @@ impl Shard {
         (envelope_log, self.checkpoint.block_count) = self.envelope_log.seal();
         self.checkpoint.account_ids = self.accounts.begin_checkpoint();
         let (progress, shard_keys) = self.outbox.begin_checkpoint(self.range);
+        let history = self.history_position().map(|_| self.history.clone());
         let shard = ShardRecord {
-            format_version: FORMAT_VERSION,
+            format_version: if history.is_some() { FORMAT_VERSION } else { UNBRANCHED_FORMAT_VERSION },
             epoch: self.epoch,
+            replaced_epoch: self.replaced_epoch,
+            history,
+            destination_positions: self.destination_positions.clone(),
             last_position: self.outbox.last_position(),
             progress,
             destination_parts: self.destination_parts.to_records(),
@@ -139,7 +143,7 @@ impl CheckpointWrite {
     pub fn write(self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
         // Reclamation sees only the previous checkpoint, so it comes first and the changes below override it.
         if let Some(retention) = &self.shard.retention {
-            let has_record_backlog = reclaim_records(state, writer, self.range, retention.time_ms)?;
+            let has_record_backlog = reclaim_records(state, writer, self.range, retention.get_earliest_time_ms())?;
             let has_chunk_backlog = sweep_chunks(state, writer, self.range, retention, MAX_STEP_COST)?;
             self.has_reclamation_backlog.store(has_record_backlog || has_chunk_backlog, Ordering::Relaxed);
         }

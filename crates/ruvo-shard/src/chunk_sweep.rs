@@ -60,8 +60,8 @@ pub fn sweep_chunks(
     let record_key = Table::Sweep.build_shard_key(range, &[]);
     let mut record: SweepRecord = state.get(&record_key)?.map(decode_value).transpose()?.unwrap_or_default();
     let pass_ms = (retention.retention_ms / PASSES_PER_RETENTION).max(1);
-    // The clock moves backward when a wrong one is corrected.
-    let elapsed_ms = retention.latest_time_ms.abs_diff(record.started_at_ms).min(pass_ms);
+    // With feature version 1, the time moves backward when a wrong clock is corrected.
+    let elapsed_ms = retention.get_latest_time_ms().abs_diff(record.started_at_ms).min(pass_ms);
     let start_key = record.next_key.to_vec().max(Table::Chunk.build_shard_key(range, &[]));
     let end_key = build_end_key(range, elapsed_ms, pass_ms);
 
@@ -78,7 +78,7 @@ pub fn sweep_chunks(
     if is_behind || elapsed_ms < pass_ms {
         record.next_key = resume_key.unwrap_or(end_key.max(start_key)).into();
     } else {
-        record = SweepRecord { started_at_ms: retention.latest_time_ms, next_key: Bytes::new() };
+        record = SweepRecord { started_at_ms: retention.get_latest_time_ms(), next_key: Bytes::new() };
     }
     writer.put(&record_key, record.encode_to_vec());
     Ok(is_behind)

@@ -8,16 +8,21 @@ use smallvec::SmallVec;
 
 use crate::account::copy_recipient_result;
 use crate::envelope_log::EnvelopeView;
-use crate::format::{BatchHeader, ForwardAck, ForwardBatch, ForwardItem, ItemResult};
+use crate::format::{
+    BatchHeader, DestinationPosition, ForwardAck, ForwardBatch, ForwardItem, ItemResult, ReusedPosition,
+};
+use crate::history::PositionStatus;
 use crate::outbox::PendingOperation;
 use crate::partition::parse_shard_hash;
 use crate::recipients::Recipients;
 use crate::sends::{check_recipient, find_sends};
 use crate::shard::{Shard, ShardEvent};
+use crate::watermarks::{Admission, ItemStatus};
 
 impl Shard {
     /// Builds the batch that follows `sent_position` in the queue that starts at `first_hash`, if it has more items.
-    /// The batch ends with the item that reaches `max_bytes`. Its `ForwardAck` goes to `source_node_id`.
+    /// The batch ends with its branch, or with the item that reaches `max_bytes`. Its `ForwardAck` goes to
+    /// `source_node_id`.
     pub fn build_forward_batch(
         &self,
         first_hash: u64,
@@ -28,9 +33,11 @@ impl Shard {
         let progress = self.outbox.find_progress(first_hash)?;
         let previous_position = sent_position.max(progress);
         let (destination_range, queued_items) = self.outbox.iterate_queue(first_hash, previous_position)?;
+        let mut queued_items = queued_items.peekable();
+        let (branch_id, end_position) = self.history.find_outbox_branch(queued_items.peek()?.position);
         let mut items = Vec::new();
         let mut batch_bytes = 0;
-        for item in queued_items {
+        for item in queued_items.take_while(|item| item.position <= end_position) {
             batch_bytes += item.encoded_len();
             items.push(item);
             if batch_bytes >= max_bytes {
@@ -44,8 +51,12 @@ impl Shard {
             previous_position,
             last_position: items.last()?.position,
             source_node_id: source_node_id.0,
+            branch_id,
         };
-        Some(ForwardBatch { header: Some(header), progress, items })
+        let previous_branch_id =
+            if previous_position > progress { self.history.find_outbox_branch(previous_position).0 } else { 0 };
+        let destination_position = self.destination_positions.get(&first_hash).copied();
+        Some(ForwardBatch { header: Some(header), progress, items, previous_branch_id, destination_position })
     }
 
     pub(crate) fn apply_forward(&mut self, batch: &ForwardBatch) -> Result<(), StorageError> {
@@ -54,22 +65,40 @@ impl Shard {
         if !self.range.contains_range(destination_range) {
             return Ok(());
         }
+        if let Some(DestinationPosition { epoch, position: Some(position) }) = batch.destination_position
+            && epoch == self.epoch
+            && self.check_position(position) == PositionStatus::Lost
+        {
+            self.start_epoch_after_rollback();
+        }
         let part_indexes = self.destination_parts.align(destination_range);
-        let mut parts = self.destination_parts.0[part_indexes.clone()].iter_mut();
-        if !parts.all(|(_, watermarks)| watermarks.admit_batch(source_range, &header, batch.progress)) {
-            return Ok(());
+        for part_index in part_indexes.clone() {
+            let reused_position = match self.destination_parts.0[part_index].1.admit_batch(source_range, &header, batch)
+            {
+                Admission::Hole => return Ok(()),
+                Admission::BehindProgress => self.find_reused_position(&header, &batch.items, part_index),
+                Admission::Admitted => None,
+            };
+            if reused_position.is_some() {
+                let refusal = ForwardAck { header: Some(header), reused_position, ..ForwardAck::default() };
+                self.events.push(ShardEvent::ForwardApplied(refusal));
+                return Ok(());
+            }
         }
         let mut results = Vec::new();
         for part_index in part_indexes {
             for item in &batch.items {
-                let recipients = self.apply_item(item, header.source_epoch, part_index)?;
+                let recipients = self.apply_item(item, &header, part_index)?;
                 if !recipients.is_empty() {
                     results.push(ItemResult { position: item.position, recipients });
                 }
             }
             self.destination_parts.0[part_index].1.raise(source_range, &header);
         }
-        self.events.push(ShardEvent::ForwardApplied(ForwardAck { header: Some(header), results }));
+        let position = self.history_position().filter(|_| header.branch_id != 0);
+        let destination_position = position.map(|_| DestinationPosition { epoch: self.epoch, position });
+        let ack = ForwardAck { header: Some(header), results, destination_position, reused_position: None };
+        self.events.push(ShardEvent::ForwardApplied(ack));
         Ok(())
     }
 
@@ -78,6 +107,19 @@ impl Shard {
         let Some((source_range, destination_range)) = header.parse_ranges() else { return Ok(()) };
         if !source_range.contains_range(self.range) || header.last_position > self.outbox.last_position() {
             return Ok(());
+        }
+        // The answer to a batch that a rollback has lost says nothing about the operations that replaced it.
+        if self.history.find_outbox_branch(header.last_position).0 != header.branch_id {
+            return Ok(());
+        }
+        if let Some(ReusedPosition { position, recipient_hash }) = ack.reused_position {
+            if self.outbox.find_operation(position).is_some() && self.outbox.is_pending(position, recipient_hash) {
+                self.start_epoch_after_rollback();
+            }
+            return Ok(());
+        }
+        if let Some(position) = ack.destination_position {
+            self.destination_positions.insert(destination_range.first, position);
         }
         // Without the answer to an earlier batch, that batch's results would be missing.
         if self.outbox.has_pending_through(destination_range, header.previous_position) {
@@ -93,16 +135,32 @@ impl Shard {
         completed.iter().try_for_each(|operation| self.complete_send(operation))
     }
 
+    /// Returns the first of `items` that has a recipient in one part and that its watermarks cannot tell from a duplicate.
+    fn find_reused_position(
+        &self,
+        header: &BatchHeader,
+        items: &[ForwardItem],
+        part_index: usize,
+    ) -> Option<ReusedPosition> {
+        let (range, watermarks) = &self.destination_parts.0[part_index];
+        items.iter().find_map(|item| {
+            let status = watermarks.check_item(parse_shard_hash(&item.sender_account_id), header, item.position);
+            let mut hashes = Recipients::new(&item.recipients).map(|recipient| recipient.account_id.shard_hash());
+            let recipient_hash = hashes.find(|&hash| range.contains(hash))?;
+            (status == ItemStatus::Reused).then_some(ReusedPosition { position: item.position, recipient_hash })
+        })
+    }
+
     /// Appends `item` for its recipients in one part, unless it is a duplicate, and returns their results either way.
     fn apply_item(
         &mut self,
         item: &ForwardItem,
-        source_epoch: u64,
+        header: &BatchHeader,
         part_index: usize,
     ) -> Result<Vec<RecipientResult>, StorageError> {
         let (range, watermarks) = &self.destination_parts.0[part_index];
         let recipients = Recipients::new(&item.recipients[Recipients::new(&item.recipients).find_span(*range)]);
-        if !watermarks.is_applied(parse_shard_hash(&item.sender_account_id), source_epoch, item.position) {
+        if watermarks.check_item(parse_shard_hash(&item.sender_account_id), header, item.position) == ItemStatus::New {
             let operation = EnvelopeView {
                 sender_account_id: &item.sender_account_id,
                 sender_device_index: item.sender_device_index,

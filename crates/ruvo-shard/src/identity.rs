@@ -167,12 +167,12 @@ impl Shard {
             Kind::PublishPrekeys(publish) => self.publish_prekeys(device?, origin.incarnation, publish)?,
             Kind::ClaimPrekeys(claim) => return self.claim_prekeys(&claim),
             Kind::StoreLinkRecord(StoreLinkRecord { put, node_time_ms, lifetime_ms }) => {
-                if self.retention.latest_time_ms == 0 {
+                let Some(expires_at_ms) = self.retention.compute_expiry_ms(node_time_ms, lifetime_ms) else {
                     return Err(Error::new(ErrorCode::Unavailable, "the shard has no time entry yet").into());
-                }
-                let expires_at_ms = node_time_ms.max(self.retention.latest_time_ms).saturating_add(lifetime_ms);
+                };
                 let put = put.ok_or_else(malformed)?;
-                let record = ExpiringRecord { account_id: origin.account_id, expires_at_ms, value: put.record };
+                let (account_id, uses_shard_clock) = (origin.account_id, self.retention.has_clock());
+                let record = ExpiringRecord { account_id, expires_at_ms, value: put.record, uses_shard_clock };
                 if !self.put_expiring_record(Table::Link, &put.link_id, &record).map_err(Storage)? {
                     return Err(Error::new(ErrorCode::PermissionDenied, "another account used this link_id").into());
                 }
@@ -387,14 +387,17 @@ impl Shard {
     }
 
     fn redeem_token(&mut self, account_id: AccountId, request: &RedeemToken) -> RequestResult<()> {
-        // The record of an expired token may be gone, so a node with a slow clock must not redeem it again.
-        if request.expires_at_ms <= self.retention.time_ms {
+        // No wall clock can prove that a token will never be valid again, so its record stays, like the account's. With
+        // feature version 1 the record expires, so a node with a slow clock must not redeem the token after that.
+        let uses_shard_clock = self.retention.has_clock();
+        if !uses_shard_clock && request.expires_at_ms <= self.retention.time_ms {
             return Err(Error::new(ErrorCode::InvalidToken, "the sign-up token has expired").into());
         }
         let record = ExpiringRecord {
             account_id: account_id.to_bytes(),
-            expires_at_ms: request.expires_at_ms,
+            expires_at_ms: if uses_shard_clock { u64::MAX } else { request.expires_at_ms },
             value: Bytes::new(),
+            uses_shard_clock,
         };
         if !self.put_expiring_record(Table::Token, &request.token_id, &record).map_err(Storage)? {
             return Err(Error::new(ErrorCode::InvalidToken, "the sign-up token was already used").into());
@@ -403,7 +406,7 @@ impl Shard {
     }
 
     fn read_expiring_record(&self, key: &[u8]) -> Result<Option<ExpiringRecord>, StorageError> {
-        Ok(self.records.get::<ExpiringRecord>(key)?.filter(|record| record.expires_at_ms > self.retention.time_ms))
+        Ok(self.records.get::<ExpiringRecord>(key)?.filter(|record| !self.retention.is_expired(record)))
     }
 
     /// Stores `record`, unless another account has one with this `id`. Returns whether it did.
@@ -412,7 +415,9 @@ impl Shard {
         if self.read_expiring_record(&key)?.is_some_and(|stored| stored.account_id != record.account_id) {
             return Ok(false);
         }
-        self.records.put_bytes(build_record_expiry_key(self.range, record.expires_at_ms, &key), Bytes::new());
+        if record.expires_at_ms < u64::MAX {
+            self.records.put_bytes(build_record_expiry_key(self.range, record.expires_at_ms, &key), Bytes::new());
+        }
         self.records.put(key, record);
         Ok(true)
     }

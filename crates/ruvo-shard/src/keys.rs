@@ -30,7 +30,7 @@ pub enum Table {
     Token = 9,
     /// Shard: `SweepRecord`.
     Sweep = 10,
-    /// Shard, Unix milliseconds, the key of an `ExpiringRecord`: empty.
+    /// Shard, `expires_at_ms`, the key of an `ExpiringRecord`: empty.
     RecordExpiry = 11,
     /// Account, device index: `OneTimeKeyRecord`.
     OneTimeKeys = 12,

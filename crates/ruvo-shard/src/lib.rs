@@ -16,6 +16,7 @@ mod chunk_view;
 mod destination_parts;
 mod envelope_log;
 mod forwards;
+mod history;
 mod identity;
 mod keys;
 mod mailbox;
@@ -42,6 +43,7 @@ pub use authorization::{
 };
 pub use checkpoint::CheckpointWrite;
 pub use envelope_log::EnvelopeView;
+pub use history::PositionStatus;
 pub use identity::LoginKeys;
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
@@ -49,6 +51,7 @@ pub use mailbox_senders::SenderScan;
 pub use outbox::Outbox;
 pub use peek::{Peek, PeekStatus};
 pub use recipients::{RecipientView, Recipients};
+pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
 pub use sends::{check_limit, prepare_send};
 pub use shard::{Shard, ShardEvent, ShardOptions, TraceStep, WakeUp};
 
@@ -59,7 +62,9 @@ pub mod format {
 }
 
 /// The version of the keys and values in the store.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
+/// The version of a shard that has no branch yet, which a build of feature version 1 can read.
+const UNBRANCHED_FORMAT_VERSION: u32 = 4;
 
 #[cfg(test)]
 mod tests;

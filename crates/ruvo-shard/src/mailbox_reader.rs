@@ -12,6 +12,7 @@ use crate::account_cache::AccountCache;
 use crate::chunk::scan_chunks;
 use crate::chunk_view::ChunkView;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
+use crate::history::PositionStatus;
 use crate::mailbox::Mailbox;
 use crate::sender_set::SenderSet;
 use crate::shard::Shard;
@@ -75,6 +76,7 @@ impl Shard {
         cursor: Option<&Cursor>,
     ) -> Result<Result<MailboxReader, ResyncRequired>, StorageError> {
         let epoch = self.epoch;
+        let position_status = cursor.and_then(|cursor| cursor.position).map(|position| self.check_position(position));
         let mailbox = load_mailbox(&mut self.accounts, device)?;
         let is_current_epoch = match cursor {
             Some(cursor) => cursor.epoch == epoch && cursor.cluster_id == cluster_id.0[..],
@@ -82,16 +84,23 @@ impl Shard {
         };
         let delivered_sequence = cursor.map_or(0, |cursor| cursor.sequence);
         let reader = MailboxReader::new(device, cluster_id, delivered_sequence);
+        // Only a cursor that was verified in this history, or envelopes that were delivered in it, cause a trim.
+        let verified_sequence = match position_status {
+            None | Some(PositionStatus::Included) => Some(mailbox.last_sequence()),
+            Some(PositionStatus::Unknown) => Some(mailbox.trimmed_sequence()),
+            Some(PositionStatus::Lost) => None,
+        };
         let reason = if !is_current_epoch {
             ResyncReason::EpochChanged
-        } else if delivered_sequence > mailbox.last_sequence() {
+        } else if Some(delivered_sequence) > verified_sequence {
             ResyncReason::CursorAhead
         } else {
             return Ok(Ok(reader));
         };
+        let trimmed_sequence = mailbox.trimmed_sequence();
         Ok(Err(ResyncRequired {
             first_missing_sequence: 0,
-            ..reader.build_resync(reason, epoch, mailbox.trimmed_sequence())
+            ..reader.build_resync(reason, self.build_cursor(cluster_id, trimmed_sequence))
         }))
     }
 
@@ -103,15 +112,13 @@ impl Shard {
         page: Option<Page>,
         mut deliver: impl FnMut(EnvelopeView<'_>) -> bool,
     ) -> Result<ReadStatus, StorageError> {
-        let (epoch, expired_period) = (self.epoch, self.retention.expired_period);
+        let expired_period = self.retention.expired_period;
         let mailbox = load_mailbox(&mut self.accounts, reader.device)?;
         // A page was read earlier, so trimming and expiry are checked now.
         if reader.delivered_sequence < mailbox.trimmed_sequence() {
-            return Ok(ReadStatus::Resync(reader.build_resync(
-                ResyncReason::Trimmed,
-                epoch,
-                mailbox.trimmed_sequence(),
-            )));
+            let trimmed_sequence = mailbox.trimmed_sequence();
+            let resume_cursor = self.build_cursor(reader.cluster_id, trimmed_sequence);
+            return Ok(ReadStatus::Resync(reader.build_resync(ResyncReason::Trimmed, resume_cursor)));
         }
         let mut flow = ControlFlow::Continue(());
         if let Some(page) = page.filter(|page| page.first_sequence == reader.next_sequence()) {
@@ -129,7 +136,8 @@ impl Shard {
                 ReadStatus::Resync(ResyncRequired {
                     sender_account_ids: header.list_senders(),
                     senders_incomplete: header.senders_incomplete,
-                    ..reader.build_resync(ResyncReason::Expired, epoch, gap.last_sequence)
+                    ..reader
+                        .build_resync(ResyncReason::Expired, self.build_cursor(reader.cluster_id, gap.last_sequence))
                 })
             }
             None if flow.is_break() => ReadStatus::Declined,
@@ -157,6 +165,10 @@ impl Shard {
     /// Prepares to read the chunks after the reader's position, ending with the one that reaches `max_bytes`.
     pub fn prepare_page_read(&self, reader: &MailboxReader, max_bytes: usize) -> PageRead {
         PageRead { state: self.state.clone(), device: reader.device, first_sequence: reader.next_sequence(), max_bytes }
+    }
+
+    pub(crate) fn build_cursor(&self, cluster_id: ClusterId, sequence: u64) -> Cursor {
+        Cursor { cluster_id: cluster_id.to_bytes(), epoch: self.epoch, sequence, position: self.history_position() }
     }
 }
 
@@ -257,11 +269,11 @@ impl MailboxReader {
         ControlFlow::Continue(())
     }
 
-    fn build_resync(&self, reason: ResyncReason, epoch: u64, resume_sequence: u64) -> ResyncRequired {
+    fn build_resync(&self, reason: ResyncReason, resume_cursor: Cursor) -> ResyncRequired {
         ResyncRequired {
             reason: reason.into(),
             first_missing_sequence: self.delivered_sequence.saturating_add(1),
-            resume_cursor: Some(Cursor { cluster_id: self.cluster_id.to_bytes(), epoch, sequence: resume_sequence }),
+            resume_cursor: Some(resume_cursor),
             sender_account_ids: Vec::new(),
             senders_incomplete: true,
         }

@@ -1,5 +1,6 @@
 //! The shard: loading, and dispatching log entries.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -11,19 +12,19 @@ use ruvo_replication::StateReader;
 use ruvo_storage::{StorageError, prefetch};
 use smallvec::SmallVec;
 
-use crate::FORMAT_VERSION;
 use crate::account::Account;
 use crate::account_cache::AccountCache;
 use crate::checkpoint::CheckpointProgress;
 use crate::destination_parts::DestinationParts;
 use crate::envelope_log::EnvelopeLog;
 use crate::format::command::Kind;
-use crate::format::{ForwardAck, LogEntry, Origin, RetentionRecord, ShardRecord};
+use crate::format::{DestinationPosition, ForwardAck, HistoryRecord, LogEntry, Origin, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
 use crate::mailbox::Mailbox;
 use crate::outbox::Outbox;
 use crate::recipients::Recipients;
 use crate::record_overlay::RecordOverlay;
+use crate::{FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
 
 /// Larger entries consist mostly of bodies, which are copied sequentially.
 const MAX_PREFETCHED_ENTRY_BYTES: usize = 64 << 10;
@@ -37,6 +38,11 @@ pub struct Shard {
     pub(crate) range: HashRange,
     pub(crate) state: StateReader,
     pub(crate) epoch: u64,
+    /// The epoch of the Raft group, if the shard has started another.
+    pub(crate) replaced_epoch: Option<u64>,
+    pub(crate) history: HistoryRecord,
+    /// Where each destination last applied a batch, by the first hash of its range.
+    pub(crate) destination_positions: BTreeMap<u64, DestinationPosition>,
     pub(crate) accounts: AccountCache,
     pub(crate) envelope_log: EnvelopeLog,
     pub(crate) records: RecordOverlay,
@@ -76,8 +82,10 @@ pub enum ShardEvent {
     SendMismatched { device: DeviceAddress },
     /// The next send was refused for now, and consumed no sequence.
     SendDeferred { device: DeviceAddress, reason: &'static str },
-    /// A batch is durable here. The leader sends the acknowledgement to the source.
+    /// A batch is durable here, or was refused. The leader sends the answer to the source.
     ForwardApplied(ForwardAck),
+    /// Another shard proved that this one lost committed entries, so it has started a new epoch.
+    RollbackProved,
     /// The leader sends the response to the node.
     RequestCompleted { node_id: NodeId, response: Response },
     /// A device with a push token has a new envelope with a push priority.
@@ -120,7 +128,7 @@ impl Shard {
     pub fn load(range: HashRange, state: StateReader, options: ShardOptions) -> Result<Self, StorageError> {
         let record = state.get(&Table::Shard.build_shard_key(range, &[]))?.map(decode_value).transpose()?;
         let record = record.unwrap_or(ShardRecord { format_version: FORMAT_VERSION, ..ShardRecord::default() });
-        if record.format_version != FORMAT_VERSION {
+        if !(UNBRANCHED_FORMAT_VERSION..=FORMAT_VERSION).contains(&record.format_version) {
             return Err(StorageError::UnsupportedVersion {
                 version: record.format_version,
                 supported_version: FORMAT_VERSION,
@@ -139,6 +147,9 @@ impl Shard {
         Ok(Self {
             range,
             epoch: record.epoch,
+            replaced_epoch: record.replaced_epoch,
+            history: record.history.unwrap_or_default(),
+            destination_positions: record.destination_positions,
             accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
             envelope_log: EnvelopeLog::default(),
             records: RecordOverlay::new(state.clone()),
@@ -156,6 +167,7 @@ impl Shard {
     /// Applies a committed entry. Every replica ignores a malformed entry or command alike.
     pub fn apply_entry(&mut self, data: Bytes) -> Result<(), StorageError> {
         self.is_modified = true;
+        self.history.count_entry();
         // The entry arrived rounds ago, and decoding it would miss the cache at each field.
         prefetch(&data[..data.len().min(MAX_PREFETCHED_ENTRY_BYTES)]);
         let entry = LogEntry::decode(data).unwrap_or_else(|error| {
@@ -170,6 +182,8 @@ impl Shard {
                 Some(Kind::ApplyForward(batch)) => self.apply_forward(&batch)?,
                 Some(Kind::RecordProgress(ack)) => self.record_progress(&ack)?,
                 Some(Kind::AdvanceTime(time)) => self.retention.advance_time(&time),
+                Some(Kind::AdvanceClock(reading)) => self.retention.advance_clock(&reading),
+                Some(Kind::StartBranch(id)) => self.start_branch(id),
                 Some(Kind::Request(request)) => {
                     let node_id = NodeId(request.reply_node_id);
                     let response = self.execute_request(request)?;
@@ -214,10 +228,11 @@ impl Shard {
         self.accounts.prefetch(&accounts);
     }
 
-    /// Starts a new epoch, because the shard is new or may have lost committed entries.
+    /// Sets the epoch of the Raft group, which changes if the shard is new or may have lost committed entries.
     pub fn apply_epoch(&mut self, epoch: u64) {
-        self.epoch = epoch;
-        self.is_modified = true;
+        if epoch != self.replaced_epoch.unwrap_or(self.epoch) {
+            (self.epoch, self.replaced_epoch, self.is_modified) = (epoch, None, true);
+        }
     }
 
     /// Exchanges the events so far with the empty `events`.
@@ -236,7 +251,7 @@ impl Shard {
         self.accounts.capacity = capacity;
     }
 
-    /// The current epoch; 0 before the first entry.
+    /// The current epoch; 0 before the first entry. After [`ShardEvent::RollbackProved`] it is not the Raft group's.
     pub fn epoch(&self) -> u64 {
         self.epoch
     }

@@ -1,54 +1,125 @@
 //! What a destination has applied from each source range, which makes forwarding exactly-once and ordered.
+//!
+//! A branch and a position name one operation, whatever the source has lost. The watermarks of old branches are
+//! deleted, and the source's progress then stands for them.
 
 use ruvo_protocol::HashRange;
 use smallvec::SmallVec;
 
-use crate::format::{BatchHeader, EpochWatermark, WatermarkRecord};
+use crate::format::{BatchHeader, ForwardBatch, Watermark, WatermarkRecord};
 use crate::partition::Partition;
 
-/// The highest position applied, by source hash and source epoch.
+/// The branches of a source whose watermarks are kept although its progress has passed them. A source that is rolled
+/// back into one of them forwards nothing twice.
+pub const KEPT_BRANCH_COUNT: usize = 8;
+
+/// The watermarks, by source hash.
 #[derive(Clone)]
-pub struct Watermarks(Partition<SmallVec<[EpochWatermark; 1]>>);
+pub struct Watermarks(Partition<SourceWatermarks>);
+
+/// The fields of [`WatermarkRecord`].
+#[derive(Clone, Default)]
+struct SourceWatermarks {
+    epochs: SmallVec<[Watermark; 1]>,
+    branches: SmallVec<[Watermark; 1]>,
+}
+
+/// What the watermarks say about a batch.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Admission {
+    Admitted,
+    /// The source has reported progress beyond the batch's start, so an item may have a reused position.
+    BehindProgress,
+    /// An earlier batch is missing.
+    Hole,
+}
+
+/// What the watermarks say about one item of a batch.
+#[derive(PartialEq)]
+pub enum ItemStatus {
+    New,
+    Applied,
+    /// The source has reported progress through its position, and the item is not known as applied.
+    Reused,
+}
 
 impl Watermarks {
     pub fn from_records(records: Vec<WatermarkRecord>) -> Self {
-        Self(Partition::new(records.into_iter().map(|record| (record.first_hash, record.epochs.into()))))
+        Self(Partition::new(records.into_iter().map(|WatermarkRecord { first_hash, epochs, branches }| {
+            (first_hash, SourceWatermarks { epochs: epochs.into(), branches: branches.into() })
+        })))
     }
 
     pub fn to_records(&self) -> Vec<WatermarkRecord> {
-        self.0
-            .iter()
-            .map(|(range, epochs)| WatermarkRecord { first_hash: range.first, epochs: epochs.to_vec() })
-            .collect()
+        let build_record = |(range, source): (HashRange, &SourceWatermarks)| WatermarkRecord {
+            first_hash: range.first,
+            epochs: source.epochs.to_vec(),
+            branches: source.branches.to_vec(),
+        };
+        self.0.iter().map(build_record).collect()
     }
 
-    /// Whether the batch with `header` and the source's `progress` leaves no hole.
-    pub fn admit_batch(&mut self, source_range: HashRange, header: &BatchHeader, progress: u64) -> bool {
-        self.0.align(source_range).iter_mut().all(|epochs| {
-            let index =
-                epochs.iter().position(|watermark| watermark.epoch == header.source_epoch).unwrap_or_else(|| {
-                    epochs.push(EpochWatermark { epoch: header.source_epoch, position: 0 });
-                    epochs.len() - 1
-                });
-            let watermark = &mut epochs[index];
-            watermark.position = watermark.position.max(progress);
-            header.previous_position <= watermark.position
-        })
+    /// Records the source's progress, and checks that `batch`, which has `header`, leaves no hole.
+    pub fn admit_batch(&mut self, source_range: HashRange, header: &BatchHeader, batch: &ForwardBatch) -> Admission {
+        let mut admission = Admission::Admitted;
+        for source in self.0.align(source_range) {
+            let progress = raise_watermark(&mut source.epochs, header.source_epoch, batch.progress);
+            let applied_position = source.get_applied_position(header.source_epoch, batch.previous_branch_id);
+            if header.previous_position > applied_position.max(batch.progress) {
+                return Admission::Hole;
+            } else if header.previous_position < progress {
+                admission = Admission::BehindProgress;
+            }
+        }
+        admission
     }
 
-    /// Whether the item at `position` from the sender with `sender_hash` was applied before.
-    pub fn is_applied(&self, sender_hash: u64, source_epoch: u64, position: u64) -> bool {
-        self.0
-            .get(sender_hash)
-            .iter()
-            .any(|watermark| watermark.epoch == source_epoch && position <= watermark.position)
+    /// Looks up the item at `position` of the batch with `header`, from the sender with `sender_hash`.
+    pub fn check_item(&self, sender_hash: u64, header: &BatchHeader, position: u64) -> ItemStatus {
+        let source = self.0.get(sender_hash);
+        if position <= source.get_applied_position(header.source_epoch, header.branch_id) {
+            ItemStatus::Applied
+        } else if position <= get_position(&source.epochs, header.source_epoch) {
+            ItemStatus::Reused
+        } else {
+            ItemStatus::New
+        }
     }
 
     /// Records that an admitted batch was applied.
     pub fn raise(&mut self, source_range: HashRange, header: &BatchHeader) {
-        let watermarks = self.0.align(source_range).iter_mut().flatten();
-        for watermark in watermarks.filter(|watermark| watermark.epoch == header.source_epoch) {
-            watermark.position = watermark.position.max(header.last_position);
+        for SourceWatermarks { epochs, branches } in self.0.align(source_range) {
+            if header.branch_id == 0 {
+                raise_watermark(epochs, header.source_epoch, header.last_position);
+                continue;
+            }
+            raise_watermark(branches, header.branch_id, header.last_position);
+            let old_branches = &branches[..branches.len().saturating_sub(KEPT_BRANCH_COUNT)];
+            let is_passed = |branch: &Watermark| branch.position <= get_position(epochs, header.source_epoch);
+            if let Some(index) = old_branches.iter().position(is_passed) {
+                branches.remove(index);
+            }
         }
     }
+}
+
+impl SourceWatermarks {
+    /// Positions from before the source's first branch have `branch_id` 0, and are unique only within their `epoch`.
+    fn get_applied_position(&self, epoch: u64, branch_id: u64) -> u64 {
+        if branch_id == 0 { get_position(&self.epochs, epoch) } else { get_position(&self.branches, branch_id) }
+    }
+}
+
+fn get_position(watermarks: &[Watermark], id: u64) -> u64 {
+    watermarks.iter().rfind(|watermark| watermark.id == id).map_or(0, |watermark| watermark.position)
+}
+
+/// Raises the watermark with `id` to at least `position`, and returns its position.
+fn raise_watermark(watermarks: &mut SmallVec<[Watermark; 1]>, id: u64, position: u64) -> u64 {
+    let Some(watermark) = watermarks.iter_mut().rfind(|watermark| watermark.id == id) else {
+        watermarks.push(Watermark { id, position });
+        return position;
+    };
+    watermark.position = watermark.position.max(position);
+    watermark.position
 }

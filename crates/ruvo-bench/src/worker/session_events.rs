@@ -156,7 +156,6 @@ fn classify_violation(violation: &ProtocolViolation) -> ViolationKind {
         ProtocolViolation::WrongSequence { .. }
         | ProtocolViolation::ForeignCursor { .. }
         | ProtocolViolation::EarlyCaughtUp { .. } => ViolationKind::SilentGap,
-        ProtocolViolation::AcceptedSequenceRegressed { .. } => ViolationKind::Lost,
         ProtocolViolation::Malformed(_) | ProtocolViolation::UnexpectedMessage { .. } => ViolationKind::Corrupted,
     }
 }

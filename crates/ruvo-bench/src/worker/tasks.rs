@@ -33,7 +33,8 @@ impl Worker<'_> {
                 let index = self.devices.len();
                 let (confirmed_sequence, restored_operation_id) = confirmed_sends[index];
                 let cluster_id = self.client_config.cluster_id;
-                let build_cursor = |(epoch, sequence)| Cursor { cluster_id: cluster_id.to_bytes(), epoch, sequence };
+                let build_cursor =
+                    |(epoch, sequence)| Cursor { cluster_id: cluster_id.to_bytes(), epoch, sequence, position: None };
                 let mut device = self.build_device(
                     number,
                     Credentials {

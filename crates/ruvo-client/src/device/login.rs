@@ -32,6 +32,7 @@ impl Device {
         let credentials = Credentials {
             replaced_incarnation: incarnation.replaced_id,
             epoch: incarnation.epoch,
+            position: incarnation.position.map(Into::into),
             confirmed_sequence: incarnation.confirmed_sequence,
             confirmed_send_id: incarnation.confirmed_send_id,
             cursor: self.context.progress.cursor.map(|cursor| cursor.to_wire(self.config.cluster_id)),
@@ -78,6 +79,7 @@ impl Device {
             self.context.directory.compare_list(self.context.account_id(), self.context.relay_time_ms);
         }
         self.context.progress.incarnation.epoch = Some(welcome.epoch);
+        self.context.progress.incarnation.position = welcome.position.map(Into::into);
         self.context.progress.incarnation.replaced_id = 0;
         self.context.progress.replica_addresses = welcome.replica_addresses;
         self.context.progress.replica_addresses.sort();
@@ -106,7 +108,7 @@ impl Device {
             StopReason::CloneDetected { accepted_send_id, .. } => {
                 self.handle_restore(incarnation, self.sync.describe_replaced_copy(&self.context, accepted_send_id))?
             }
-            StopReason::EpochChanged { .. } => {
+            StopReason::EpochChanged { .. } | StopReason::RolledBack => {
                 self.start_incarnation(incarnation)?;
                 // The mailbox's sequences start again, and a device without a cursor gets no `ResyncRequired`.
                 self.context.progress.olm_sequence = self.context.progress.stored_sequence();
@@ -140,8 +142,9 @@ impl Device {
         self.context.events.push(Event::ResyncRequired);
         self.sync.open_resync_gaps(&mut self.context, resync)?;
         if matches!(resync.reason(), ResyncReason::Trimmed | ResyncReason::CursorAhead) {
-            // Another copy has used this incarnation, and may have published one-time keys that this one lacks.
-            self.context.events.push(Event::RestoreDetected);
+            // Another copy may have published one-time keys that this one lacks, and a relay that was rolled back may
+            // offer used ones again.
+            self.context.events.extend((resync.reason() == ResyncReason::Trimmed).then_some(Event::RestoreDetected));
             self.start_incarnation(self.context.progress.incarnation.id)?;
             return Ok(Some(SessionEnd::Restart));
         }

@@ -264,7 +264,11 @@ fn unavailable_device_list_delays_the_mailbox_only_until_its_timeout() {
     let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
     let envelope =
         Envelope { sender_account_id: vec![9; 16].into(), sender_device_index: 1, body, ..Envelope::default() };
-    device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes: vec![envelope; 3] }));
+    device.receive(server_message::Kind::Deliver(Deliver {
+        first_sequence: 1,
+        envelopes: vec![envelope; 3],
+        position: None,
+    }));
     assert_eq!(device.device.context.progress.stored_sequence(), 0);
 
     let deadline = device.device.poll_timeout(device.now).unwrap();
@@ -283,7 +287,7 @@ fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
     let sender_account_id = device.device.context.account_id().to_bytes();
     let envelope = Envelope { sender_account_id, sender_device_index: 1, body, ..Envelope::default() };
     let envelopes = vec![envelope; ENVELOPE_COUNT as usize];
-    device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes }));
+    device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes, position: None }));
 
     let mut uncommitted_step_count = 0;
     while device.device.context.progress.stored_sequence() < ENVELOPE_COUNT {
@@ -359,7 +363,11 @@ fn version_that_the_relay_reports_is_fetched_although_it_was_once_unavailable() 
     // The answer to a request in flight may precede the new version.
     request_missing_version(&mut device);
     let envelope = Envelope { sender_account_id: account_id.to_bytes(), sender_device_index: 2, ..Envelope::default() };
-    device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes: vec![envelope] }));
+    device.receive(server_message::Kind::Deliver(Deliver {
+        first_sequence: 1,
+        envelopes: vec![envelope],
+        position: None,
+    }));
     assert_eq!(device.answer_requests(), [account_id; 2]);
     assert_eq!(device.device.context.progress.stored_sequence(), 1);
 }
@@ -410,7 +418,7 @@ fn interrupted_catch_up_keeps_no_key_of_a_stored_message() {
             Envelope { sender_account_id: vec![9; 16].into(), sender_device_index: 1, ..Envelope::default() };
         let envelopes = vec![sender.encrypt(&message), envelope];
         device.log_in();
-        device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes }));
+        device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes, position: None }));
         assert_eq!(device.read_committed_sequence(), 1);
 
         if is_killed {
@@ -463,7 +471,11 @@ fn mutated_envelopes_do_not_stop_the_mailbox() {
             body: mutate_sample(&bodies, &mut rng),
             header: mutate_sample(&headers, &mut rng),
         };
-        device.receive(server_message::Kind::Deliver(Deliver { first_sequence: sequence, envelopes: vec![envelope] }));
+        device.receive(server_message::Kind::Deliver(Deliver {
+            first_sequence: sequence,
+            envelopes: vec![envelope],
+            position: None,
+        }));
         assert_eq!(device.device.context.progress.stored_sequence(), sequence);
     }
 }

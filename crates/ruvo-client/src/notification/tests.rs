@@ -12,7 +12,7 @@ fn build_expected_message(operation: &Operation, text: &str) -> Notification {
 }
 
 fn deliver(recipient: &mut ScriptedDevice, first_sequence: u64, envelopes: &[Envelope]) {
-    recipient.store_envelopes(Deliver { first_sequence, envelopes: envelopes.to_vec() });
+    recipient.store_envelopes(Deliver { first_sequence, envelopes: envelopes.to_vec(), position: None });
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn write_fixture(directory: &Path, key: Option<StoreKey>) {
     let envelopes = messages[..4].iter().chain(&operations).map(|operation| sender.encrypt(operation)).collect();
     device.send_text("unacknowledged");
     let sends = device.log_in();
-    device.store_envelopes(Deliver { first_sequence: 1, envelopes });
+    device.store_envelopes(Deliver { first_sequence: 1, envelopes, position: None });
     let mut pruning = device.device.start_pruning(None, 20).unwrap();
     assert!(device.device.continue_pruning(&mut pruning).unwrap());
     device.send_text("unsent");
@@ -61,7 +61,11 @@ fn write_fixture(directory: &Path, key: Option<StoreKey>) {
     fs::create_dir_all(directory).unwrap();
     copy_files(device.directory.path(), directory);
     fs::remove_file(directory.join("lock")).unwrap();
-    fs::write(directory.join(ENVELOPES_FILE_NAME), Deliver { first_sequence: 9, envelopes }.encode_to_vec()).unwrap();
+    fs::write(
+        directory.join(ENVELOPES_FILE_NAME),
+        Deliver { first_sequence: 9, envelopes, position: None }.encode_to_vec(),
+    )
+    .unwrap();
     fs::write(directory.join(SENDS_FILE_NAME), encode_sends(sends)).unwrap();
     fs::write(directory.join(DIGEST_FILE_NAME), format!("{digest}\n")).unwrap();
 }

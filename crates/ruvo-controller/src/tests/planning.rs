@@ -205,22 +205,31 @@ fn uneven_load_is_balanced_although_new_replicas_report_none() {
 
 #[test]
 fn feature_version_rises_only_when_every_node_understands_it() {
-    let mut model = Model::new(build_map(3, 3, 1));
-    for node_id in [0, 1, 2].map(NodeId) {
+    let mut model = Model::new(ClusterMap { feature_version: 1, ..build_map(3, 3, 1) });
+    let set_retention = Command::SetRetention { retention: Duration::from_secs(5) };
+    assert_eq!(model.run_command(set_retention.clone()), Err(CommandError::RetentionNotShared));
+    let longest_retention = 2 * model.map.retention;
+    for (node_id, retention) in
+        [0, 1, 2].map(NodeId).into_iter().zip([Duration::ZERO, longest_retention, Duration::ZERO])
+    {
         let result = model.run_command(Command::RaiseFeatureVersion { feature_version: 2 });
         assert_eq!(result, Err(CommandError::OldNode { node_id, feature_version: 2 }));
-        let report = NodeReport { feature_version: 2, ..NodeReport::default() };
+        let report = NodeReport { feature_version: 2, retention, ..NodeReport::default() };
         model.controller.handle_report(node_id, 0, report, &mut Vec::new());
     }
     for feature_version in [2, 1] {
         model.run_command(Command::RaiseFeatureVersion { feature_version }).unwrap();
-        assert_eq!(model.map.feature_version, 2);
+        assert_eq!((model.map.feature_version, model.map.retention), (2, longest_retention));
     }
+    model.run_command(set_retention).unwrap();
+    let mut edited_map = ClusterMap { retention: longest_retention, ..model.map.clone() };
+    edited_map.apply_delta(model.map.build_delta(0));
+    assert_eq!(edited_map.retention, Duration::from_secs(5));
 }
 
 #[test]
 fn overtaken_report_is_ignored_but_not_that_of_a_restarted_node() {
-    let mut model = Model::new(build_map(3, 3, 1));
+    let mut model = Model::new(ClusterMap { feature_version: 1, ..build_map(3, 3, 1) });
     let mut raise_after_reports = |reports: &[(u64, u32)], feature_version| {
         for (&(sequence, feature_version), node_id) in reports.iter().flat_map(|it| [0, 1, 2].map(|id| (it, id))) {
             let report = NodeReport { feature_version, ..NodeReport::default() };

@@ -286,7 +286,13 @@ impl Session {
         }
         let cluster_id = self.config.cluster_id;
         let event = match kind {
-            Kind::Deliver(deliver) => self.inbox.handle_deliver(deliver, cluster_id, epoch)?,
+            Kind::Deliver(mut deliver) => {
+                if let Some(position) = deliver.position.as_mut().filter(|position| position.branch_id == 0) {
+                    let welcome_position = self.login.as_ref().and_then(|login| login.position);
+                    position.branch_id = welcome_position.unwrap_or_default().branch_id;
+                }
+                self.inbox.handle_deliver(deliver, cluster_id, epoch)?
+            }
             Kind::CaughtUp(caught_up) => Some(self.inbox.handle_caught_up(caught_up, cluster_id, epoch)?),
             Kind::ResyncRequired(resync) => Some(self.inbox.handle_resync(resync)?),
             Kind::SendAck(ack) => self.outbox.handle_send_ack(ack, &mut self.events).map(|()| None)?,
@@ -317,9 +323,9 @@ impl Session {
         if !(min_version..=max_version).contains(&PROTOCOL_VERSION) {
             return Err(StopReason::UnsupportedVersion { min_version, max_version }.into());
         }
-        self.relay_time = Some((challenge.relay_time_ms, now));
         let leader_wait = self.draw_leader_wait();
         let Some(login) = &self.login else {
+            self.relay_time = Some((challenge.relay_time_ms, now));
             self.enter_established_state(0, now);
             return Ok(());
         };
@@ -333,6 +339,7 @@ impl Session {
             signature: Bytes::copy_from_slice(&(identity.signer)(&text)),
             incarnation: login.incarnation,
             replaced_incarnation: login.replaced_incarnation,
+            position: login.position,
             redirect_count: self.redirect_count,
             is_peek_only: login.is_peek_only,
             leader_wait_ms: leader_wait.as_millis().try_into().unwrap_or(u32::MAX),
@@ -354,11 +361,11 @@ impl Session {
             }
             login.replaced_incarnation = 0;
             login.sign_up = None;
+            login.position = welcome.position;
         }
         let send_state = welcome.send_state.take().unwrap_or_default();
-        let (expected, actual) = (self.outbox.accepted_sequence(), send_state.accepted_sequence);
-        if actual < expected {
-            return Err(ProtocolViolation::AcceptedSequenceRegressed { expected, actual }.into());
+        if welcome.is_rolled_back || send_state.accepted_sequence < self.outbox.accepted_sequence() {
+            return Err(StopReason::RolledBack.into());
         }
         // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
         let event_index = self.events.len();

@@ -11,11 +11,11 @@ use crate::fixture::{CLUSTER_ID, CREDIT_BYTES, EPOCH, Fixture};
 
 /// Each envelope costs 32 bytes of credit.
 fn deliver(first_sequence: u64, count: usize) -> Server {
-    Server::Deliver(Deliver { first_sequence, envelopes: vec![Envelope::default(); count] })
+    Server::Deliver(Deliver { first_sequence, envelopes: vec![Envelope::default(); count], position: None })
 }
 
 fn build_cursor(sequence: u64) -> Option<Cursor> {
-    Some(Cursor { cluster_id: CLUSTER_ID.to_bytes(), epoch: EPOCH, sequence })
+    Some(Cursor { cluster_id: CLUSTER_ID.to_bytes(), epoch: EPOCH, sequence, position: None })
 }
 
 fn subscribe_at(sequence: u64) -> Client {

@@ -4,4 +4,5 @@ mod delivery;
 mod failover;
 mod fixture;
 mod login;
+mod rollbacks;
 mod sends;

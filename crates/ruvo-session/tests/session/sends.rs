@@ -6,7 +6,7 @@ use ruvo_protocol::limits::{MAX_SEND_BYTES, SEND_WINDOW};
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
 use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, SendResult};
-use ruvo_session::{DisconnectReason, Event, ProtocolViolation, SendError, StopReason};
+use ruvo_session::{Event, SendError, StopReason};
 
 use crate::fixture::Fixture;
 
@@ -72,13 +72,12 @@ fn unknown_send_reveals_a_clone_and_completes_nothing() {
 }
 
 #[test]
-fn welcome_that_forgets_a_send_is_a_violation() {
+fn welcome_that_forgets_a_send_stops_the_incarnation() {
     let (mut fixture, sends) = start_with_sends(1);
     fixture.receive(Server::SendAck(accept_through(&sends[0])));
     fixture.lose_connection();
     fixture.log_in(SendAck::default());
-    let violation = ProtocolViolation::AcceptedSequenceRegressed { expected: 1, actual: 0 };
-    assert_eq!(fixture.take_events().pop(), Some(Event::Disconnected(DisconnectReason::Violation(violation))));
+    assert_eq!(fixture.take_events().pop(), Some(Event::Stopped(StopReason::RolledBack)));
 }
 
 #[test]

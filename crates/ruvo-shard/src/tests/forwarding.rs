@@ -9,16 +9,16 @@ use crate::format::{ForwardAck, ForwardBatch};
 const SOURCE_RANGE: HashRange = HashRange { first: 0, last: u64::MAX / 2 };
 const DESTINATION_RANGE: HashRange = HashRange { first: u64::MAX / 2 + 1, last: u64::MAX };
 
-struct Fixture {
-    sender: TestAccount,
-    recipient: TestAccount,
-    source: TestShard,
-    destination: TestShard,
+pub struct Fixture {
+    pub(super) sender: TestAccount,
+    pub(super) recipient: TestAccount,
+    pub(super) source: TestShard,
+    pub(super) destination: TestShard,
 }
 
 impl Fixture {
     /// Accepts one send per body.
-    fn new(bodies: &[&'static str]) -> Self {
+    pub fn new(bodies: &[&'static str]) -> Self {
         let sender = TestAccount::find_in_range(SOURCE_RANGE, 0);
         let recipient = TestAccount::find_in_range(DESTINATION_RANGE, 0);
         let mut source = TestShard::new(SOURCE_RANGE, &[&sender]);
@@ -29,29 +29,29 @@ impl Fixture {
     }
 
     /// Builds a batch with the one item after `sent_position`.
-    fn build_batch(&mut self, sent_position: u64) -> ForwardBatch {
+    pub fn build_batch(&mut self, sent_position: u64) -> ForwardBatch {
         self.source.shard.outbox_mut().set_destinations([0, DESTINATION_RANGE.first].into());
         self.source.shard.build_forward_batch(DESTINATION_RANGE.first, sent_position, 1, NodeId(0)).unwrap()
     }
 
-    fn apply_batch(&mut self, batch: &ForwardBatch) -> Option<ForwardAck> {
+    pub fn apply_batch(&mut self, batch: &ForwardBatch) -> Option<ForwardAck> {
         match self.destination.apply(command::Kind::ApplyForward(batch.clone())).pop()? {
             ShardEvent::ForwardApplied(ack) => Some(ack),
             other => panic!("expected an acknowledgement, got {other:?}"),
         }
     }
 
-    fn forward(&mut self, sent_position: u64) -> Option<ForwardAck> {
+    pub fn forward(&mut self, sent_position: u64) -> Option<ForwardAck> {
         let batch = self.build_batch(sent_position);
         self.apply_batch(&batch)
     }
 
-    fn record_progress(&mut self, ack: Option<ForwardAck>) -> Vec<u64> {
+    pub fn record_progress(&mut self, ack: Option<ForwardAck>) -> Vec<u64> {
         self.source.apply(command::Kind::RecordProgress(ack.unwrap()));
         self.source.build_ack(&self.sender).pending_sequences
     }
 
-    fn read_bodies(&mut self) -> Vec<Bytes> {
+    pub fn read_bodies(&mut self) -> Vec<Bytes> {
         self.destination.read_bodies(&self.recipient, 0).unwrap()
     }
 }
@@ -177,7 +177,7 @@ fn a_restored_destination_adopts_the_progress_of_the_source() {
 
     fixture.forward(0).unwrap();
     assert_eq!(fixture.read_bodies(), ["later"]);
-    let old_cursor = Cursor { cluster_id: CLUSTER_ID.to_bytes(), epoch: 0, sequence: 1 };
+    let old_cursor = Cursor { cluster_id: CLUSTER_ID.to_bytes(), epoch: 0, sequence: 1, position: None };
     let result = fixture.destination.shard.open_reader(fixture.recipient.device, CLUSTER_ID, Some(&old_cursor));
     assert_eq!(result.unwrap().err().unwrap().resume_cursor, Some(Cursor { epoch: 99, sequence: 0, ..old_cursor }));
 }

@@ -2,10 +2,12 @@
 
 mod account_log;
 mod account_settings;
+mod clocks;
 mod forwarding;
 mod mailboxes;
 mod peeks;
 mod requests;
+mod rollbacks;
 mod splits;
 mod stored_values;
 
@@ -159,7 +161,7 @@ impl TestShard {
 
     /// Returns the bodies after `sequence`, or the gap that precedes them.
     fn read_bodies(&mut self, account: &TestAccount, sequence: u64) -> Result<Vec<Bytes>, ResyncRequired> {
-        let cursor = Cursor { cluster_id: CLUSTER_ID.to_bytes(), epoch: self.shard.epoch(), sequence };
+        let cursor = self.shard.build_cursor(CLUSTER_ID, sequence);
         let mut reader = self.shard.open_reader(account.device, CLUSTER_ID, Some(&cursor)).unwrap()?;
         let (mut bodies, mut page) = (Vec::new(), None);
         loop {

@@ -72,6 +72,12 @@ pub enum MembershipCommand {
         #[arg(value_name = "KEY=VALUE", value_parser = parse_setting)]
         settings: Vec<(String, toml::Value)>,
     },
+    /// Change how long an unacknowledged envelope is kept. A shorter time expires older envelopes at once.
+    SetRetention {
+        /// For example 30d.
+        #[arg(value_parser = parse_duration)]
+        retention: Duration,
+    },
     /// Let the nodes use the features of this version, once all run it. No node can be downgraded afterwards.
     FinalizeUpgrade,
     /// Print the current cluster map, in the format of cluster.toml.
@@ -111,6 +117,11 @@ pub fn run_command(command: MembershipCommand, administrator: &Administrator, ou
             output.print_result(&result, || format!("Shard {child_id} now has the upper half of shard {shard}"))
         }
         MembershipCommand::SetPolicy { settings } => set_policy(administrator, settings, output),
+        MembershipCommand::SetRetention { retention } => {
+            administrator.set_retention(retention).map_err(convert_error)?;
+            let text = humantime::format_duration(retention).to_string();
+            output.print_result(&json!({ "retention": text }), || format!("The retention is {text}"))
+        }
         MembershipCommand::FinalizeUpgrade => {
             let version = administrator.finalize_upgrade().map_err(convert_error)?;
             output.print_result(&json!({ "feature_version": version }), || format!("The feature version is {version}"))

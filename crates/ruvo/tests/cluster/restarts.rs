@@ -198,5 +198,4 @@ async fn one_node_with_a_shorter_retention_expires_nothing() {
     wait_until("the preferred leader", || cluster.find_leader(shard_id).index() == node.index());
     tokio::time::sleep(SHORT_RETENTION + MAX_EXPIRY_DELAY).await;
     recipient.assert_received(sender.account_id(), 0..3).await;
-    assert!(fs::read_to_string(node.log_path()).unwrap().contains("another retention"));
 }

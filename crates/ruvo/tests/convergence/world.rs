@@ -156,12 +156,8 @@ impl World {
 
     /// Restarts the cluster with a long retention, so that nothing expires between the syncs of a slow machine.
     pub fn stop_expiry(&self) {
+        self.cluster.administrator().set_retention(Duration::from_hours(30 * 24)).unwrap();
         self.cluster.apply_to_nodes(LocalNode::stop).unwrap();
-        let path = self.cluster.directory().join("cluster.toml");
-        let (cluster_map, setting) =
-            (std::fs::read_to_string(&path).unwrap(), format!("retention = \"{}s\"", RETENTION.as_secs()));
-        assert!(cluster_map.contains(&setting), "{} lacks {setting}", path.display());
-        std::fs::write(&path, cluster_map.replace(&setting, "retention = \"30d\"")).unwrap();
         self.cluster.start_stopped_nodes();
     }
 

@@ -101,8 +101,12 @@ fn messages_before_a_successful_login_have_no_effect() {
     let cluster = start_cluster(build_cluster_options());
     let [mut victim, mut other] = [VICTIM_SEED, OTHER_SEED].map(|seed| RawDevice::sign_up(&cluster, seed));
     other.send_body(victim.account_id, b"private");
-    let cursor =
-        wire::Cursor { cluster_id: victim.challenge.cluster_id.clone(), epoch: victim.welcome.epoch, sequence: 1 };
+    let cursor = wire::Cursor {
+        cluster_id: victim.challenge.cluster_id.clone(),
+        epoch: victim.welcome.epoch,
+        sequence: 1,
+        position: None,
+    };
     let get_record = wire::request::Kind::GetRecoveryRecord(wire::GetRecoveryRecord {});
     let messages = [
         ClientKind::Send(RawDevice::connect(&cluster).build_send(other.account_id, b"forged")),

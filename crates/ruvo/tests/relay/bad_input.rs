@@ -75,8 +75,12 @@ fn mutated_frames_stop_no_node() {
     for seed in 0..300 {
         let mut device = RawDevice::sign_up(&cluster, seed);
         let account_id = device.account_id.to_bytes();
-        let cursor =
-            wire::Cursor { cluster_id: device.challenge.cluster_id.clone(), epoch: device.welcome.epoch, sequence: 0 };
+        let cursor = wire::Cursor {
+            cluster_id: device.challenge.cluster_id.clone(),
+            epoch: device.welcome.epoch,
+            sequence: 0,
+            position: None,
+        };
         let requests = [
             wire::request::Kind::GetDeviceList(wire::GetDeviceList {
                 account_id: account_id.clone(),

@@ -184,7 +184,7 @@ impl Inbox {
             let account_id = AccountId::try_from(&sender_account_id[..]).unwrap_or(AccountId([0; 16]));
             let sender = DeviceAddress { account_id, device_index: DeviceIndex(sender_device_index) };
             context.directory.refresh_list(&context.store, account_id, sender_device_index)?;
-            let position = StoredCursor { epoch: cursor.epoch, sequence };
+            let position = StoredCursor { sequence, ..StoredCursor::from(cursor) };
             self.envelopes.push_back(QueuedEnvelope { position, sender, header, body });
         }
         Ok(())

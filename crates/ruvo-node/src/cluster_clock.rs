@@ -1,0 +1,154 @@
+//! The Unix time that a node gives to devices and applies to tokens: the median of its own and its peers' clocks.
+//!
+//! Each clock is kept as its offset from this node's monotonic clock, so a reading stays valid while its peer is down.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::{NodeId, Now};
+
+use crate::node::Node;
+use crate::peer_wire::{ClockReading, peer_message};
+
+/// How often replication peers get a reading, which replaces one that was delayed.
+const READING_INTERVAL: Duration = Duration::from_secs(5);
+/// All peers get a reading at once if the own clock is set by more than this.
+const MAX_UNANNOUNCED_STEP_MS: u64 = 250;
+
+/// The known clocks.
+pub struct ClusterClock {
+    origin: Instant,
+    peers: BTreeMap<NodeId, PeerOffsets>,
+    /// The median is the own offset, limited to this range.
+    median_range_ms: (i64, i64),
+    announced_offset_ms: i64,
+    next_reading_at: Instant,
+}
+
+/// The fields of [`ClockReading`], as offsets.
+struct PeerOffsets {
+    own_ms: i64,
+    median_ms: Option<i64>,
+}
+
+impl ClusterClock {
+    pub fn new(now: Now) -> Self {
+        Self {
+            origin: now.instant,
+            peers: BTreeMap::new(),
+            median_range_ms: (i64::MIN, i64::MAX),
+            announced_offset_ms: 0_i64.saturating_add_unsigned(now.wall_time_ms),
+            next_reading_at: now.instant,
+        }
+    }
+
+    pub fn estimate_time_ms(&self, now: Now) -> u64 {
+        let (min_offset_ms, max_offset_ms) = self.median_range_ms;
+        let offset_ms = self.compute_offset_ms(now.wall_time_ms, now).clamp(min_offset_ms, max_offset_ms);
+        self.compute_elapsed_ms(now).saturating_add_signed(offset_ms)
+    }
+
+    pub fn record_reading(&mut self, node_id: NodeId, reading: ClockReading, now: Now) {
+        let own_ms = self.compute_offset_ms(reading.wall_time_ms, now);
+        let median_ms = reading.median_time_ms.map(|time_ms| self.compute_offset_ms(time_ms, now));
+        self.peers.insert(node_id, PeerOffsets { own_ms, median_ms });
+        self.update_median_range();
+    }
+
+    pub fn forget_peer(&mut self, node_id: NodeId) {
+        self.peers.remove(&node_id);
+        self.update_median_range();
+    }
+
+    fn build_reading(&self, now: Now) -> ClockReading {
+        let median_time_ms = (self.peers.len() >= 2).then(|| self.estimate_time_ms(now));
+        ClockReading { wall_time_ms: now.wall_time_ms, median_time_ms }
+    }
+
+    fn update_median_range(&mut self) {
+        let mut offsets_ms: Vec<_> = self.peers.values().map(|peer| peer.own_ms).collect();
+        if offsets_ms.len() == 1 {
+            // The peer's median decides between two clocks. Without it, an early time does less harm than a late one.
+            offsets_ms.extend(self.peers.values().map(|peer| peer.median_ms.unwrap_or(i64::MIN)));
+        }
+        offsets_ms.sort_unstable();
+        self.median_range_ms = match offsets_ms.len() {
+            0 => (i64::MIN, i64::MAX),
+            count => (offsets_ms[(count - 1) / 2], offsets_ms[count / 2]),
+        };
+    }
+
+    fn compute_elapsed_ms(&self, now: Now) -> u64 {
+        now.instant.saturating_duration_since(self.origin).as_millis() as u64
+    }
+
+    fn compute_offset_ms(&self, time_ms: u64, now: Now) -> i64 {
+        0_i64.saturating_add_unsigned(time_ms).saturating_sub_unsigned(self.compute_elapsed_ms(now))
+    }
+}
+
+impl Node {
+    /// Returns the Unix time in milliseconds. One wrong clock does not affect it.
+    pub(crate) fn estimate_cluster_time_ms(&self) -> u64 {
+        self.cluster_clock.estimate_time_ms(self.now)
+    }
+
+    pub(crate) fn send_clock_reading(&mut self, node_id: NodeId) {
+        let reading = self.cluster_clock.build_reading(self.now);
+        self.output.send_to_peer(node_id, peer_message::Kind::ClockReading(reading));
+    }
+
+    pub(crate) fn send_due_clock_readings(&mut self) {
+        let (clock, now) = (&mut self.cluster_clock, self.now);
+        let offset_ms = clock.compute_offset_ms(now.wall_time_ms, now);
+        let node_ids = if offset_ms.abs_diff(clock.announced_offset_ms) > MAX_UNANNOUNCED_STEP_MS {
+            clock.announced_offset_ms = offset_ms;
+            clock.peers.keys().copied().collect()
+        } else if now.instant >= clock.next_reading_at {
+            clock.next_reading_at = now.instant + READING_INTERVAL;
+            self.list_replication_peers()
+        } else {
+            return;
+        };
+        node_ids.into_iter().for_each(|node_id| self.send_clock_reading(node_id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIME_MS: u64 = 1_800_000_000_000;
+    const DAY_MS: u64 = 86_400_000;
+
+    /// Returns the estimate 1 s after the peers' `(wall_time_ms, median_time_ms)` arrived, minus that second.
+    fn estimate_time_ms(wall_time_ms: u64, readings: &[(u64, Option<u64>)]) -> u64 {
+        let now = Now { instant: Instant::now(), wall_time_ms };
+        let mut clock = ClusterClock::new(now);
+        for (node_id, &(wall_time_ms, median_time_ms)) in (1..).zip(readings) {
+            clock.record_reading(NodeId(node_id), ClockReading { wall_time_ms, median_time_ms }, now);
+        }
+        let later = Now { instant: now.instant + Duration::from_secs(1), wall_time_ms: wall_time_ms + 1_000 };
+        clock.estimate_time_ms(later) - 1_000
+    }
+
+    #[test]
+    fn one_wrong_clock_does_not_change_the_time() {
+        for wrong_time_ms in [0, TIME_MS - DAY_MS, TIME_MS + DAY_MS, u64::MAX - 1_000] {
+            for peer_count in 2..6 {
+                let mut readings = vec![(TIME_MS, None); peer_count];
+                assert_eq!(estimate_time_ms(wrong_time_ms, &readings), TIME_MS);
+                readings[0] = (wrong_time_ms, Some(wrong_time_ms));
+                assert_eq!(estimate_time_ms(TIME_MS, &readings), TIME_MS);
+            }
+            assert_eq!(estimate_time_ms(wrong_time_ms, &[(TIME_MS, Some(TIME_MS))]), TIME_MS);
+            assert_eq!(estimate_time_ms(TIME_MS, &[(wrong_time_ms, Some(TIME_MS))]), TIME_MS);
+        }
+    }
+
+    #[test]
+    fn the_earlier_of_only_two_known_clocks_applies() {
+        assert_eq!(estimate_time_ms(TIME_MS + DAY_MS, &[(TIME_MS, None)]), TIME_MS);
+        assert_eq!(estimate_time_ms(TIME_MS, &[(TIME_MS + DAY_MS, None)]), TIME_MS);
+    }
+}

@@ -1,0 +1,119 @@
+//! What a leader adds to its shard's log by itself: the branch that starts its term, and readings of the shard's clock.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use rand::RngExt;
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
+use ruvo_replication::ProposeError;
+use ruvo_shard::format::{AdvanceClock, Command, LogEntry, command};
+use ruvo_shard::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
+
+use crate::node::Node;
+use crate::retention::{MIN_TIME_ENTRY_INTERVAL, convert_to_ms};
+
+/// The volatile state of one replica.
+pub struct LogWriter {
+    /// The last term in which this replica proposed a branch, and that branch's ID.
+    own_branch: Option<(u64, u64)>,
+    /// A reading of the shard's clock, and an instant that is not before it was taken.
+    clock_origin: Option<(u64, Instant)>,
+    /// The own branch whose readings all derive from `clock_origin`.
+    clock_branch_id: Option<u64>,
+    /// The retention in this term's last reading.
+    logged_retention: Option<Duration>,
+    pub next_time_entry_at: Instant,
+}
+
+impl LogWriter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            own_branch: None,
+            clock_origin: None,
+            clock_branch_id: None,
+            logged_retention: None,
+            next_time_entry_at: now,
+        }
+    }
+
+    /// Follows the readings of other leaders, so that this replica can continue the clock when it leads.
+    fn observe_clock(&mut self, branch_id: Option<u64>, clock_ms: Option<u64>, now: Instant) {
+        if self.clock_branch_id != branch_id && self.clock_origin.map(|(origin_ms, _)| origin_ms) != clock_ms {
+            self.clock_origin = clock_ms.map(|clock_ms| (clock_ms, now));
+        }
+    }
+}
+
+impl Node {
+    /// Proposes `commands` to a shard that this node leads, after the branch of its term.
+    pub(crate) fn propose_commands(&mut self, shard_id: ShardId, commands: Bytes) -> Result<(), ProposeError> {
+        self.start_branch(shard_id)?;
+        self.replication.propose(shard_id, commands).map(drop)
+    }
+
+    pub(crate) fn submit_time_entries(&mut self) {
+        if self.cluster_map.feature_version < BRANCH_FEATURE_VERSION {
+            self.submit_unix_time_entries();
+        }
+        let mut led_shard_ids = Vec::new();
+        for (&shard_id, replica) in &mut self.replicas {
+            let branch_id = replica.shard.history_position().map(|position| position.branch_id);
+            replica.log_writer.observe_clock(branch_id, replica.shard.clock_ms(), self.now.instant);
+            if replica.is_leader && self.cluster_map.feature_version >= BRANCH_FEATURE_VERSION {
+                led_shard_ids.push(shard_id);
+            }
+        }
+        // The next tick repeats a refused proposal.
+        led_shard_ids.into_iter().for_each(|shard_id| _ = self.submit_clock_reading(shard_id));
+    }
+
+    fn start_branch(&mut self, shard_id: ShardId) -> Result<(), ProposeError> {
+        let replica = self.replicas.get_mut(&shard_id).expect("a led shard is local");
+        // A shard's branch proves the feature version to a node with an old map.
+        let uses_branches =
+            self.cluster_map.feature_version >= BRANCH_FEATURE_VERSION || replica.shard.history_position().is_some();
+        if uses_branches && replica.log_writer.own_branch.is_none_or(|(term, _)| term != replica.term) {
+            let branch_id = self.rng.random_range(1..=u64::MAX);
+            let kinds =
+                [command::Kind::RequireFeatureVersion(BRANCH_FEATURE_VERSION), command::Kind::StartBranch(branch_id)];
+            self.replication.propose(shard_id, encode_entry(kinds))?;
+            (replica.log_writer.own_branch, replica.log_writer.logged_retention) =
+                (Some((replica.term, branch_id)), None);
+        }
+        Ok(())
+    }
+
+    fn submit_clock_reading(&mut self, shard_id: ShardId) -> Result<(), ProposeError> {
+        self.start_branch(shard_id)?;
+        let (now, retention) = (self.now.instant, self.cluster_map.retention);
+        let cluster_time_ms = self.estimate_cluster_time_ms();
+        let replica = self.replicas.get_mut(&shard_id).expect("a led shard is local");
+        let (writer, shard) = (&mut replica.log_writer, &replica.shard);
+        // Once its branch is applied, the leader has observed the readings of all earlier terms.
+        let branch_id = shard.history_position().map(|position| position.branch_id);
+        let is_due = now >= writer.next_time_entry_at || writer.logged_retention != Some(retention);
+        if !is_due || branch_id != writer.own_branch.map(|(_, branch_id)| branch_id) {
+            return Ok(());
+        }
+        writer.clock_branch_id = branch_id;
+        let (origin_ms, origin) =
+            *writer.clock_origin.get_or_insert_with(|| (shard.compute_first_clock_ms(cluster_time_ms), now));
+        let reading = AdvanceClock {
+            clock_ms: origin_ms.saturating_add(convert_to_ms(now - origin)),
+            retention_ms: convert_to_ms(retention),
+            map_version: self.cluster_map.version,
+        };
+        // Never through the submission queue, which may pass it to a later leader. It would then date envelopes that are
+        // younger than the reading, and they would expire early.
+        self.replication.propose(shard_id, encode_entry([command::Kind::AdvanceClock(reading)]))?;
+        writer.logged_retention = Some(retention);
+        writer.next_time_entry_at =
+            now + (retention / PERIODS_PER_RETENTION).clamp(MIN_TIME_ENTRY_INTERVAL, MAX_CLOCK_INTERVAL);
+        Ok(())
+    }
+}
+
+pub fn encode_entry(kinds: impl IntoIterator<Item = command::Kind>) -> Bytes {
+    LogEntry { commands: kinds.into_iter().map(|kind| Command { kind: Some(kind) }).collect() }.encode_to_vec().into()
+}

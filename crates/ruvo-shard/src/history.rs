@@ -1,0 +1,76 @@
+//! The branches of a shard's history, which reveal a rollback that replication cannot see.
+//!
+//! A majority that returns with old disks looks as it does after a power loss, and reuses terms, sequences and outbox
+//! positions. But its next leader draws a new branch ID, so whoever saw a lost entry can prove it, and nobody else is
+//! affected. `journal/rollback-detection.md` has the alternatives.
+
+use ruvo_protocol::wire::HistoryPosition;
+
+use crate::format::{Branch, HistoryRecord};
+use crate::shard::{Shard, ShardEvent};
+
+/// Older branches are forgotten, once the outbox has nothing of them.
+pub const MAX_BRANCH_COUNT: usize = 1_024;
+/// Set in the epoch of a shard that may have lost data.
+const RECOVERED_EPOCH_BIT: u64 = 1 << 63;
+
+/// Whether the shard's history includes a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PositionStatus {
+    /// It does.
+    Included,
+    /// It does not, so the shard was rolled back.
+    Lost,
+    /// The position precedes the oldest branch that the shard remembers.
+    Unknown,
+}
+
+impl HistoryRecord {
+    /// Counts the entry that is applied next. Replicas of feature version 1 keep no count.
+    pub(crate) fn count_entry(&mut self) {
+        self.index += u64::from(!self.branches.is_empty());
+    }
+
+    /// Returns the ID of the branch that assigned the outbox's `position`, or 0, and that branch's last position.
+    pub(crate) fn find_outbox_branch(&self, position: u64) -> (u64, u64) {
+        let (earlier, later) =
+            self.branches.split_at(self.branches.partition_point(|it| it.previous_position < position));
+        (earlier.last().map_or(0, |branch| branch.id), later.first().map_or(u64::MAX, |next| next.previous_position))
+    }
+}
+
+impl Shard {
+    /// The position of the last applied entry; `None` before the first branch.
+    pub fn history_position(&self) -> Option<HistoryPosition> {
+        self.history.branches.last().map(|branch| HistoryPosition { branch_id: branch.id, index: self.history.index })
+    }
+
+    /// Looks up a position that this shard or its parent reported. Call it after a read-index check.
+    pub fn check_position(&self, position: HistoryPosition) -> PositionStatus {
+        let branches = &self.history.branches;
+        match branches[..branches.partition_point(|branch| branch.first_index <= position.index)].last() {
+            Some(branch) if branch.id == position.branch_id && position.index <= self.history.index => {
+                PositionStatus::Included
+            }
+            None if !branches.is_empty() => PositionStatus::Unknown,
+            _ => PositionStatus::Lost,
+        }
+    }
+
+    pub(crate) fn start_branch(&mut self, id: u64) {
+        let HistoryRecord { index, branches } = &mut self.history;
+        branches.push(Branch { id, first_index: *index, previous_position: self.outbox.last_position() });
+        let oldest_position = self.outbox.oldest_position().unwrap_or(u64::MAX);
+        let complete_count = branches[1..].partition_point(|next| next.previous_position < oldest_position);
+        branches.drain(..complete_count.min(branches.len().saturating_sub(MAX_BRANCH_COUNT)));
+    }
+
+    /// Starts an epoch, because another shard has proved that this one lost committed entries. All devices then resync,
+    /// also those that saw none of the lost entries. Unlike a device, a shard is trusted.
+    pub(crate) fn start_epoch_after_rollback(&mut self) {
+        let Some(HistoryPosition { branch_id, index }) = self.history_position() else { return };
+        self.replaced_epoch.get_or_insert(self.epoch);
+        self.epoch = branch_id.wrapping_add(index) | RECOVERED_EPOCH_BIT;
+        self.events.push(ShardEvent::RollbackProved);
+    }
+}

@@ -1,0 +1,227 @@
+//! Rollbacks that replication cannot see. A restart without a checkpoint stands for old disks.
+
+use ruvo_protocol::wire::{HistoryPosition, ResyncReason};
+
+use super::forwarding::Fixture;
+use super::*;
+use crate::PositionStatus;
+use crate::history::MAX_BRANCH_COUNT;
+use crate::watermarks::KEPT_BRANCH_COUNT;
+
+impl TestShard {
+    fn start_branch(&mut self, id: u64) {
+        self.apply(command::Kind::StartBranch(id));
+    }
+
+    /// Returns to the last checkpoint, and elects a leader.
+    fn roll_back(&mut self, branch_id: u64) {
+        self.restart();
+        self.start_branch(branch_id);
+    }
+
+    fn build_cursor(&self, sequence: u64) -> Cursor {
+        self.shard.build_cursor(CLUSTER_ID, sequence)
+    }
+
+    fn find_resync_reason(&mut self, account: &TestAccount, cursor: &Cursor) -> Option<ResyncReason> {
+        self.shard.open_reader(account.device, CLUSTER_ID, Some(cursor)).unwrap().err().map(|resync| resync.reason())
+    }
+}
+
+impl Fixture {
+    fn with_branches() -> Self {
+        let mut fixture = Self::new(&[]);
+        fixture.source.start_branch(1);
+        fixture.destination.start_branch(1);
+        fixture
+    }
+
+    fn send(&mut self, send_sequence: u64, body: &'static str) {
+        self.source.apply(self.sender.build_send(send_sequence, &[&self.recipient], body));
+    }
+
+    /// Forwards the first waiting item and logs the answer. Returns the sends that are then pending.
+    fn forward_first_item(&mut self) -> Vec<u64> {
+        let ack = self.forward(0);
+        self.record_progress(ack)
+    }
+}
+
+#[test]
+fn only_a_cursor_from_lost_entries_requires_a_resync() {
+    let [sender, recipient] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    shard.start_branch(1);
+    shard.apply(sender.build_send(1, &[&recipient], "kept"));
+    let kept_cursor = shard.build_cursor(1);
+    shard.write_checkpoint();
+    shard.apply(sender.build_send(2, &[&recipient], "lost"));
+    let lost_cursor = shard.build_cursor(2);
+    shard.start_branch(2);
+    let cursor_of_lost_branch = shard.build_cursor(2);
+    assert_eq!(shard.find_resync_reason(&recipient, &lost_cursor), None);
+
+    shard.roll_back(3);
+    for send_sequence in 2..=4 {
+        for cursor in [&lost_cursor, &cursor_of_lost_branch] {
+            assert_eq!(shard.find_resync_reason(&recipient, cursor), Some(ResyncReason::CursorAhead));
+        }
+        assert_eq!(shard.find_resync_reason(&recipient, &kept_cursor), None);
+        shard.apply(sender.build_send(send_sequence, &[&recipient], "reused"));
+    }
+    let resync = shard.shard.open_reader(recipient.device, CLUSTER_ID, Some(&lost_cursor)).unwrap().err().unwrap();
+    assert_eq!(resync.resume_cursor, Some(shard.build_cursor(0)));
+    assert_eq!(shard.shard.epoch(), 0, "a device's claim must not affect the others");
+}
+
+#[test]
+fn a_rollback_to_feature_version_1_loses_every_position() {
+    let mut shard = TestShard::new(HashRange::FULL, &[]);
+    shard.write_checkpoint();
+    shard.start_branch(1);
+    let position = shard.shard.history_position().unwrap();
+    shard.restart();
+    assert_eq!(shard.shard.check_position(position), PositionStatus::Lost);
+    shard.start_branch(2);
+    assert_eq!(shard.shard.check_position(position), PositionStatus::Lost);
+    let last_position = HistoryPosition { branch_id: 2, index: u64::MAX };
+    assert_eq!(shard.shard.check_position(last_position), PositionStatus::Lost);
+}
+
+#[test]
+fn a_cursor_of_a_forgotten_branch_is_valid_only_if_it_was_acknowledged() {
+    let [sender, recipient] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    shard.start_branch(1);
+    shard.apply(sender.build_send(1, &[&recipient], "body"));
+    let cursor = shard.build_cursor(1);
+    (2..=MAX_BRANCH_COUNT as u64).for_each(|id| shard.start_branch(id));
+    assert_eq!(shard.find_resync_reason(&recipient, &cursor), None);
+    shard.start_branch(u64::MAX);
+    assert_eq!(shard.find_resync_reason(&recipient, &cursor), Some(ResyncReason::CursorAhead));
+    shard.apply(recipient.build_trim(1));
+    assert_eq!(shard.find_resync_reason(&recipient, &cursor), None);
+}
+
+#[test]
+fn a_waiting_item_keeps_its_branch() {
+    let mut fixture = Fixture::with_branches();
+    fixture.send(1, "once");
+    fixture.forward(0).unwrap();
+    (2..=2 * MAX_BRANCH_COUNT as u64).for_each(|id| fixture.source.start_branch(id));
+    assert_eq!(fixture.forward_first_item(), []);
+    assert_eq!(fixture.read_bodies(), ["once"]);
+    fixture.source.start_branch(u64::MAX);
+    assert_eq!(fixture.source.shard.history.branches.len(), MAX_BRANCH_COUNT);
+}
+
+#[test]
+fn a_stream_keeps_its_order_across_the_upgrade_and_across_branches() {
+    let mut fixture = Fixture::new(&["one"]);
+    for (send_sequence, body) in [(2, "two"), (3, "three")] {
+        fixture.source.start_branch(send_sequence);
+        fixture.send(send_sequence, body);
+    }
+    assert_eq!((fixture.forward(1), fixture.forward(2)), (None, None));
+    fixture.forward(0).unwrap();
+    assert_eq!(fixture.forward(2), None);
+    for sent_position in [1, 0, 2, 1, 2] {
+        fixture.forward(sent_position).unwrap();
+    }
+    assert_eq!(fixture.read_bodies(), ["one", "two", "three"]);
+    let batch = fixture.source.shard.build_forward_batch(u64::MAX / 2 + 1, 0, usize::MAX, ruvo_protocol::NodeId(0));
+    assert_eq!(batch.unwrap().items.len(), 1, "a batch has the items of one branch");
+}
+
+#[test]
+fn an_item_at_a_reused_position_is_delivered_and_ignores_the_answer_to_the_lost_one() {
+    let mut fixture = Fixture::with_branches();
+    fixture.source.write_checkpoint();
+    fixture.send(1, "lost");
+    let stale_ack = fixture.forward(0);
+    fixture.source.roll_back(2);
+    fixture.send(1, "new");
+    assert_eq!(fixture.record_progress(stale_ack), [1]);
+    assert_eq!(fixture.forward_first_item(), []);
+    assert_eq!(fixture.read_bodies(), ["lost", "new"]);
+}
+
+#[test]
+fn a_source_behind_its_reported_progress_starts_an_epoch_and_delivers_each_item_once() {
+    let mut fixture = Fixture::with_branches();
+    fixture.send(1, "kept");
+    fixture.source.write_checkpoint();
+    fixture.forward_first_item();
+    for send_sequence in [2, 3] {
+        fixture.send(send_sequence, "lost");
+        fixture.forward_first_item();
+    }
+    fixture.source.roll_back(2);
+    fixture.send(2, "new");
+    assert_eq!(fixture.forward_first_item(), [2]);
+
+    let refusal = fixture.forward(0);
+    assert_eq!(fixture.record_progress(refusal.clone()), [2]);
+    let epoch = fixture.source.shard.epoch();
+    assert!(ruvo_replication::is_recovered_epoch(epoch));
+    fixture.record_progress(refusal);
+    fixture.source.write_checkpoint();
+    fixture.source.restart();
+    fixture.source.shard.apply_epoch(0);
+    assert_eq!(fixture.source.shard.epoch(), epoch, "neither the refusal nor the Raft group's epoch applies twice");
+    assert_eq!(fixture.forward_first_item(), []);
+    assert_eq!(fixture.read_bodies(), ["kept", "lost", "lost", "new"]);
+}
+
+#[test]
+fn a_batch_that_is_delayed_past_its_watermark_changes_nothing() {
+    let mut fixture = Fixture::with_branches();
+    fixture.send(1, "body");
+    let delayed_batch = fixture.build_batch(0);
+    let send_count = KEPT_BRANCH_COUNT + 2;
+    for send_sequence in 2..=send_count as u64 {
+        fixture.forward_first_item();
+        fixture.source.start_branch(send_sequence);
+        fixture.send(send_sequence, "body");
+    }
+    fixture.forward_first_item();
+    let refusal = fixture.apply_batch(&delayed_batch);
+    assert!(refusal.as_ref().unwrap().reused_position.is_some());
+    fixture.record_progress(refusal);
+    assert_eq!((fixture.source.shard.epoch(), fixture.read_bodies().len()), (0, send_count));
+}
+
+#[test]
+fn a_source_in_a_new_epoch_does_not_repeat_an_acknowledged_send() {
+    let mut fixture = Fixture::with_branches();
+    fixture.send(1, "acknowledged");
+    fixture.source.write_checkpoint();
+    assert_eq!(fixture.forward_first_item(), []);
+    fixture.source.roll_back(2);
+    fixture.source.shard.apply_epoch(99);
+    assert_eq!(fixture.forward_first_item(), []);
+    assert_eq!(fixture.read_bodies(), ["acknowledged"]);
+}
+
+#[test]
+fn a_destination_that_lost_an_answered_batch_starts_one_epoch_and_continues() {
+    let mut fixture = Fixture::with_branches();
+    fixture.send(1, "kept");
+    fixture.forward_first_item();
+    fixture.destination.write_checkpoint();
+    fixture.destination.roll_back(2);
+    fixture.send(2, "lost");
+    fixture.forward_first_item();
+    assert_eq!(fixture.destination.shard.epoch(), 0, "a restart that loses nothing keeps the epoch");
+
+    fixture.destination.roll_back(3);
+    fixture.source.write_checkpoint();
+    fixture.source.restart();
+    fixture.send(3, "new");
+    fixture.forward(0).unwrap();
+    let epoch = fixture.destination.shard.epoch();
+    assert!(ruvo_replication::is_recovered_epoch(epoch));
+    assert_eq!(fixture.forward_first_item(), []);
+    assert_eq!(fixture.destination.shard.epoch(), epoch);
+    assert_eq!(fixture.read_bodies(), ["kept", "new"]);
+}
