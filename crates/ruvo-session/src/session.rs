@@ -302,8 +302,8 @@ impl Session {
         self.requests.count()
     }
 
-    /// Returns the relay's time in Unix milliseconds, once the session has been established. It moves backward when the
-    /// relay's clocks are corrected.
+    /// Returns the relay's time in Unix milliseconds, from a `Welcome` or, without a login, a `Challenge`. It moves
+    /// backward when the relay's clocks are corrected.
     pub fn estimate_relay_time_ms(&self, now: Instant) -> Option<u64> {
         let (time_ms, received_at) = self.relay_time?;
         Some(time_ms.saturating_add(now.saturating_duration_since(received_at).as_millis() as u64))

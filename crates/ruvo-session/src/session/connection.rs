@@ -354,6 +354,7 @@ impl Session {
 
     fn handle_welcome(&mut self, mut welcome: Welcome, now: Instant) -> Result<(), Failure> {
         let epoch = welcome.epoch;
+        self.relay_time = Some((welcome.relay_time_ms, now));
         self.addresses.handle_welcome(&welcome.replica_addresses);
         if let Some(login) = &mut self.login {
             if *login.epoch.get_or_insert(epoch) != epoch {
@@ -370,7 +371,6 @@ impl Session {
         // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
         let event_index = self.events.len();
         self.outbox.handle_send_ack(send_state, &mut self.events)?;
-        self.relay_time = Some((welcome.relay_time_ms, now));
         self.events.insert(event_index, Event::LoggedIn(Box::new(welcome)));
         self.enter_established_state(epoch, now);
         Ok(())

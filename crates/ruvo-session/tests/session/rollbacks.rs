@@ -36,4 +36,7 @@ fn a_session_that_logs_in_ignores_the_time_of_a_challenge() {
     fixture.wait_for_connect();
     fixture.answer_challenge();
     assert_eq!(fixture.session.estimate_relay_time_ms(fixture.now), None);
+    // The caller dates what it does about a stop.
+    fixture.receive(Server::Welcome(Welcome { relay_time_ms: 7, is_rolled_back: true, ..Welcome::default() }));
+    assert_eq!(fixture.session.estimate_relay_time_ms(fixture.now), Some(7));
 }
