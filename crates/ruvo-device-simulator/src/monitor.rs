@@ -1,0 +1,206 @@
+//! Records what a device tells its user, through the SDK's public interface alone.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::rc::{Rc, Weak};
+use std::sync::mpsc::{Receiver, channel};
+
+use ruvo_client::{Client, Conversation, Direction, Event, Identity, Message, MessageState, Result, StateScope};
+
+use crate::record::{
+    Action, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, OperationNumber, Record,
+    Reordering, Stage, TEXT_PREFIX, View, parse_text,
+};
+use crate::{system, world};
+
+pub const STATE_KEY: &str = "title";
+/// How many of a sender's earlier messages are looked up when one appears.
+const ORDER_CHECK_COUNT: usize = 4;
+
+/// Follows one client's events.
+pub struct Monitor {
+    device: DeviceNumber,
+    client: Weak<Client>,
+    events: Receiver<Event>,
+    record: Rc<RefCell<Record>>,
+}
+
+impl Monitor {
+    /// Makes the world call a new monitor after each poll of the device.
+    pub fn attach(device: DeviceNumber, client: &Rc<Client>, record: &Rc<RefCell<Record>>) {
+        let (sender, events) = channel();
+        client.set_listener(move |event| drop(sender.send(event)));
+        let monitor = Self { device, client: Rc::downgrade(client), events, record: Rc::clone(record) };
+        world::access(|world| world.processes[device].observer = Some(Box::new(move || monitor.update_record())));
+    }
+
+    fn update_record(&self) {
+        let Some(client) = self.client.upgrade() else { return };
+        let record = &mut *self.record.borrow_mut();
+        if let Err(error) = self.handle_events(&client, record) {
+            record.report_violation("unexpected_error", self.device, format_args!("a query failed: {error:?}"));
+        }
+    }
+
+    fn handle_events(&self, client: &Client, record: &mut Record) -> Result<()> {
+        if let Some(connected_at) = world::access(|world| world.network.find_connection_time(self.device)) {
+            for operation in record.list_unsettled_operations(self.device) {
+                operation.membership_time = operation.membership_time.min(connected_at);
+            }
+        }
+        for event in self.events.try_iter() {
+            match event {
+                Event::MessagesChanged { messages, .. } => {
+                    for identity in messages {
+                        self.handle_message_change(client, record, record.message_numbers[&identity.id])?;
+                    }
+                }
+                Event::OperationFailed(failure) => {
+                    tracing::info!("{failure}");
+                    // A change of members may have internal parts, which the user did not create.
+                    record.operations.iter_mut().filter(|it| it.id == failure.operation_id).for_each(Operation::fail);
+                }
+                Event::Stopped(error) => tracing::info!("stopped: {error}"),
+                Event::ResyncRequired => count_event("resync_required"),
+                Event::RestoreDetected => count_event("restore_detected"),
+                Event::InvalidEnvelope { .. } => count_event("invalid_envelope"),
+                Event::Conflict(_) => count_event("conflict"),
+                Event::DigestMismatch(_) => count_event("digest_mismatch"),
+                _ => {}
+            }
+        }
+        if client.get_sync_progress().pending_count == 0 {
+            record.list_unsettled_operations(self.device).for_each(Operation::acknowledge);
+        }
+        if record.list_unsettled_operations(self.device).any(|operation| !operation.was_held) {
+            let held_ids: Vec<_> = client.list_held_operations(None)?.iter().map(|held| held.operation_id).collect();
+            for operation in record.list_unsettled_operations(self.device).filter(|it| held_ids.contains(&it.id)) {
+                if !std::mem::replace(&mut operation.was_held, true) {
+                    tracing::info!("#{} is held", operation.number);
+                    world::increment_counter("held_operations");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_message_change(&self, client: &Client, record: &mut Record, number: OperationNumber) -> Result<()> {
+        let Some(message) = find_message(client, record, number)? else { return Ok(()) };
+        let is_new = record.devices[self.device].displayed_messages.insert(number);
+        let operation = &mut record.operations[number];
+        if operation.device == self.device {
+            let is_acknowledged = matches!(message.state, MessageState::Acknowledged | MessageState::Delivered);
+            if is_acknowledged && message.failure_reason.is_none() && operation.settled_at == NEVER {
+                operation.acknowledge();
+            }
+        } else if is_new {
+            tracing::info!("displays #{number}");
+            self.record_reorderings(client, record, number)?;
+        }
+        Ok(())
+    }
+
+    fn record_reorderings(&self, client: &Client, record: &mut Record, later: OperationNumber) -> Result<()> {
+        let (device, sender) = (&record.devices[self.device], record.operations[later].device);
+        let messages = record.operations[..later].iter().filter(|it| it.device == sender && it.action == Action::Send);
+        let mut reorderings = Vec::new();
+        for earlier in messages.rev().take(ORDER_CHECK_COUNT) {
+            if !device.displayed_messages.contains(&earlier.number)
+                && earlier.created_at >= device.pruned_before
+                && find_message(client, record, earlier.number)?.is_none()
+                && !shows_gap(client, record, earlier.conversation)?
+            {
+                reorderings.push(Reordering { device: self.device, earlier: earlier.number, later });
+            }
+        }
+        record.reorderings.extend(reorderings);
+        Ok(())
+    }
+}
+
+fn count_event(name: &str) {
+    tracing::info!("event {name}");
+    world::increment_counter(&format!("events.{name}"));
+}
+
+fn find_message(client: &Client, record: &Record, number: OperationNumber) -> Result<Option<Message>> {
+    let operation = &record.operations[number];
+    let identity = Identity { author: record.account_ids[operation.account], id: operation.id };
+    match client.get_message(record.conversations[operation.conversation].id, identity) {
+        Err(error) if error.code() == "unknown_conversation" => Ok(None),
+        result => result,
+    }
+}
+
+fn shows_gap(client: &Client, record: &Record, conversation: ConversationNumber) -> Result<bool> {
+    match client.get_conversation(record.conversations[conversation].id) {
+        Ok(conversation) if conversation.has_gap => Ok(true),
+        Err(error) if error.code() != "unknown_conversation" => Err(error),
+        Ok(_) => Ok(false),
+        Err(_) => has_account_gap(client),
+    }
+}
+
+/// Whether the device shows that it may lack whole conversations.
+fn has_account_gap(_client: &Client) -> Result<bool> {
+    Ok(false)
+}
+
+/// Reads everything that `device` shows.
+pub fn observe_device(client: &Client, record: &Record, device: DeviceNumber, stage: Stage) -> Result<Observation> {
+    let mut views = BTreeMap::new();
+    for conversation in client.list_conversations()? {
+        // Otherwise it stands for a conversation that may not exist.
+        if let Some(number) = record.find_conversation(conversation.id) {
+            views.insert(number, read_view(client, record, &conversation)?);
+        }
+    }
+    let state = &record.devices[device];
+    Ok(Observation {
+        device,
+        stage,
+        synced_at: state.synced_at,
+        time: system::get_time(),
+        pruned_before: state.pruned_before,
+        earlier_messages: state.displayed_messages.clone(),
+        has_account_gap: has_account_gap(client)?,
+        views,
+    })
+}
+
+pub fn read_view(client: &Client, record: &Record, conversation: &Conversation) -> Result<View> {
+    let &Conversation { id, has_gap, has_private_gap, digest, .. } = conversation;
+    let parse_value = |bytes: &[u8]| parse_text(bytes).expect("a device shows only the users' texts");
+    let read_state = |scope| Ok(client.get_state(id, scope, STATE_KEY)?.map(|value| parse_value(&value))) as Result<_>;
+    let describe_message = |message: Message| DisplayedMessage {
+        number: record.message_numbers[&message.id],
+        revision: message.text().map(|text| parse_value(text.as_bytes())),
+        is_unread: message.is_unread,
+    };
+    Ok(View {
+        is_direct: conversation.direct_peer.is_some(),
+        has_gap,
+        has_private_gap,
+        digest,
+        members: client.list_members(id)?.iter().map(|it| (record.find_account(it.account_id), it.is_admin)).collect(),
+        messages: client
+            .read_messages(id, Direction::Forward, None, 1 << 20)?
+            .into_iter()
+            .map(describe_message)
+            .collect(),
+        conversation_state: read_state(StateScope::Conversation)?,
+        account_state: read_state(StateScope::Account)?,
+    })
+}
+
+/// Returns the operations whose texts are anywhere in the files of `directory`.
+pub fn find_stored_texts(directory: &Path) -> std::io::Result<BTreeSet<OperationNumber>> {
+    let mut operations = BTreeSet::new();
+    for entry in std::fs::read_dir(directory)? {
+        let bytes = std::fs::read(entry?.path())?;
+        operations
+            .extend(memchr::memmem::find_iter(&bytes, TEXT_PREFIX).filter_map(|index| parse_text(&bytes[index..])));
+    }
+    Ok(operations)
+}

@@ -1,0 +1,127 @@
+//! Checks a seed's record against the SDK's promises. It knows nothing of how the SDK keeps them.
+//!
+//! The users know only an interval in which each operation took effect. Where intervals overlap, the oracle accepts
+//! either outcome, provided that all devices have the same.
+
+mod gaps;
+mod membership;
+mod messages;
+mod state;
+
+use std::fmt::Display;
+
+use self::membership::{Status, Window};
+use crate::record::{AccountNumber, Action, NEVER, Observation, Operation, Record, Stage, Violation};
+use crate::system::Time;
+
+struct Oracle<'a> {
+    record: &'a Record,
+    /// One for each device that is left at the end.
+    final_observations: Vec<&'a Observation>,
+}
+
+/// Collects the violations of one observation.
+struct Findings<'a> {
+    subject: String,
+    violations: &'a mut Vec<Violation>,
+}
+
+impl Findings<'_> {
+    fn report(&mut self, kind: &'static str, description: impl Display) {
+        self.violations.push(Violation { kind, description: format!("{} {description}", self.subject) });
+    }
+}
+
+pub fn find_violations(record: &Record) -> Vec<Violation> {
+    let final_observations = record.observations.iter().filter(|it| it.stage == Stage::Final).collect();
+    let (oracle, mut violations) = (Oracle { record, final_observations }, record.violations.clone());
+    for observation in &record.observations {
+        let (name, Observation { time, stage, .. }) = (&record.devices[observation.device].name, observation);
+        let findings =
+            &mut Findings { subject: format!("{name} at {time:.3?} ({stage:?})"), violations: &mut violations };
+        oracle.check_messages(observation, findings);
+        for (&conversation, view) in &observation.views {
+            oracle.check_members(observation, conversation, view, findings);
+            oracle.check_state(observation, conversation, view, findings);
+        }
+        if observation.stage == Stage::Final {
+            oracle.check_gaps(observation, findings);
+            oracle.check_agreement(observation, findings);
+        }
+    }
+    for (number, device) in record.devices.iter().enumerate() {
+        let findings = &mut Findings { subject: device.name.clone(), violations: &mut violations };
+        oracle.check_stored_texts(number, findings);
+        oracle.check_results(number, findings);
+        oracle.check_reorderings(number, findings);
+    }
+    violations
+}
+
+impl Oracle<'_> {
+    fn get_account(&self, observation: &Observation) -> AccountNumber {
+        self.record.devices[observation.device].account
+    }
+
+    /// Whether `account` is among the addressees of `operation`, if that takes effect.
+    fn find_addressee_status(&self, operation: &Operation, account: AccountNumber) -> Status {
+        let find_status = |it: &Operation| self.find_status(it.conversation, account, &Window::cover_operation(it));
+        match operation.action {
+            _ if account == operation.account => Status::Member,
+            Action::MarkRead(_) | Action::SetState(ruvo_client::StateScope::Account) => Status::NonMember,
+            Action::Edit { message, .. } => find_status(operation).min(find_status(&self.record.operations[message])),
+            Action::Delete(message) => find_status(&self.record.operations[message]),
+            _ => find_status(operation),
+        }
+    }
+
+    /// Whether the author was a member for as long as `operation` was on its way, or needs no membership for it.
+    fn find_author_status(&self, operation: &Operation) -> Status {
+        match operation.action {
+            Action::Delete(_) | Action::MarkRead(_) | Action::SetState(ruvo_client::StateScope::Account) => {
+                Status::Member
+            }
+            _ => self.find_status(operation.conversation, operation.account, &Window::cover_operation(operation)),
+        }
+    }
+
+    /// Whether `operation` was acknowledged before `time`, and nothing can take its effect away.
+    fn is_binding(&self, operation: &Operation, time: Time) -> bool {
+        operation.has_succeeded()
+            && operation.acknowledged_at < time
+            // A failure could not be reported to a device that no longer has the operation.
+            && (self.find_author_status(operation) == Status::Member || self.has_reachable_author(operation))
+    }
+
+    /// Whether the device of `observation` must have `operation`, or show a gap.
+    fn is_required(&self, operation: &Operation, observation: &Observation) -> bool {
+        self.is_binding(operation, observation.synced_at)
+            && self.find_addressee_status(operation, self.get_account(observation)) == Status::Member
+    }
+
+    /// Whether the device that created `operation` has it at the end, and has synced then.
+    fn has_reachable_author(&self, operation: &Operation) -> bool {
+        operation.discarded_at == NEVER && self.final_observations.iter().any(|it| it.device == operation.device)
+    }
+
+    /// Whether some device is certain to have `operation`, or to get it.
+    fn is_durable(&self, operation: &Operation) -> bool {
+        operation.discarded_at == NEVER || self.record.last_loss_at < operation.created_at && !self.has_lost_account()
+    }
+
+    /// Whether any account has lost what all of its devices had.
+    fn has_lost_account(&self) -> bool {
+        (0..self.record.account_ids.len()).any(|account| !self.has_original_device(account))
+    }
+
+    /// Whether the first device of `account` is left at the end, and was never restored.
+    fn has_original_device(&self, account: AccountNumber) -> bool {
+        let first_device = self.record.devices.iter().find(|device| device.account == account);
+        first_device.is_some_and(|device| !device.is_lost && !device.was_restored)
+    }
+}
+
+/// Whether the store in which `later` was created had `earlier`, from the same device.
+fn is_earlier_in_store(earlier: &Operation, later: &Operation) -> bool {
+    earlier.device == later.device && earlier.number < later.number && earlier.discarded_at > later.created_at
+}

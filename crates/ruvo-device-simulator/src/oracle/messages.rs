@@ -1,0 +1,208 @@
+//! Who must see each message, in which revision and order, and who must never get it.
+
+use std::collections::BTreeSet;
+
+use super::membership::Status;
+use super::{Findings, Oracle, is_earlier_in_store};
+use crate::record::{Action, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Stage, View};
+
+impl Oracle<'_> {
+    pub(super) fn check_messages(&self, observation: &Observation, findings: &mut Findings) {
+        for message in self.list_missing_messages(observation).filter(|it| !observation.shows_gap(it.conversation)) {
+            match observation.earlier_messages.contains(&message.number) {
+                true => findings.report("hidden_message", format_args!("no longer displays {message}")),
+                false if observation.views.contains_key(&message.conversation) => {
+                    findings.report("silent_gap", format_args!("shows neither {message} nor a gap"));
+                }
+                false => findings
+                    .report("silent_conversation", format_args!("shows neither {message}, its conversation nor a gap")),
+            }
+        }
+        for view in observation.views.values() {
+            self.check_order(view, findings);
+            for displayed in &view.messages {
+                self.check_authorization(observation, view, displayed, findings);
+                self.check_revision(observation, view, displayed, findings);
+                self.check_read_state(observation, view, displayed, findings);
+            }
+        }
+    }
+
+    /// Returns the messages that the device must have, and neither displays nor may have pruned.
+    pub(super) fn list_missing_messages(&self, observation: &Observation) -> impl Iterator<Item = &Operation> {
+        self.record.operations.iter().filter(move |message| {
+            message.action == Action::Send
+                && message.created_at >= observation.pruned_before
+                && observation.find_message(message).is_none()
+                && (self.is_required(message, observation) || self.is_shown_elsewhere(message, observation))
+        })
+    }
+
+    /// Checks the files of `device`, in which no query may find what it must not have.
+    pub(super) fn check_stored_texts(&self, device: DeviceNumber, findings: &mut Findings) {
+        let (account, operations) = (self.record.devices[device].account, &self.record.operations);
+        let observation = self.final_observations.iter().find(|observation| observation.device == device);
+        for operation in self.record.devices[device].stored_texts.iter().map(|&number| &operations[number]) {
+            let message = match operation.action {
+                Action::Send => operation,
+                Action::Edit { message, .. } => &operations[message],
+                _ => {
+                    self.check_stored_state(operation, account, findings);
+                    continue;
+                }
+            };
+            if self.find_addressee_status(operation, account) == Status::NonMember {
+                findings.report("leak", format_args!("stores the text of {operation}"));
+            }
+            let is_deleted = |observation: &&Observation| match observation.find_message(message) {
+                Some(displayed) => displayed.revision.is_none(),
+                None => !observation.shows_gap(message.conversation) && self.has_binding_delete(message, observation),
+            };
+            if observation.is_some_and(is_deleted) {
+                findings.report("deleted_text", format_args!("stores the deleted text of {operation}"));
+            }
+        }
+    }
+
+    /// Checks what `device` reported about its own operations.
+    pub(super) fn check_results(&self, device: DeviceNumber, findings: &mut Findings) {
+        for operation in self.record.operations.iter().filter(|operation| operation.device == device) {
+            let needs_no_admin = matches!(operation.action, Action::Send | Action::SetState(_) | Action::MarkRead(_));
+            if operation.failed_at != NEVER
+                && !operation.was_held
+                && needs_no_admin
+                && self.find_author_status(operation) == Status::Member
+            {
+                findings.report("wrong_failure", format_args!("reports {operation} of a member as failed"));
+            }
+            let observation = self.final_observations.iter().find(|observation| observation.device == device);
+            if operation.settled_at == NEVER && observation.is_some_and(|it| !it.shows_gap(operation.conversation)) {
+                findings.report("dead_end", format_args!("never sends {operation}, and shows no gap"));
+            }
+        }
+    }
+
+    pub(super) fn check_reorderings(&self, device: DeviceNumber, findings: &mut Findings) {
+        for reordering in self.record.reorderings.iter().filter(|reordering| reordering.device == device) {
+            let [earlier, later] = [reordering.earlier, reordering.later].map(|number| &self.record.operations[number]);
+            if is_earlier_in_store(earlier, later)
+                && !earlier.was_held
+                && self.is_binding(earlier, NEVER)
+                && self.find_addressee_status(earlier, self.record.devices[device].account) == Status::Member
+            {
+                findings.report("delivery_order", format_args!("displayed {later} before {earlier}, without a gap"));
+            }
+        }
+    }
+
+    /// Whether another device displays `message` at the end. A message is shown to all of its addressees or to none.
+    fn is_shown_elsewhere(&self, message: &Operation, observation: &Observation) -> bool {
+        let displays_message = |other: &&Observation| {
+            other.device != message.device
+                && !other.shows_gap(message.conversation)
+                && other.find_message(message).is_some()
+        };
+        observation.stage == Stage::Final
+            && self.final_observations.iter().any(displays_message)
+            && self.find_addressee_status(message, self.get_account(observation)) == Status::Member
+    }
+
+    fn check_order(&self, view: &View, findings: &mut Findings) {
+        let mut numbers = BTreeSet::new();
+        for message in view.messages.iter().map(|displayed| &self.record.operations[displayed.number]) {
+            let mut later_messages = numbers.range(message.number..).map(|&number| &self.record.operations[number]);
+            if let Some(later) = later_messages.find(|later| is_earlier_in_store(message, later)) {
+                findings.report("display_order", format_args!("displays {later} before {message}"));
+            }
+            if !numbers.insert(message.number) {
+                findings.report("duplicate", format_args!("displays {message} twice"));
+            }
+        }
+    }
+
+    fn check_authorization(
+        &self,
+        observation: &Observation,
+        view: &View,
+        displayed: &DisplayedMessage,
+        findings: &mut Findings,
+    ) {
+        let operation = &self.record.operations[displayed.revision.unwrap_or(displayed.number)];
+        let account = self.get_account(observation);
+        if displayed.revision.is_some() && self.find_addressee_status(operation, account) == Status::NonMember {
+            findings.report("leak", format_args!("displays {operation}"));
+        }
+        if account != operation.account && !view.has_gap && observation.stage == Stage::Final {
+            if operation.failed_at != NEVER {
+                findings.report("failed_but_shown", format_args!("displays {operation}, which was reported as failed"));
+            } else if self.find_author_status(operation) == Status::NonMember {
+                findings.report("removed_author", format_args!("displays {operation} of a former member"));
+            }
+        }
+    }
+
+    fn check_revision(
+        &self,
+        observation: &Observation,
+        view: &View,
+        displayed: &DisplayedMessage,
+        findings: &mut Findings,
+    ) {
+        let message = &self.record.operations[displayed.number];
+        let Some(revision) = displayed.revision else {
+            if !self.record.operations.iter().any(|it| it.action == Action::Delete(message.number)) {
+                findings.report("wrong_revision", format_args!("displays {message} as deleted"));
+            }
+            return;
+        };
+        if view.has_gap {
+            return;
+        }
+        if self.has_binding_delete(message, observation) {
+            findings.report("deleted_text", format_args!("displays the deleted {message} without a gap"));
+        }
+        for edit in self.record.list_operations(message.conversation) {
+            let replaces_revision = match edit.action {
+                Action::Edit { message: target, replaced } => {
+                    target == message.number && [replaced, target].contains(&revision)
+                }
+                _ => false,
+            };
+            if replaces_revision && self.is_required(edit, observation) {
+                findings.report("wrong_revision", format_args!("displays #{revision} despite {edit}, without a gap"));
+            }
+        }
+    }
+
+    /// A delete must reach whoever has the message.
+    fn has_binding_delete(&self, message: &Operation, observation: &Observation) -> bool {
+        let mut operations = self.record.list_operations(message.conversation);
+        operations.any(|it| it.action == Action::Delete(message.number) && self.is_binding(it, observation.synced_at))
+    }
+
+    fn check_read_state(
+        &self,
+        observation: &Observation,
+        view: &View,
+        displayed: &DisplayedMessage,
+        findings: &mut Findings,
+    ) {
+        let (account, message) = (self.get_account(observation), &self.record.operations[displayed.number]);
+        if message.account == account || displayed.revision.is_none() {
+            return;
+        }
+        let mut markers = self.record.list_operations(message.conversation).filter(|it| {
+            it.account == account
+                && matches!(&it.action, Action::MarkRead(messages) if messages.contains(&message.number))
+        });
+        if !displayed.is_unread && markers.next().is_none() {
+            findings.report("unseen_read", format_args!("shows {message} as read, which no marker's device displayed"));
+        }
+        if displayed.is_unread && !view.has_gap && !view.has_private_gap {
+            let marker = markers.find(|marker| self.is_binding(marker, observation.synced_at));
+            marker.inspect(|marker| {
+                findings.report("lost_read_marker", format_args!("shows {message} as unread despite {marker}"))
+            });
+        }
+    }
+}

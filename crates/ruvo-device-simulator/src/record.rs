@@ -1,0 +1,272 @@
+//! What the users did, what they were told, and what their devices showed. It is the oracle's only input.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use ruvo_client::{AccountId, ConversationId, Digest, OperationId, StateScope};
+
+use crate::system::{self, Time};
+
+/// Indexes in the lists of a [`Record`].
+pub type AccountNumber = usize;
+pub type DeviceNumber = usize;
+pub type ConversationNumber = usize;
+pub type OperationNumber = usize;
+
+/// The time of something that has not happened.
+pub const NEVER: Time = Time::MAX;
+/// Each text is this prefix and the number of its operation, in [`TEXT_DIGIT_COUNT`] digits.
+pub const TEXT_PREFIX: &str = "text-of-";
+pub const TEXT_DIGIT_COUNT: usize = 5;
+
+#[derive(Default)]
+pub struct Record {
+    pub account_ids: Vec<AccountId>,
+    pub devices: Vec<Device>,
+    pub conversations: Vec<Conversation>,
+    /// In order of creation.
+    pub operations: Vec<Operation>,
+    pub message_numbers: BTreeMap<OperationId, OperationNumber>,
+    pub observations: Vec<Observation>,
+    pub reorderings: Vec<Reordering>,
+    /// The last time at which the relay may have dropped an acknowledged envelope.
+    pub last_loss_at: Time,
+    /// Those that need no oracle, such as an unexpected error.
+    pub violations: Vec<Violation>,
+}
+
+#[derive(Clone)]
+pub struct Violation {
+    /// A stable name, by which seeds are counted.
+    pub kind: &'static str,
+    pub description: String,
+}
+
+#[derive(Default)]
+pub struct Device {
+    pub name: String,
+    pub account: AccountNumber,
+    /// Whether its user has stopped using it for good.
+    pub is_lost: bool,
+    pub was_restored: bool,
+    /// When its last successful sync began.
+    pub synced_at: Time,
+    /// It may have erased each message that was created before this time.
+    pub pruned_before: Time,
+    /// The messages that it has displayed since its last restore.
+    pub displayed_messages: BTreeSet<OperationNumber>,
+    /// The groups whose held operations its user has released.
+    pub released_groups: BTreeSet<ConversationNumber>,
+    /// The operations whose texts were in its files at its end.
+    pub stored_texts: BTreeSet<OperationNumber>,
+}
+
+pub struct Conversation {
+    pub id: ConversationId,
+    /// The accounts of a direct conversation, or `None` for a group.
+    pub direct_accounts: Option<[AccountNumber; 2]>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    OpenDirect,
+    /// The author is the first member.
+    CreateGroup(Vec<AccountNumber>),
+    Send,
+    /// `replaced` is the revision that the device displayed.
+    Edit {
+        message: OperationNumber,
+        replaced: OperationNumber,
+    },
+    Delete(OperationNumber),
+    /// The messages that the device displayed.
+    MarkRead(Vec<OperationNumber>),
+    SetState(StateScope),
+    Add(AccountNumber),
+    Remove(AccountNumber),
+    Promote(AccountNumber),
+    Demote(AccountNumber),
+}
+
+pub struct Operation {
+    pub number: OperationNumber,
+    pub id: OperationId,
+    pub action: Action,
+    pub conversation: ConversationNumber,
+    pub device: DeviceNumber,
+    pub account: AccountNumber,
+    pub created_at: Time,
+    /// When it was created, its device had applied all that was acknowledged before this time.
+    pub view_time: Time,
+    /// It must be sealed with the membership as of this time or later. [`NEVER`] until its device has connected.
+    pub membership_time: Time,
+    /// When its user was told that it is acknowledged.
+    pub acknowledged_at: Time,
+    /// When its user was told that it has failed, or cancelled it.
+    pub failed_at: Time,
+    /// No copy of it reaches the relay after this time. A restored outbox can postpone it beyond `acknowledged_at`.
+    pub settled_at: Time,
+    /// When its device was lost, or restored from a backup that lacks it.
+    pub discarded_at: Time,
+    pub was_held: bool,
+    /// Whether its user accepted that it may be sealed with an outdated membership.
+    pub is_released: bool,
+}
+
+/// How far a seed was when a device was observed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Users act, and faults occur.
+    Active,
+    /// The faults have stopped, and the users repair their accounts.
+    Repairing,
+    /// All devices are online, and their traffic has ended.
+    Settled,
+    /// In addition, each retry of the SDK has had its time.
+    Final,
+}
+
+/// What a device showed right after a successful sync.
+pub struct Observation {
+    pub device: DeviceNumber,
+    pub stage: Stage,
+    pub synced_at: Time,
+    pub time: Time,
+    pub pruned_before: Time,
+    pub earlier_messages: BTreeSet<OperationNumber>,
+    /// Whether the device shows that it may lack whole conversations.
+    pub has_account_gap: bool,
+    /// The conversations that it lists.
+    pub views: BTreeMap<ConversationNumber, View>,
+}
+
+pub struct View {
+    pub is_direct: bool,
+    pub has_gap: bool,
+    pub has_private_gap: bool,
+    pub digest: Digest,
+    /// Whether each member is an admin.
+    pub members: BTreeMap<AccountNumber, bool>,
+    /// In display order.
+    pub messages: Vec<DisplayedMessage>,
+    pub conversation_state: Option<OperationNumber>,
+    pub account_state: Option<OperationNumber>,
+}
+
+pub struct DisplayedMessage {
+    pub number: OperationNumber,
+    /// The operation whose text is displayed, or `None` if the message is deleted.
+    pub revision: Option<OperationNumber>,
+    pub is_unread: bool,
+}
+
+/// `device` displayed `later` while it showed neither `earlier`, from the same device, nor a gap for it.
+pub struct Reordering {
+    pub device: DeviceNumber,
+    pub earlier: OperationNumber,
+    pub later: OperationNumber,
+}
+
+impl Record {
+    pub fn find_account(&self, account_id: AccountId) -> AccountNumber {
+        self.account_ids.iter().position(|id| *id == account_id).expect("devices name only the seed's accounts")
+    }
+
+    pub fn find_conversation(&self, id: ConversationId) -> Option<ConversationNumber> {
+        self.conversations.iter().position(|conversation| conversation.id == id)
+    }
+
+    pub fn find_last_observation(&self, device: DeviceNumber) -> Option<&Observation> {
+        self.observations.iter().rfind(|observation| observation.device == device)
+    }
+
+    pub fn list_operations(&self, conversation: ConversationNumber) -> impl Iterator<Item = &Operation> {
+        self.operations.iter().filter(move |operation| operation.conversation == conversation)
+    }
+
+    /// Returns the operations in the outbox of `device`, as far as its user knows.
+    pub fn list_unsettled_operations(&mut self, device: DeviceNumber) -> impl Iterator<Item = &mut Operation> {
+        self.operations.iter_mut().filter(move |it| it.device == device && it.settled_at == NEVER)
+    }
+
+    pub fn note_loss_until(&mut self, time: Time) {
+        self.last_loss_at = self.last_loss_at.max(time);
+    }
+
+    pub fn report_violation(&mut self, kind: &'static str, device: DeviceNumber, description: impl fmt::Display) {
+        let description = format!("{} at {:.3?}: {description}", self.devices[device].name, system::get_time());
+        self.violations.push(Violation { kind, description });
+    }
+}
+
+impl Operation {
+    pub fn acknowledge(&mut self) {
+        tracing::info!("#{} is acknowledged", self.number);
+        self.settled_at = system::get_time();
+        self.acknowledged_at = self.acknowledged_at.min(self.settled_at);
+    }
+
+    pub fn fail(&mut self) {
+        tracing::info!("#{} has failed", self.number);
+        self.failed_at = system::get_time();
+        self.settled_at = self.settled_at.min(self.failed_at);
+    }
+
+    /// Whether its user was told that it is acknowledged, and never that it has failed.
+    pub fn has_succeeded(&self) -> bool {
+        self.acknowledged_at != NEVER && self.failed_at == NEVER
+    }
+
+    /// Returns the earliest time at which it can have reached the relay.
+    pub fn compute_earliest_upload_time(&self) -> Time {
+        self.created_at.max(self.membership_time)
+    }
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "#{} {:?} in c{}", self.number, self.action, self.conversation)
+    }
+}
+
+impl View {
+    pub fn find_message(&self, number: OperationNumber) -> Option<&DisplayedMessage> {
+        self.messages.iter().find(|message| message.number == number)
+    }
+}
+
+impl Observation {
+    pub fn shows_gap(&self, conversation: ConversationNumber) -> bool {
+        self.views.get(&conversation).map_or(self.has_account_gap, |view| view.has_gap)
+    }
+
+    pub fn find_message(&self, message: &Operation) -> Option<&DisplayedMessage> {
+        self.views.get(&message.conversation)?.find_message(message.number)
+    }
+}
+
+impl fmt::Display for Observation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let format_flag = |is_set, text| if is_set { text } else { "" };
+        write!(formatter, "{} conversations{}", self.views.len(), format_flag(self.has_account_gap, " ACCOUNT_GAP"))?;
+        for (conversation, view) in &self.views {
+            let gaps = [format_flag(view.has_gap, " GAP"), format_flag(view.has_private_gap, " PRIVATE_GAP")];
+            write!(formatter, "; c{conversation}{}", gaps.concat())?;
+            for (account, is_admin) in &view.members {
+                write!(formatter, " a{account}{}", format_flag(*is_admin, "*"))?;
+            }
+            write!(formatter, " {:?}", view.messages.iter().map(|message| message.number).collect::<Vec<_>>())?;
+            view.conversation_state.iter().try_for_each(|value| write!(formatter, " state #{value}"))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn format_text(operation: OperationNumber) -> String {
+    format!("{TEXT_PREFIX}{operation:0TEXT_DIGIT_COUNT$}")
+}
+
+/// Returns the operation whose text `bytes` starts with.
+pub fn parse_text(bytes: &[u8]) -> Option<OperationNumber> {
+    str::from_utf8(bytes.strip_prefix(TEXT_PREFIX.as_bytes())?.get(..TEXT_DIGIT_COUNT)?).ok()?.parse().ok()
+}

@@ -1,0 +1,294 @@
+//! What users do in conversations.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use ruvo_client::{AccountId, Change, Client, Content, ConversationId, Receipt, StateScope};
+
+use super::Users;
+use crate::monitor::{self, STATE_KEY};
+use crate::record::{
+    AccountNumber, Action, Conversation, ConversationNumber, DeviceNumber, NEVER, Operation, View, format_text,
+};
+use crate::system::{self, Time};
+use crate::world;
+
+/// A connected device has received what was acknowledged this long ago.
+const MAX_DELIVERY_TIME: Duration = Duration::from_secs(1);
+/// More would leave too few operations in each.
+const MAX_GROUP_COUNT: usize = 3;
+
+impl Users {
+    pub(super) fn open_direct_conversation(&mut self, device: DeviceNumber) {
+        let peer = self.choose_other_account(device);
+        if let Some(conversation) = self.open_conversation_with(device, peer) {
+            let receipt = self.submit_action(device, conversation, Action::Send, Time::ZERO);
+            self.finish_action(device, receipt);
+        }
+    }
+
+    pub(super) fn open_conversation_with(
+        &mut self,
+        device: DeviceNumber,
+        peer: AccountNumber,
+    ) -> Option<ConversationNumber> {
+        let peer_id = self.get_account_id(peer);
+        let receipt = self.call(device, |client| client.open_direct_conversation(peer_id)).ok()?;
+        let conversation = self.add_conversation(receipt.conversation_id, Some([self.get_account(device), peer]));
+        self.record_operation(device, conversation, Action::OpenDirect, &receipt, Time::ZERO);
+        Some(conversation)
+    }
+
+    pub(super) fn create_group(&mut self, device: DeviceNumber) {
+        let group_count = self.record.borrow().conversations.iter().filter(|it| it.direct_accounts.is_none()).count();
+        let (account, active_count) = (self.get_account(device), self.scenario.active_account_count);
+        if group_count >= MAX_GROUP_COUNT {
+            return;
+        }
+        let mut members = vec![account];
+        members.extend((0..active_count).filter(|&other| other != account && self.random.random_bool(0.75)));
+        members.extend((active_count..self.recovery_keys.len()).filter(|_| group_count == 0));
+        let member_ids: Vec<_> = members[1..].iter().map(|&member| self.get_account_id(member)).collect();
+        let Ok(receipt) = self.call(device, |client| client.create_group(&member_ids)) else { return };
+        let conversation = self.add_conversation(receipt.conversation_id, None);
+        self.record_operation(device, conversation, Action::CreateGroup(members), &receipt, Time::ZERO);
+        self.finish_action(device, Some(receipt));
+    }
+
+    /// Sends one message, or several to any conversations.
+    pub(super) fn send_messages(&mut self, device: DeviceNumber) {
+        for _ in 0..self.choose(&[0, 0, 0, 1, 3]) {
+            self.perform_action(device, |_, _, _| Some(Action::Send));
+        }
+        self.complete_action(device, |_, _, _| Some(Action::Send));
+    }
+
+    pub(super) fn change_message(&mut self, device: DeviceNumber, is_delete: bool) {
+        self.complete_action(device, |this, account, view| {
+            let operations = &this.record.borrow().operations;
+            let own_messages = view.messages.iter().filter(|message| operations[message.number].account == account);
+            let (message, replaced) =
+                own_messages.filter_map(|it| Some((it.number, it.revision?))).choose(&mut this.random)?;
+            Some(if is_delete { Action::Delete(message) } else { Action::Edit { message, replaced } })
+        });
+    }
+
+    pub(super) fn mark_read(&mut self, device: DeviceNumber) {
+        self.complete_action(device, |_, _, view| {
+            Some(Action::MarkRead(view.messages.iter().map(|it| it.number).collect()))
+        });
+    }
+
+    pub(super) fn set_state(&mut self, device: DeviceNumber) {
+        let scope = self.choose(&[StateScope::Conversation, StateScope::Conversation, StateScope::Account]);
+        self.complete_action(device, |_, _, _| Some(Action::SetState(scope)));
+    }
+
+    pub(super) fn change_members(&mut self, device: DeviceNumber) {
+        // Most changes need an admin.
+        for device in [device].into_iter().chain(self.list_active_devices().sample(&mut self.random, 3).copied()) {
+            let mut is_chosen = false;
+            self.complete_action(device, |this, account, view| {
+                let action = this.choose_member_change(account, view);
+                is_chosen = action.is_some();
+                action
+            });
+            if is_chosen {
+                return;
+            }
+        }
+    }
+
+    /// Cancels a held operation, or releases those of its group.
+    pub(super) fn resolve_hold(&mut self, device: DeviceNumber) {
+        let held_operations = self.call(device, |client| client.list_held_operations(None)).unwrap_or_default();
+        let Some(held) = held_operations.choose(&mut self.random) else { return };
+        let conversation = self.record.borrow().find_conversation(held.conversation_id).expect("a user created it");
+        if self.random.random() {
+            self.log_action(device, format_args!("cancels {}", held.operation_id));
+            let cancel = |client: &Client| client.cancel_held_operations(held.conversation_id, held.operation_id);
+            let cancelled_ids = self.call(device, cancel).unwrap_or_default();
+            let record = &mut *self.record.borrow_mut();
+            record.operations.iter_mut().filter(|it| cancelled_ids.contains(&it.id)).for_each(Operation::fail);
+        } else if self.call(device, |client| client.release_held_operations(held.conversation_id)).is_ok() {
+            self.log_action(device, format_args!("releases its operations in c{conversation}"));
+            let record = &mut *self.record.borrow_mut();
+            record.devices[device].released_groups.insert(conversation);
+            let operations = record.list_unsettled_operations(device).filter(|it| it.conversation == conversation);
+            operations.for_each(|operation| operation.is_released = true);
+        }
+    }
+
+    pub(super) fn toggle_block(&mut self, device: DeviceNumber) {
+        let (account, is_blocked, timeout) =
+            (self.choose_other_account(device), self.random.random(), self.draw_timeout());
+        self.log_action(device, format_args!("{} a{account}", if is_blocked { "blocks" } else { "unblocks" }));
+        self.record.borrow_mut().note_loss_until(NEVER);
+        let account_id = self.get_account_id(account);
+        // The oracle allows for either outcome.
+        let _ = self.call(device, |client| client.set_blocked(account_id, is_blocked, timeout));
+        self.end_call(device);
+    }
+
+    pub(super) fn prune_history(&mut self, device: DeviceNumber) {
+        let Some(cutoff) = self.record.borrow().operations.choose(&mut self.random).map(|it| it.created_at) else {
+            return;
+        };
+        self.log_action(device, format_args!("prunes what is older than {cutoff:.3?}"));
+        // A device's estimate of the relay's time is early by a connection's latency.
+        let pruned_before = self.record.borrow().devices[device].pruned_before.max(cutoff + MAX_DELIVERY_TIME);
+        if self.call(device, |client| client.prune_history(None, system::convert_to_wall_time_ms(cutoff))).is_ok() {
+            self.record.borrow_mut().devices[device].pruned_before = pruned_before;
+        }
+    }
+
+    /// Creates the operation of `action`. See [`Operation::view_time`].
+    pub(super) fn submit_action(
+        &mut self,
+        device: DeviceNumber,
+        conversation: ConversationNumber,
+        action: Action,
+        view_time: Time,
+    ) -> Option<Receipt> {
+        let (conversation_id, change) =
+            (self.record.borrow().conversations[conversation].id, self.build_change(&action));
+        self.log_action(device, format_args!("tries {action:?} in c{conversation}"));
+        let receipt = self.call(device, |client| client.submit(conversation_id, change)).ok()?;
+        self.record_operation(device, conversation, action, &receipt, view_time);
+        Some(receipt)
+    }
+
+    fn choose_member_change(&mut self, account: AccountNumber, view: &View) -> Option<Action> {
+        if view.is_direct {
+            return None;
+        }
+        if !*view.members.get(&account)? {
+            return self.random.random_bool(0.08).then_some(Action::Remove(account));
+        }
+        let subject = self.random.random_range(0..self.scenario.active_account_count);
+        match view.members.get(&subject) {
+            None => Some(Action::Add(subject)),
+            Some(_) if subject == account && self.random.random_bool(0.7) => None,
+            Some(_) if self.random.random_bool(0.65) => Some(Action::Remove(subject)),
+            Some(true) => Some(Action::Demote(subject)),
+            Some(false) => Some(Action::Promote(subject)),
+        }
+    }
+
+    fn complete_action(
+        &mut self,
+        device: DeviceNumber,
+        choose_action: impl FnOnce(&mut Self, AccountNumber, &View) -> Option<Action>,
+    ) {
+        let receipt = self.perform_action(device, choose_action);
+        self.finish_action(device, receipt);
+    }
+
+    /// Opens one of the conversations that `device` lists, and submits the action that is chosen for it.
+    fn perform_action(
+        &mut self,
+        device: DeviceNumber,
+        choose_action: impl FnOnce(&mut Self, AccountNumber, &View) -> Option<Action>,
+    ) -> Option<Receipt> {
+        let (record, account) = (Rc::clone(&self.record), self.get_account(device));
+        let conversations = self.call(device, Client::list_conversations).ok()?;
+        let weigh = |it: &ruvo_client::Conversation| if it.direct_peer.is_some() { 1 } else { 3 };
+        let conversation = conversations.choose_weighted(&mut self.random, weigh).ok()?;
+        let number = record.borrow().find_conversation(conversation.id)?;
+        let view = self.call(device, |client| monitor::read_view(client, &record.borrow(), conversation)).ok()?;
+        let action = choose_action(self, account, &view)?;
+        let view_time = if view.has_gap { Time::ZERO } else { record.borrow().devices[device].synced_at };
+        self.submit_action(device, number, action, view_time)
+    }
+
+    /// Waits for the acknowledgement, or leaves the operation in the outbox.
+    fn finish_action(&mut self, device: DeviceNumber, receipt: Option<Receipt>) {
+        let Some(receipt) = receipt.filter(|_| self.random.random_bool(0.6)) else { return };
+        let timeout = self.draw_timeout();
+        self.log_action(device, "waits for the acknowledgement");
+        let result = self.call(device, |client| client.wait_for_acknowledgement(&receipt, timeout));
+        if result.is_ok() && !receipt.is_empty() {
+            let record = &mut *self.record.borrow_mut();
+            record
+                .list_unsettled_operations(device)
+                .filter(|it| it.id == receipt.operation_id)
+                .for_each(Operation::acknowledge);
+        }
+        self.end_call(device);
+    }
+
+    fn build_change(&self, action: &Action) -> Change {
+        let record = self.record.borrow();
+        let text = format_text(record.operations.len());
+        let list_account = |account: AccountNumber| vec![record.account_ids[account]];
+        match *action {
+            Action::OpenDirect | Action::CreateGroup(_) => unreachable!("{action:?} changes no conversation"),
+            Action::Send => Change::Send(Content::from_text(&text)),
+            Action::Edit { message, .. } => {
+                Change::Edit { message_id: record.operations[message].id, content: Content::from_text(&text) }
+            }
+            Action::Delete(message) => Change::Delete { message_id: record.operations[message].id },
+            Action::MarkRead(_) => Change::MarkRead,
+            Action::SetState(scope) => Change::SetState { scope, key: STATE_KEY.to_owned(), value: text.into() },
+            Action::Add(account) => Change::AddMembers(list_account(account)),
+            Action::Remove(account) => Change::RemoveMembers(list_account(account)),
+            Action::Promote(account) => Change::AddAdmins(list_account(account)),
+            Action::Demote(account) => Change::RemoveAdmins(list_account(account)),
+        }
+    }
+
+    fn record_operation(
+        &mut self,
+        device: DeviceNumber,
+        conversation: ConversationNumber,
+        action: Action,
+        receipt: &Receipt,
+        view_time: Time,
+    ) {
+        if receipt.is_empty() {
+            return;
+        }
+        let (now, record) = (system::get_time(), &mut *self.record.borrow_mut());
+        let (number, state) = (record.operations.len(), &record.devices[device]);
+        let connected_at = world::access(|world| world.network.find_connection_time(device));
+        let known_time = now.saturating_sub(MAX_DELIVERY_TIME).max(state.synced_at);
+        let operation = Operation {
+            number,
+            id: receipt.operation_id,
+            action,
+            conversation,
+            device,
+            account: state.account,
+            created_at: now,
+            view_time,
+            membership_time: connected_at.map_or(NEVER, |connected_at| connected_at.max(known_time)),
+            acknowledged_at: NEVER,
+            failed_at: NEVER,
+            settled_at: NEVER,
+            discarded_at: NEVER,
+            was_held: false,
+            is_released: view_time.is_zero() && state.released_groups.contains(&conversation),
+        };
+        tracing::info!("{} creates {operation} as {}", state.name, operation.id);
+        if operation.action == Action::Send {
+            record.message_numbers.insert(operation.id, number);
+        }
+        record.operations.push(operation);
+        world::increment_counter("operations");
+    }
+
+    fn add_conversation(&self, id: ConversationId, direct_accounts: Option<[AccountNumber; 2]>) -> ConversationNumber {
+        let record = &mut *self.record.borrow_mut();
+        record.find_conversation(id).unwrap_or_else(|| {
+            tracing::info!("c{} is {id}, with direct_accounts {direct_accounts:?}", record.conversations.len());
+            record.conversations.push(Conversation { id, direct_accounts });
+            record.conversations.len() - 1
+        })
+    }
+
+    fn get_account_id(&self, account: AccountNumber) -> AccountId {
+        self.record.borrow().account_ids[account]
+    }
+}

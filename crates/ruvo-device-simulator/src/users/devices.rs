@@ -1,0 +1,241 @@
+//! A device's process: calls, connections, crashes, backups and restores.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use ruvo_client::{Client, DeviceId, Error, Result};
+
+use super::{CALL_TIMEOUT, Users};
+use crate::monitor::{self, Monitor};
+use crate::record::{AccountNumber, Device, DeviceNumber, NEVER, Stage};
+use crate::system::{self, Time};
+use crate::world;
+
+/// What a device has transmitted reaches the relay within this time.
+const MAX_TRANSMISSION_TIME: Duration = Duration::from_secs(1);
+/// The errors that say what is wrong with a user's request or with the relay, and so are no fault of the SDK.
+const EXPECTED_ERROR_CODES: [&str; 15] = [
+    "timeout",
+    "account_lost",
+    "device_unlisted",
+    "device_revoked",
+    "unknown_account",
+    "unknown_device",
+    "last_device",
+    "link_pending",
+    "link_expired",
+    "not_member",
+    "not_admin",
+    "senior_admin",
+    "last_admin",
+    "missing_membership",
+    "members_changed",
+];
+
+#[derive(Default)]
+pub struct App {
+    /// `None` until the device is enrolled.
+    pub id: Option<DeviceId>,
+    /// `None` while the app is closed.
+    client: Option<Rc<Client>>,
+    /// Since when the app keeps its client connected.
+    pub online_since: Option<Time>,
+    /// The time of the backup, and the device's `pruned_before` in it.
+    backup: Option<(Time, Time)>,
+}
+
+impl Users {
+    /// Adds a device that has no store yet.
+    pub(super) fn add_device(&mut self, account: AccountNumber) -> DeviceNumber {
+        let devices = &mut self.record.borrow_mut().devices;
+        let name = format!("a{account}d{}", devices.iter().filter(|device| device.account == account).count());
+        world::add_process(&name);
+        devices.push(Device { name, account, ..Device::default() });
+        self.apps.push(App::default());
+        devices.len() - 1
+    }
+
+    pub(super) fn get_directory(&self, device: DeviceNumber) -> PathBuf {
+        self.directory.join(&self.record.borrow().devices[device].name)
+    }
+
+    pub(super) fn attach_client(&mut self, device: DeviceNumber, client: Client) {
+        let client = Rc::new(client);
+        Monitor::attach(device, &client, &self.record);
+        self.apps[device].id = Some(client.device_id());
+        self.apps[device].client = Some(client);
+    }
+
+    /// Runs `function` as `device`, and reports an unexpected error.
+    pub(super) fn run_call<T>(&self, device: DeviceNumber, function: impl FnOnce() -> Result<T>) -> Result<T> {
+        world::run_as(device, function).inspect_err(|error| {
+            self.log_action(device, format_args!("gets {}: {error}", error.code()));
+            world::increment_counter(&format!("errors.{}", error.code()));
+            if !EXPECTED_ERROR_CODES.contains(&error.code()) {
+                self.record.borrow_mut().report_violation("unexpected_error", device, format_args!("{error:?}"));
+            }
+        })
+    }
+
+    /// Opens the app if necessary, and calls its client. If the relay has lost the account, it is registered again.
+    pub(super) fn call<T>(&mut self, device: DeviceNumber, function: impl FnOnce(&Client) -> Result<T>) -> Result<T> {
+        if self.apps[device].client.is_none() {
+            let client = self.run_call(device, || Client::open(self.get_directory(device), Duration::ZERO))?;
+            self.attach_client(device, client);
+        }
+        let client = self.apps[device].client.as_ref().expect("the app is open");
+        let result = self.run_call(device, || function(client));
+        if let (Err(Error::AccountLost), Some(token)) = (&result, &self.config.sign_up_token) {
+            // The next call fails again if this one does.
+            let _ = self.run_call(device, || client.register_again(token, CALL_TIMEOUT));
+        }
+        result
+    }
+
+    /// Returns a timeout that sometimes interrupts its call.
+    pub(super) fn draw_timeout(&mut self) -> Duration {
+        match self.stage == Stage::Active && self.random.random_bool(0.1) {
+            true => Duration::from_millis(self.random.random_range(1..=300)),
+            false if world::access(|world| world.relay.is_fully_running()) => CALL_TIMEOUT,
+            false => Duration::from_secs(3),
+        }
+    }
+
+    /// Syncs, and records what the device then shows. Returns whether the sync succeeded.
+    pub(super) fn sync_device(&mut self, device: DeviceNumber) -> bool {
+        self.log_action(device, "syncs");
+        let (started_at, timeout, stage) = (system::get_time(), self.draw_timeout(), self.stage);
+        if self.call(device, |client| client.sync(timeout)).is_err() {
+            return false;
+        }
+        let record = Rc::clone(&self.record);
+        record.borrow_mut().devices[device].synced_at = started_at;
+        let Ok(observation) = self.call(device, |it| monitor::observe_device(it, &record.borrow(), device, stage))
+        else {
+            return false;
+        };
+        self.log_action(device, format_args!("shows {observation}"));
+        record.borrow_mut().observations.push(observation);
+        true
+    }
+
+    /// Decides whether the device stays connected after a call.
+    pub(super) fn end_call(&mut self, device: DeviceNumber) {
+        if self.apps[device].online_since.is_some() {
+            return;
+        }
+        match self.random.random_bool(self.scenario.online_probability) {
+            true => self.connect_device(device),
+            false => self.close_device(device),
+        }
+    }
+
+    pub(super) fn connect_device(&mut self, device: DeviceNumber) {
+        self.log_action(device, "stays connected");
+        if self.call(device, Client::connect).is_ok() {
+            self.apps[device].online_since.get_or_insert(system::get_time());
+        }
+    }
+
+    pub(super) fn close_device(&mut self, device: DeviceNumber) {
+        self.apps[device].online_since = None;
+        if let Some(client) = self.apps[device].client.take() {
+            self.log_action(device, "closes");
+            world::run_as(device, || {
+                // The monitor sees the last events only while the client exists.
+                client.disconnect();
+                drop(client);
+            });
+        }
+    }
+
+    /// Kills the process. Its files stay as they are, without the changes that closing the database makes.
+    pub(super) fn crash_device(&mut self, device: DeviceNumber) {
+        self.apps[device].online_since = None;
+        let Some(client) = self.apps[device].client.take() else { return };
+        self.log_action(device, "crashes");
+        let (directory, image) = (self.get_directory(device), self.directory.join("crash-image"));
+        copy_directory(&directory, &image);
+        world::kill_process(device);
+        drop(client);
+        copy_directory(&image, &directory);
+    }
+
+    pub(super) fn lose_device(&mut self, device: DeviceNumber) {
+        self.crash_device(device);
+        self.log_action(device, "is lost");
+        self.record_stored_texts(device);
+        self.record.borrow_mut().devices[device].is_lost = true;
+        self.discard_operations(device, Time::ZERO);
+    }
+
+    pub(super) fn back_up_device(&mut self, device: DeviceNumber) {
+        self.close_device(device);
+        self.log_action(device, "is backed up");
+        copy_directory(&self.get_directory(device), &self.get_directory(device).with_extension("backup"));
+        self.apps[device].backup = Some((system::get_time(), self.record.borrow().devices[device].pruned_before));
+    }
+
+    pub(super) fn restore_any_device(&mut self) {
+        let backups: Vec<_> =
+            self.list_devices().into_iter().filter_map(|it| Some((it, self.apps[it].backup?))).collect();
+        let Some(&(device, (backup_time, pruned_before))) = backups.choose(&mut self.random) else { return };
+        self.crash_device(device);
+        self.log_action(device, format_args!("is restored from its backup of {backup_time:.3?}"));
+        copy_directory(&self.get_directory(device).with_extension("backup"), &self.get_directory(device));
+        self.discard_operations(device, backup_time);
+
+        let record = &mut *self.record.borrow_mut();
+        for operation in record.operations.iter_mut().filter(|it| it.device == device && it.discarded_at == NEVER) {
+            // It is in the restored outbox, and may succeed this time.
+            if operation.settled_at > backup_time {
+                operation.settled_at = NEVER;
+                if operation.failed_at != NEVER {
+                    (operation.failed_at, operation.acknowledged_at) = (NEVER, NEVER);
+                }
+            }
+        }
+        let state = &mut record.devices[device];
+        (state.was_restored, state.synced_at, state.pruned_before) = (true, Time::ZERO, pruned_before);
+        state.displayed_messages.clear();
+    }
+
+    pub(super) fn set_clock(&mut self, device: DeviceNumber) {
+        let offset_s: i64 = self.choose(&[0, 30, 3_600, 100 * 86_400, 3_000 * 86_400]) * self.choose(&[-1, 1]);
+        self.log_action(device, format_args!("has a clock error of {offset_s} s"));
+        world::access(|world| world.processes[device].clock_offset_ms = offset_s * 1_000);
+    }
+
+    pub(super) fn record_stored_texts(&self, device: DeviceNumber) {
+        let texts = monitor::find_stored_texts(&self.get_directory(device)).expect("a store can be read");
+        self.record.borrow_mut().devices[device].stored_texts = texts;
+    }
+
+    /// Records that `device` no longer has the operations that it created from `start_time` on.
+    fn discard_operations(&self, device: DeviceNumber, start_time: Time) {
+        let (now, operations) = (system::get_time(), &mut self.record.borrow_mut().operations);
+        for operation in operations.iter_mut().filter(|it| it.device == device && it.created_at >= start_time) {
+            operation.discarded_at = operation.discarded_at.min(now);
+            operation.settled_at = operation.settled_at.min(now + MAX_TRANSMISSION_TIME);
+        }
+    }
+}
+
+/// Replaces `target` by a copy of `source`, which has no subdirectory.
+fn copy_directory(source: &Path, target: &Path) {
+    let copy_files = || {
+        if target.exists() {
+            fs::remove_dir_all(target)?;
+        }
+        fs::create_dir(target)?;
+        fs::read_dir(source)?.try_for_each(|entry| {
+            let entry = entry?;
+            fs::copy(entry.path(), target.join(entry.file_name())).map(drop)
+        })
+    };
+    copy_files().unwrap_or_else(|error| panic!("cannot copy {} to {}: {error}", source.display(), target.display()));
+}

@@ -1,0 +1,75 @@
+//! What the relay's operator does: outages, backups and restores.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use ruvo_protocol::NodeId;
+
+use super::Users;
+use crate::system;
+use crate::world::{self, Backup};
+
+const CHECKPOINT_DURATION: Duration = Duration::from_millis(300);
+/// Longer than any frame or job is in flight.
+const RESTART_DELAY: Duration = Duration::from_millis(100);
+/// The shards have leaders this long after their nodes started.
+const ELECTION_DURATION: Duration = Duration::from_secs(10);
+
+impl Users {
+    /// Starts all nodes, or stops two, which leaves some shards unavailable.
+    pub(super) fn toggle_nodes(&mut self) {
+        if !world::access(|world| world.relay.is_fully_running()) {
+            return start_nodes();
+        }
+        let first_index = self.random.random_range(0..self.scenario.node_count);
+        stop_nodes([first_index, (first_index + 1) % self.scenario.node_count]);
+    }
+
+    pub(super) fn back_up_relay(&mut self) {
+        self.relay_backup = create_backup().or(self.relay_backup.take());
+    }
+
+    /// Restores each shard from the last backup or from a current one, which starts an epoch and loses almost nothing.
+    pub(super) fn restore_relay(&mut self) {
+        let Some((old_backup, mut backup)) = self.relay_backup.clone().zip(create_backup()) else { return };
+        let old_share = self.choose(&[0.0, 0.5, 1.0, 1.0]);
+        for (shard_id, stream) in old_backup.into_iter().filter(|_| self.random.random_bool(old_share)) {
+            tracing::info!("shard {shard_id} returns to the earlier backup");
+            backup.insert(shard_id, stream);
+        }
+        stop_nodes(0..self.scenario.node_count);
+        tracing::info!("the relay is restored");
+        world::access(|world| world.relay.restore_backup(&backup));
+        self.record.borrow_mut().note_loss_until(system::get_time());
+        start_nodes();
+    }
+
+    /// Lets `duration` pass while nothing runs.
+    pub(super) fn skip_time(&mut self, duration: Duration) {
+        self.list_devices().into_iter().for_each(|device| self.close_device(device));
+        stop_nodes(0..self.scenario.node_count);
+        tracing::info!("{} hours pass", duration.as_secs() / 3_600);
+        world::run_for(duration);
+        start_nodes();
+    }
+}
+
+pub(super) fn start_nodes() {
+    tracing::info!("all nodes run");
+    world::access(|world| world.relay.start_nodes(&mut world.scheduler));
+    world::run_for(ELECTION_DURATION);
+}
+
+fn stop_nodes(indexes: impl IntoIterator<Item = u32>) {
+    for node_id in indexes.into_iter().map(NodeId) {
+        tracing::info!("node {node_id} stops");
+        world::access(|world| world.relay.stop_node(node_id, &mut world.network, &mut world.scheduler));
+    }
+    world::run_for(RESTART_DELAY);
+}
+
+fn create_backup() -> Option<Backup> {
+    world::access(|world| world.relay.request_checkpoints());
+    world::run_for(CHECKPOINT_DURATION);
+    world::access(|world| world.relay.create_backup()).inspect(|_| tracing::info!("the relay is backed up"))
+}

@@ -1,0 +1,31 @@
+//! Runs the executable, because only it has the seeded clock and generator.
+#![cfg(target_os = "linux")]
+
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+fn run_simulator(arguments: &str, thread_count: usize) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ruvo-device-simulator"));
+    command.args(arguments.split(' ')).arg("--json").env("RAYON_NUM_THREADS", thread_count.to_string());
+    command.output().expect("the simulator starts")
+}
+
+fn parse_summary(output: &Output) -> Value {
+    serde_json::from_slice(&output.stdout).unwrap_or_else(|error| panic!("{error}: {output:?}"))
+}
+
+#[test]
+fn seeds_replay_in_any_process_and_with_any_thread_count() {
+    let [first, second] = [1, 4].map(|count| parse_summary(&run_simulator("--seed 0 --seed-count 6", count)));
+    assert_eq!(first, second);
+    assert!(first["counters"]["frames.sends"].as_u64() > Some(100), "{first}");
+}
+
+#[test]
+fn trace_changes_no_frame() {
+    let [plain, traced, other] = ["--seed 3", "--seed 3 --trace", "--seed 4"].map(|it| run_simulator(it, 1));
+    assert_eq!(parse_summary(&plain), parse_summary(&traced));
+    assert_ne!(parse_summary(&plain)["trace_hash"], parse_summary(&other)["trace_hash"]);
+    assert!(String::from_utf8_lossy(&traced.stderr).contains("a0d0 creates account"));
+}
