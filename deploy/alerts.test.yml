@@ -2,17 +2,101 @@
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:
+  # Shard 1 has no leader. That of shard 2 is not scraped.
   - interval: 1m
     input_series:
       - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="1"}', values: '0x20'}
-      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="1"}', values: '0x20'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="a", shard="1"}', values: '0x20'}
       - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="2"}', values: '0x20'}
-      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="2"}', values: '1x20'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="a", shard="2"}', values: '1x20'}
     promql_expr_test:
       - expr: ALERTS{alertname="RuvoShardUnavailable", alertstate="firing"}
         eval_time: 20m
         exp_samples:
           - labels: 'ALERTS{alertname="RuvoShardUnavailable", alertstate="firing", shard="1", severity="critical"}'
+            value: 1
+  # The nodes of shard 1 are down. Shard 2 has moved to nodes that are not scraped.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="1"}', values: '1x2 stale'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="a", shard="1"}', values: '1x2 stale'}
+      - {series: 'up{job="ruvo", instance="a"}', values: '1x2 0x18'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="2"}', values: '1x2 stale'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="b", shard="2"}', values: '1x2 stale'}
+      - {series: 'up{job="ruvo", instance="b"}', values: '1x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoShardUnavailable", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoShardUnavailable", alertstate="firing", shard="1", severity="critical"}'
+            value: 1
+  # Two disks of shard 1 are stalled, and one of shard 2.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="1"}', values: '0x20'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="a", shard="1"}', values: '0x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="1"}', values: '0x20'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="b", shard="1"}', values: '0x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="c", shard="1"}', values: '1x20'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="c", shard="1"}', values: '1x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="2"}', values: '0x20'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="a", shard="2"}', values: '0x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="c", shard="2"}', values: '0x20'}
+      - {series: 'ruvo_shard_available{job="ruvo", instance="c", shard="2"}', values: '1x20'}
+      - {series: 'ruvo_shard_quorum{job="ruvo", instance="c", shard="1"}', values: '2x20'}
+      - {series: 'ruvo_shard_quorum{job="ruvo", instance="c", shard="2"}', values: '2x20'}
+      - {series: 'ruvo_disk_stalled{job="ruvo", instance="a"}', values: '1x20'}
+      - {series: 'ruvo_disk_stalled{job="ruvo", instance="b"}', values: '1x20'}
+      - {series: 'ruvo_disk_stalled{job="ruvo", instance="c"}', values: '0x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoShardUnavailable", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoShardUnavailable", alertstate="firing", shard="1", severity="critical"}'
+            value: 1
+  # Shard 1 keeps two leaders. Shard 2 has an election between two scrapes.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="1"}', values: '1x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="1"}', values: '1x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="2"}', values: '1x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="2"}', values: '0x19 1'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoTwoLeaders", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoTwoLeaders", alertstate="firing", job="ruvo", shard="1", severity="critical"}'
+            value: 1
+  # Shards with different IDs overlap.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_led_range_ratio{job="ruvo", instance="a"}', values: '0.75x20'}
+      - {series: 'ruvo_led_range_ratio{job="ruvo", instance="b"}', values: '0.5x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoTwoLeaders", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoTwoLeaders", alertstate="firing", job="ruvo", severity="critical"}'
+            value: 1
+  # Node a splits off a range in each minute, and node b is scraped after it has taken that over.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_led_range_ratio{job="ruvo", instance="a"}', values: '0.75-0.01x20'}
+      - {series: 'ruvo_led_range_ratio{job="ruvo", instance="b"}', values: '0.26+0.01x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoTwoLeaders", alertstate="firing"}
+        eval_time: 20m
+        exp_samples: []
+  # Node b has one slow sync.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_disk_stalled{job="ruvo", instance="a"}', values: '1x20'}
+      - {series: 'ruvo_disk_stalled{job="ruvo", instance="b"}', values: '0x19 1'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoDiskStalled", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoDiskStalled", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
             value: 1
   - interval: 1m
     input_series:
@@ -32,6 +116,9 @@ tests:
     input_series:
       - {series: 'ruvo_disk_low{job="ruvo", instance="a"}', values: '1x20'}
       - {series: 'ruvo_disk_low{job="ruvo", instance="b"}', values: '0x20'}
+      - {series: 'ruvo_disk_low{job="ruvo", instance="drained"}', values: '1x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="a", shard="1"}', values: '0x20'}
+      - {series: 'ruvo_shard_leader{job="ruvo", instance="b", shard="1"}', values: '1x20'}
     promql_expr_test:
       - expr: ALERTS{alertname="RuvoDiskFull", alertstate="firing"}
         eval_time: 20m

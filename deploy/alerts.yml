@@ -2,12 +2,34 @@
 groups:
   - name: ruvo
     rules:
+      # 1 for a replica on a stalled disk, and for as long as a node is down, for each replica that it last reported.
+      - record: ruvo:shard_replica_failed
+        expr: >-
+          ruvo_shard_leader{job="ruvo"} * 0 + on (instance) group_left ruvo_disk_stalled{job="ruvo"}
+          or ruvo_shard_leader{job="ruvo"} * 0
+          or (ruvo:shard_replica_failed and on (instance) up{job="ruvo"} == 0) * 0 + 1
+      - alert: RuvoTwoLeaders
+        expr: >-
+          sum by (job, shard) (ruvo_shard_leader{job="ruvo"}) > 1
+          or sum by (job) (ruvo_controller_leader{job="ruvo"}) > 1
+          or sum by (job) (min_over_time(ruvo_led_range_ratio{job="ruvo"}[1m])) > 1 + 1e-9
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Two nodes lead the same accounts, or the controller"
+          runbook: docs/monitoring.md#ruvotwoleaders
+      # A replica that Prometheus does not scrape counts as neither available nor failed.
       - alert: RuvoShardUnavailable
-        expr: max by (shard) (ruvo_shard_leader{job="ruvo"}) == 0
+        expr: >-
+          count by (shard) (ruvo:shard_replica_failed) unless max by (shard) (ruvo_shard_available{job="ruvo"}) == 1
+          or (
+            sum by (shard) (ruvo:shard_replica_failed) >= max by (shard) (ruvo_shard_quorum{job="ruvo"})
+            and sum by (shard) (ruvo_shard_available{job="ruvo"}) < max by (shard) (ruvo_shard_quorum{job="ruvo"})
+          )
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Shard {{ $labels.shard }} has no leader"
+          summary: "Shard {{ $labels.shard }} has no leader, or no majority that makes entries durable"
           runbook: docs/monitoring.md#ruvoshardunavailable
       - alert: RuvoSendsStuck
         expr: >-
@@ -20,7 +42,7 @@ groups:
           summary: "Sends of shard {{ $labels.shard }} wait for another shard"
           runbook: docs/monitoring.md#ruvosendsstuck
       - alert: RuvoDiskFull
-        expr: ruvo_disk_low{job="ruvo"} == 1
+        expr: ruvo_disk_low{job="ruvo"} == 1 and on (instance) ruvo_shard_leader{job="ruvo"}
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses sends for lack of disk space"
@@ -48,6 +70,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/monitoring.md#ruvonodedown
+      - alert: RuvoDiskStalled
+        expr: ruvo_disk_stalled{job="ruvo"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not complete its writes"
+          runbook: docs/monitoring.md#ruvodiskstalled
       - alert: RuvoNodeNotReady
         expr: ruvo_ready{job="ruvo"} == 0
         for: 10m

@@ -1,9 +1,9 @@
 //! What an operator can do with `admin.toml`, for a cluster on any machines.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
 use ruvo_node::{AccountStatus, ShardStatus, TraceEntry};
@@ -14,7 +14,7 @@ use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml
 use ruvo_replication::RecoveryPlan;
 
 use crate::error::{ClusterError, Result};
-use crate::health::ClusterSurvey;
+use crate::health::{ClusterSurvey, list_leader_conflicts};
 use crate::polling::list_neighbors;
 use crate::status::query_nodes;
 use crate::tokens::TokenIssuer;
@@ -25,6 +25,9 @@ pub type NodeResults<T> = Vec<(NodeId, std::result::Result<T, AdminError>)>;
 /// The nodes that are asked for the map, besides the controller's.
 const MAP_SOURCE_COUNT: usize = 5;
 const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+/// A deposed leader steps down within two checks of its quorum, a second each. The rest is for a slow machine.
+const LEADER_CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);
+const LEADER_CONFLICT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The operator's credentials, and the map.
 pub struct Administrator {
@@ -95,10 +98,20 @@ impl Administrator {
             AdminError::Silent { .. } => "it answers neither this command nor its peers".to_owned(),
             error => format_error_chain(&error),
         };
-        let statuses = self.poll_all_nodes(nodes, AdminClient::get_status).into_iter();
-        let statuses = statuses.map(|(node_id, status)| (node_id, status.map_err(describe_cause))).collect();
+        let poll_statuses = || {
+            let statuses = self.poll_all_nodes(nodes.clone(), AdminClient::get_status).into_iter();
+            BTreeMap::from_iter(statuses.map(|(node_id, status)| (node_id, status.map_err(describe_cause))))
+        };
+        let mut statuses = poll_statuses();
+        let mut leader_conflicts = list_leader_conflicts(statuses.values().flatten());
+        let (mut polled_at, deadline) = (Instant::now(), Instant::now() + LEADER_CONFLICT_TIMEOUT);
+        while !leader_conflicts.is_empty() && polled_at < deadline {
+            std::thread::sleep(LEADER_CONFLICT_POLL_INTERVAL);
+            (polled_at, statuses) = (Instant::now(), poll_statuses());
+            leader_conflicts = &leader_conflicts & &list_leader_conflicts(statuses.values().flatten());
+        }
         let time_s = Now::read_system_clocks().wall_time_ms / 1_000;
-        Ok(ClusterSurvey { cluster_map, statuses, time_s })
+        Ok(ClusterSurvey { cluster_map, statuses, leader_conflicts, time_s })
     }
 
     /// Asks every node to read its certificate files again.

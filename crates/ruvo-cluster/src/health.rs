@@ -1,5 +1,6 @@
 //! Judges a cluster by its map and its nodes' statuses: whether it is healthy, and whether some nodes may be stopped.
 
+mod leaders;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,10 @@ use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::RelayStatus;
 use ruvo_replication::{RecoveryObstacle, ReplicaCondition, ReplicaStatus};
 use serde::Serialize;
+
+use self::leaders::describe_leader_conflict;
+pub(crate) use self::leaders::list_leader_conflicts;
+pub use self::leaders::{LeaderConflict, Leadership};
 
 /// A replica that is further behind its leader would delay commits if they needed it. The statuses are not
 /// simultaneous, so this exceeds what a busy shard commits in a few seconds.
@@ -24,6 +29,8 @@ pub struct ClusterSurvey {
     pub cluster_map: ClusterMap,
     /// The status of each node that was asked, or why it gave none.
     pub statuses: BTreeMap<NodeId, Result<RelayStatus, String>>,
+    /// The pairs of leaders of one range that have outlasted any election or split.
+    pub leader_conflicts: BTreeSet<LeaderConflict>,
     /// When the nodes were asked, in Unix seconds.
     pub time_s: u64,
 }
@@ -38,6 +45,8 @@ pub enum HealthState {
     Degraded,
     /// Some shard refuses sends.
     Unavailable,
+    /// Some accounts have two histories, so acknowledged sends may be lost.
+    Critical,
 }
 
 /// The summary of a [`ClusterSurvey`].
@@ -54,6 +63,8 @@ pub struct ClusterHealth {
     pub connection_count: usize,
     /// The number of nodes with each version.
     pub versions: BTreeMap<String, usize>,
+    /// The shards, and the controller, that have two leaders.
+    pub critical_problems: Vec<Problem<ShardId>>,
     /// The shards that refuse sends, grouped by what they wait for.
     pub shard_problems: Vec<Problem<ShardId>>,
     /// What the controller waits for. Messages flow without it, but nodes and shards cannot change.
@@ -88,7 +99,10 @@ impl ClusterSurvey {
         let node_problems =
             group_problems(nodes.iter().filter_map(|node| Some((node.node_id, self.describe_node_problem(node)?))));
         let controller_problem = self.describe_outage(&self.cluster_map.controller);
-        let state = if !outages.is_empty() {
+        let critical_problems = group_problems(self.describe_leader_conflicts());
+        let state = if !critical_problems.is_empty() {
+            HealthState::Critical
+        } else if !outages.is_empty() {
             HealthState::Unavailable
         } else if degraded_shard_count > 0 || !node_problems.is_empty() || controller_problem.is_some() {
             HealthState::Degraded
@@ -104,6 +118,7 @@ impl ClusterSurvey {
             degraded_shard_count,
             connection_count: statuses.iter().map(|status| status.node.connection_count).sum(),
             versions: statuses.iter().map(|status| status.version.clone()).counts().into_iter().collect(),
+            critical_problems,
             shard_problems: group_problems(outages),
             controller_problem,
             node_problems,
@@ -129,7 +144,12 @@ impl ClusterSurvey {
             };
             Some((shard.shard_id, description))
         };
-        group_problems(self.list_existing_shards().chain([&self.cluster_map.controller]).filter_map(describe_blocker))
+        let blockers = self.list_existing_shards().chain([&self.cluster_map.controller]).filter_map(describe_blocker);
+        group_problems(self.describe_leader_conflicts().chain(blockers))
+    }
+
+    fn describe_leader_conflicts(&self) -> impl Iterator<Item = (ShardId, String)> {
+        self.leader_conflicts.iter().map(|&conflict| (conflict[0].shard_id, describe_leader_conflict(conflict)))
     }
 
     /// Returns the status of `node_id`, if it answered.
@@ -155,7 +175,8 @@ impl ClusterSurvey {
     fn list_unready_replicas(&self, shard: &ShardInfo) -> Vec<NodeId> {
         let commit_index = self.find_leader(shard).map_or(0, |leader| leader.commit_index);
         let is_ready = |&node_id: &NodeId| {
-            self.find_status(node_id).is_some_and(|status| !status.is_shutting_down)
+            self.find_status(node_id)
+                .is_some_and(|status| !status.is_shutting_down && status.describe_disk_fault().is_none())
                 && self.find_replica(shard, node_id).is_some_and(|replica| {
                     replica.is_current
                         && replica.leader.is_some()
@@ -165,13 +186,17 @@ impl ClusterSurvey {
         shard.list_nodes().filter(|node_id| !is_ready(node_id)).collect()
     }
 
-    /// Returns what the shard waits for, unless it has a leader and a majority of intact replicas.
+    /// Returns what the shard waits for, unless it has a leader and a majority of intact replicas whose disks work.
+    /// [`Self::describe_full_disk`] covers the disks that wait for space.
     fn describe_outage(&self, shard: &ShardInfo) -> Option<String> {
         let replicas = shard.replicas.iter().map(|&node_id| (node_id, self.find_replica(shard, node_id))).collect_vec();
-        let is_intact = |replica: Option<&ReplicaStatus>| {
+        let is_durable = |&&(node_id, replica): &&(NodeId, Option<&ReplicaStatus>)| {
             replica.is_some_and(|replica| replica.condition == ReplicaCondition::Intact)
+                && self
+                    .find_status(node_id)
+                    .is_some_and(|status| status.disk_stall.is_none() || status.node.is_disk_low)
         };
-        let missing_ids = replicas.iter().filter(|(_, replica)| !is_intact(*replica)).map(|&(id, _)| id).collect_vec();
+        let missing_ids = replicas.iter().filter(|pair| !is_durable(pair)).map(|&(id, _)| id).collect_vec();
         let has_majority = missing_ids.len() * 2 < replicas.len();
         if has_majority {
             let description = "no leader, although a majority runs; if that lasts, check the network between nodes";
@@ -222,6 +247,8 @@ impl ClusterSurvey {
         let state = match (self.find_status(node_id), self.find_replica(shard, node_id)) {
             (None, _) => "is unreachable",
             (Some(status), _) if status.is_shutting_down => "is shutting down",
+            (Some(status), _) if status.node.is_disk_low => "has a full disk",
+            (Some(status), _) if status.disk_stall.is_some() => "has a stalled disk",
             (_, Some(replica)) if replica.leader.is_none() => "has no leader",
             _ => "is catching up",
         };
@@ -235,7 +262,6 @@ impl ClusterSurvey {
         };
         let expires_soon = status.certificate.expires_at_s < self.time_s + CERTIFICATE_WARNING_S;
         let problems = [
-            (status.node.is_disk_low, "the disk is almost full"),
             (status.node.connection_count >= status.max_connection_count, "at its limit of device connections"),
             (expires_soon, "the certificate expires within 14 days"),
         ];

@@ -34,8 +34,9 @@ pub struct LocalNodeStatus {
 
 impl LocalNodeStatus {
     pub(crate) fn new(index: usize, pid: Option<u32>, relay: Option<RelayStatus>) -> Self {
-        let (ready, leader_count) =
-            relay.as_ref().map_or((false, 0), |relay| (relay.node.ready, relay.node.leader_count));
+        let (ready, leader_count) = relay
+            .as_ref()
+            .map_or((false, 0), |relay| (relay.node.ready && relay.disk_stall.is_none(), relay.node.leader_count));
         Self { index, pid, running: pid.is_some(), ready, leader_count, relay }
     }
 }

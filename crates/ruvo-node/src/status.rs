@@ -1,7 +1,7 @@
 //! What an operator can inspect.
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, NodeId, ShardId};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, HashRange, NodeId, ShardId};
 use ruvo_replication::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,12 @@ pub struct ShardStatus {
     pub replica: ReplicaStatus,
     /// The voters that it knows, in order of preference for leadership.
     pub voters: Vec<NodeId>,
+    /// The hashes of the accounts that it serves. The controller has none.
+    #[serde(default)]
+    pub range: Option<HashRange>,
+    /// The version of the newest configuration that it knows to be committed.
+    #[serde(default)]
+    pub configuration_version: u64,
     /// Whether it has paused applying for the checkpoint of a split.
     pub is_splitting: bool,
     /// Random. It changes when the shard may have lost data. That of the controller is 0 until then.
@@ -131,6 +137,8 @@ impl Node {
             shard_id,
             replica: self.replication.replica_status(shard_id),
             voters: self.replication.configuration(shard_id).list_voters().collect(),
+            range: self.replication.configuration(shard_id).range(),
+            configuration_version: self.replication.configuration(shard_id).version(),
             is_splitting: false,
             epoch,
             outbox_operation_count: 0,

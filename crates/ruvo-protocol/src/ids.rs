@@ -149,7 +149,7 @@ impl fmt::Display for DeviceAddress {
 }
 
 /// An inclusive range of [`AccountId::shard_hash`] values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HashRange {
     /// The lowest hash in the range.
     pub first: u64,

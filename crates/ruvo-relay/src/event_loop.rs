@@ -13,6 +13,7 @@ use serde_json::Value;
 
 use crate::RelayError;
 use crate::admin::{AdminRequest, AdminResponse, CertificateStatus, RelayStatus};
+use crate::disk_watchdog::DiskWatchdog;
 use crate::jobs::JobRunner;
 use crate::push::submit_wake_up;
 use crate::reloadable::Reloadable;
@@ -27,6 +28,7 @@ pub(crate) enum ControlMessage {
     GetStatus(tokio::sync::oneshot::Sender<RelayStatus>),
     DiskSpace(DiskSpace),
     StoreSize(u64),
+    ProbeFailed(StorageError),
     InvalidPushToken(DeviceAddress, String),
     Shutdown,
 }
@@ -44,6 +46,7 @@ pub(crate) struct EventLoop {
     pub max_connection_count: usize,
     pub certificate: Reloadable<CertificateStatus>,
     pub disk_space: Option<DiskSpace>,
+    pub disk_watchdog: DiskWatchdog,
     pub round_durations: Histogram,
 }
 
@@ -137,6 +140,7 @@ impl EventLoop {
                     self.node.handle_disk_space(space.available_bytes, space.total_bytes)
                 }
                 ControlMessage::StoreSize(stored_bytes) => self.node.handle_store_size(stored_bytes),
+                ControlMessage::ProbeFailed(error) => self.node.handle_job_result(Err(error), now),
                 ControlMessage::InvalidPushToken(device, token) => {
                     self.node.handle_invalid_push_token(device, token, now)
                 }
@@ -197,6 +201,7 @@ impl EventLoop {
             max_connection_count: self.max_connection_count,
             proxied_connection_count: self.count_proxied_connections(),
             disk_space: self.disk_space,
+            disk_stall: self.disk_watchdog.find_stall(Instant::now()),
             certificate: CertificateStatus::clone(&self.certificate.load()),
             node: self.node.status(),
             transport: self.transport.load_counters(),

@@ -7,6 +7,7 @@ use std::time::Instant;
 use prometheus_client::metrics::histogram::Histogram;
 use ruvo_storage::{Job, JobQueue, StorageError};
 
+use crate::disk_watchdog::DiskWatchdog;
 use crate::monitoring::Durations;
 use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Poller, WakingSender};
@@ -20,11 +21,12 @@ pub(crate) struct JobRunner<T> {
     store_write_sender: mpsc::Sender<Job<T>>,
     store_read_sender: mpsc::Sender<Job<T>>,
     background_read_sender: mpsc::Sender<Job<T>>,
+    disk_watchdog: DiskWatchdog,
     result_receiver: mpsc::Receiver<Result<T, StorageError>>,
 }
 
 impl<T: Send + 'static> JobRunner<T> {
-    pub fn spawn(poller: &Poller, durations: &Durations) -> io::Result<Self> {
+    pub fn spawn(poller: &Poller, durations: &Durations, disk_watchdog: DiskWatchdog) -> io::Result<Self> {
         let (result_sender, result_receiver) = poller.create_channel();
         Ok(Self {
             wal_sender: spawn_queue("wal", JobQueue::Wal, &durations.wal_write, &result_sender)?,
@@ -41,11 +43,16 @@ impl<T: Send + 'static> JobRunner<T> {
                 &durations.store_read,
                 &result_sender,
             )?,
+            disk_watchdog,
             result_receiver,
         })
     }
 
-    pub fn submit(&self, job: Job<T>) {
+    pub fn submit(&self, mut job: Job<T>) {
+        if job.queue == JobQueue::StoreWrite {
+            let disk_watchdog = self.disk_watchdog.clone();
+            job = Job::new(job.queue, move || disk_watchdog.watch_store_write(|| job.run()));
+        }
         let sender = match job.queue {
             JobQueue::Wal => &self.wal_sender,
             JobQueue::StoreWrite => &self.store_write_sender,
@@ -107,7 +114,7 @@ mod tests {
     #[test]
     fn ordered_queue_runs_beside_a_blocked_one_and_stops_at_an_error() {
         let mut poller = Poller::new(Duration::ZERO).unwrap();
-        let runner = JobRunner::spawn(&poller, &Durations::default()).unwrap();
+        let runner = JobRunner::spawn(&poller, &Durations::default(), DiskWatchdog::default()).unwrap();
         let (_release_sender, release_receiver) = mpsc::channel();
         runner.submit(Job::new(JobQueue::StoreWrite, move || Ok(release_receiver.recv().unwrap_or(0))));
         for number in 1..=100 {

@@ -8,6 +8,7 @@ pub mod admin;
 mod certificates;
 mod config;
 mod config_template;
+mod disk_watchdog;
 mod event_loop;
 mod jobs;
 mod monitoring;

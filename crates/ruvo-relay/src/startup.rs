@@ -3,16 +3,17 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use ruvo_node::{Node, NodeConfig, NodeError};
 use ruvo_protocol::{ClusterId, Now};
-use ruvo_storage::{Storage, StorageError, read_disk_space, read_store_size};
+use ruvo_storage::{Storage, StorageError, Wal, read_disk_space, read_store_size};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::admin::{AdminRequest, AdminResponse, AdminServer};
+use crate::disk_watchdog::DiskWatchdog;
 use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
 use crate::monitoring::{Durations, spawn_monitoring_server};
@@ -113,11 +114,15 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         let (tls, config) = (tls.clone(), config.clone());
         move || tls.reload(&config)
     };
+    let disk_watchdog = DiskWatchdog::default();
     let handle_admin_request = {
+        let disk_watchdog = disk_watchdog.clone();
         let (reload_certificates, control_sender) = (reload_certificates.clone(), control_sender.clone());
         move |request| {
-            if request == AdminRequest::ReloadCertificates {
-                reload_certificates()?;
+            match request {
+                AdminRequest::ReloadCertificates => reload_certificates()?,
+                AdminRequest::GetStatus => disk_watchdog.probe_disk(),
+                _ => {}
             }
             forward_admin_request(request, &control_sender)
         }
@@ -125,12 +130,14 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     let admin_server =
         AdminServer::new(tls.mutual_server_config, &config.server_name, storage.store.clone(), handle_admin_request);
     let durations = Durations::default();
-    let spawn_monitoring = |listener| spawn_monitoring_server(listener, control_sender.clone(), durations.clone());
+    let spawn_monitoring =
+        |listener| spawn_monitoring_server(listener, control_sender.clone(), durations.clone(), disk_watchdog.clone());
     let jobs = spawn_thread("admin", move || admin_server.serve(&admin_listener))
         .and_then(|()| monitoring_listener.map_or(Ok(()), spawn_monitoring))
         .and_then(|()| spawn_disk_monitor(config.data_directory.clone(), control_sender.clone()))
+        .and_then(|()| spawn_disk_probe(storage.wal.clone(), disk_watchdog.clone(), control_sender.clone()))
         .and_then(|()| spawn_signal_handler(signals, control_sender, move || drop(reload_certificates())))
-        .and_then(|()| JobRunner::spawn(&transport.poller, &durations))
+        .and_then(|()| JobRunner::spawn(&transport.poller, &durations, disk_watchdog.clone()))
         .map_err(RelayError::Runtime)?;
     tracing::info!(device_address = %config.listen.device, "listening");
 
@@ -147,6 +154,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         max_connection_count,
         certificate: tls.certificate,
         disk_space: None,
+        disk_watchdog,
         round_durations: durations.round,
     };
     let result = event_loop.run();
@@ -203,6 +211,19 @@ fn spawn_disk_monitor(data_directory: PathBuf, control_sender: WakingSender<Cont
             std::thread::sleep(DISK_SPACE_INTERVAL);
         }
     })
+}
+
+fn spawn_disk_probe(
+    wal: Arc<Wal>,
+    watchdog: DiskWatchdog,
+    control_sender: WakingSender<ControlMessage>,
+) -> io::Result<()> {
+    let probe = move || match wal.probe() {
+        // The append that failed reports the cause.
+        Err(StorageError::Poisoned { .. }) => false,
+        result => result.map_err(|error| control_sender.send(ControlMessage::ProbeFailed(error))).is_ok(),
+    };
+    spawn_thread("disk-probe", move || watchdog.serve_probes(probe))
 }
 
 fn spawn_signal_handler(

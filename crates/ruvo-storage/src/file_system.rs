@@ -80,10 +80,10 @@ pub(crate) trait File: Send + Sync {
     fn sync_and_evict(&self) -> Result<()>;
 }
 
-/// Syncs `file` and drops its pages from the page cache.
+/// Syncs `file` and drops its pages from the page cache, so that later reads show what the disk has.
 ///
 /// Linux marks a page as clean when its write fails. Later reads return it and later syncs succeed, but the disk never
-/// gets it, so a process must not build on what its predecessor left in the cache.
+/// gets it. Write such pages again before this call: on ext4, reading an evicted one fails until the next mount.
 pub(crate) fn sync_and_evict(file: &fs::File) -> io::Result<()> {
     file.sync_data()?;
     Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)

@@ -170,7 +170,6 @@ fn verify_contents(disk: &dyn Disk) -> Result<Option<VerifiedContents>> {
         return Ok(None);
     }
 
-    wal::evict_segments(&*directory)?;
     let log = RecoveredLog::scan(&*directory, &manifest)?;
     let engine = disk.open_store()?;
     let store_counts = CountedStore::read_counts(&*engine)?;

@@ -239,9 +239,11 @@ fn print_node_results<T: Serialize>(
 
 fn format_row(cells: &Value) -> String {
     let format_cell = |cell: &Value| match cell {
-        Value::Null => format!("{:<16}", "-"),
-        Value::String(text) => format!("{text:<16}"),
-        _ => format!("{:<16}", cell.to_string()),
+        Value::Null => "-".to_owned(),
+        Value::String(text) => text.clone(),
+        _ => cell.to_string(),
     };
-    cells.as_array().into_iter().flatten().map(format_cell).collect::<String>().trim_end().to_owned()
+    // A longer cell, such as a term after a recovery, still ends with a space.
+    let cells = cells.as_array().into_iter().flatten().map(|cell| format!("{:<15} ", format_cell(cell)));
+    cells.collect::<String>().trim_end().to_owned()
 }

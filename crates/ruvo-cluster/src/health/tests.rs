@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_node::{NodeStatus, ShardStatus};
 use ruvo_protocol::ClusterId;
-use ruvo_relay::admin::CertificateStatus;
+use ruvo_relay::admin::{CertificateStatus, DiskStall};
 
 use super::*;
 
@@ -16,13 +17,20 @@ fn build_survey(node_count: u32) -> ClusterSurvey {
     let cluster_map = ClusterMap::new(ClusterId([1; 16]), Duration::from_secs(9), [0; 32], nodes, Default::default());
     let mut statuses: BTreeMap<_, _> = (0..node_count).map(NodeId).map(|id| (id, build_status(id))).collect();
     for shard in cluster_map.list_groups() {
+        let range = (shard.shard_id != CONTROLLER_SHARD_ID).then(|| cluster_map.find_range(shard.first_hash));
         for node_id in &shard.replicas {
-            statuses.get_mut(node_id).unwrap().node.shards.push(build_shard_status(shard, *node_id));
+            statuses
+                .get_mut(node_id)
+                .unwrap()
+                .node
+                .shards
+                .push(ShardStatus { range, ..build_shard_status(shard, *node_id) });
         }
     }
     ClusterSurvey {
         cluster_map,
         statuses: statuses.into_iter().map(|(id, status)| (id, Ok(status))).collect(),
+        leader_conflicts: BTreeSet::new(),
         time_s: 0,
     }
 }
@@ -36,6 +44,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
         max_connection_count: 100,
         proxied_connection_count: 0,
         disk_space: None,
+        disk_stall: None,
         certificate: CertificateStatus { expires_at_s: u64::MAX, ..CertificateStatus::default() },
         node: NodeStatus {
             node_id,
@@ -74,6 +83,8 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
             recovery_obstacle: None,
         },
         voters: shard.replicas.clone(),
+        range: None,
+        configuration_version: 0,
         is_splitting: false,
         epoch: 0,
         outbox_operation_count: 0,
@@ -176,4 +187,53 @@ fn leader_is_selected_only_with_a_majority_in_its_term() {
     assert_eq!((select_leader(&statuses[..1]), select_leader(&statuses[..2])), (None, Some(statuses[0].node_id)));
     statuses[1].node.shards[0].replica.term += 1;
     assert_eq!(select_leader(&statuses[..2]), None);
+}
+
+#[test]
+fn replica_on_a_stalled_or_full_disk_does_not_count() {
+    let mut survey = build_survey(3);
+    get_status(&mut survey, 0).disk_stall = Some(DiskStall::Wal);
+    let health = survey.assess_health();
+    assert_eq!((health.state, health.ready_node_count), (HealthState::Degraded, 2));
+    assert_eq!(describe_blockers(&survey, &[1]), ["node 0 has a stalled disk"]);
+    assert!(describe_blockers(&survey, &[0]).is_empty());
+
+    get_status(&mut survey, 1).disk_stall = Some(DiskStall::Store);
+    let description = &survey.assess_health().shard_problems[0].description;
+    assert_eq!(description, "no majority: node 0 has a stalled disk, node 1 has a stalled disk");
+
+    let mut survey = build_survey(3);
+    get_status(&mut survey, 0).node.is_disk_low = true;
+    assert_eq!(describe_blockers(&survey, &[1]), ["node 0 has a full disk"]);
+    assert!(describe_blockers(&survey, &[0]).is_empty());
+}
+
+#[test]
+fn two_leaders_of_one_range_are_critical() {
+    let describe_conflicts = |change: fn(&mut Vec<ShardStatus>)| {
+        let mut survey = build_survey(3);
+        change(&mut get_status(&mut survey, 1).node.shards);
+        survey.leader_conflicts = list_leader_conflicts(survey.statuses.values().flatten());
+        let health = survey.assess_health();
+        assert_eq!(health.state == HealthState::Critical, !health.critical_problems.is_empty());
+        assert_eq!(describe_blockers(&survey, &[2]).is_empty(), health.critical_problems.is_empty());
+        health.critical_problems.into_iter().map(|problem| problem.description).collect_vec()
+    };
+    fn promote_follower(shards: &mut [ShardStatus], is_controller: bool) -> &mut ShardStatus {
+        let is_selected = |shard: &&mut ShardStatus| !shard.replica.is_leader && shard.range.is_none() == is_controller;
+        let shard = shards.iter_mut().find(is_selected).unwrap();
+        (shard.replica.is_leader, shard.replica.term, shard.epoch) = (true, 7, 9);
+        shard
+    }
+    assert!(describe_conflicts(|_| ()).is_empty());
+    assert_eq!(describe_conflicts(|shards| _ = promote_follower(shards, false)).len(), 1);
+    assert_eq!(describe_conflicts(|shards| _ = promote_follower(shards, true)).len(), 1);
+    let descriptions = describe_conflicts(|shards| {
+        let shard = promote_follower(shards, false);
+        shard.shard_id = ShardId(99);
+        shard.range = shard.range.map(|range| ruvo_protocol::HashRange { first: range.last, ..range });
+    });
+    assert!(
+        matches!(&descriptions[..], [description] if description.contains("node 1 leads shard 99, which overlaps"))
+    );
 }

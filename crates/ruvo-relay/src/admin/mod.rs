@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::client::{AdminClient, AdminConfig, AdminError, AdminNode};
 pub(crate) use self::server::{AdminResponse, AdminServer};
-pub use self::status::{CertificateStatus, RelayStatus};
+pub use self::status::{CertificateStatus, DiskStall, RelayStatus};
 pub use crate::transport::TransportCounters;
 
 /// What an operator asks of one node. The answer is a `Result` of the type that the variant names, or of a message.

@@ -25,6 +25,9 @@ pub struct RelayStatus {
     pub proxied_connection_count: usize,
     /// The file system of its data directory, once that has been measured.
     pub disk_space: Option<DiskSpace>,
+    /// The write that its disk does not complete.
+    #[serde(default)]
+    pub disk_stall: Option<DiskStall>,
     /// The certificate that it presents on new connections.
     pub certificate: CertificateStatus,
     /// The state of its replicas and devices.
@@ -33,6 +36,16 @@ pub struct RelayStatus {
     pub transport: TransportCounters,
     /// Its wake-ups, if it has a push gateway.
     pub push: Option<ruvo_push::Statistics>,
+}
+
+/// A write that has exceeded its timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskStall {
+    /// The node's replicas make no entry durable.
+    Wal,
+    /// They write no checkpoint, so they soon stop applying entries.
+    Store,
 }
 
 /// The certificates that a node has loaded.
@@ -47,10 +60,23 @@ pub struct CertificateStatus {
 }
 
 impl RelayStatus {
+    /// Returns why the node's replicas do not count as durable, whatever their Raft state.
+    pub fn describe_disk_fault(&self) -> Option<&'static str> {
+        match self.disk_stall {
+            _ if self.node.is_disk_low && !self.node.shards.is_empty() => Some("the disk is almost full"),
+            Some(DiskStall::Wal) => Some("the disk does not complete the WAL's syncs"),
+            Some(DiskStall::Store) => Some("the disk does not complete the store's commits"),
+            None => None,
+        }
+    }
+
     /// Returns why the node is not ready, or `None` if it is ready.
     pub fn describe_unreadiness(&self) -> Option<String> {
         if self.is_shutting_down {
             return Some("shutting down".to_owned());
+        }
+        if let Some(fault) = self.describe_disk_fault() {
+            return Some(fault.to_owned());
         }
         let unavailable_shards: Vec<_> = self.node.shards.iter().filter(|shard| !shard.is_available()).collect();
         let Some(&shard) = unavailable_shards.first() else {

@@ -53,7 +53,7 @@ pub(super) fn encode_metrics(status: &RelayStatus, durations: &Durations) -> Str
         "1 if it leads the controller",
         ConstGauge::new(i64::from(leads_controller)),
     );
-    register_shard_gauges(registry, &shards);
+    register_shard_gauges(registry, &shards, status.disk_stall.is_some());
     for (name, help, histogram) in [
         ("round_duration_seconds", "The work of one round of the event loop", &durations.round),
         ("wal_write_duration_seconds", "One WAL append with its sync", &durations.wal_write),
@@ -78,6 +78,7 @@ fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
     let gauges = [
         ("ready", "1 if /readyz succeeds", status.describe_unreadiness().is_none().into()),
         ("disk_low", "1 if the node's shards refuse sends for lack of disk space", node.is_disk_low.into()),
+        ("disk_stalled", "1 if the disk does not complete a write", status.disk_stall.is_some().into()),
         ("device_connections", "Device connections that this node serves", node.connection_count as u64),
         ("max_device_connections", "The connections above which it redirects", status.max_connection_count as u64),
         ("proxied_connections", "Device connections that it proxies", status.proxied_connection_count as u64),
@@ -86,6 +87,10 @@ fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
     for (name, help, value) in gauges.into_iter().chain(disk_space) {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
+    let led_ranges = node.shards.iter().filter(|shard| shard.replica.is_leader).filter_map(|shard| shard.range);
+    let led_hash_count = led_ranges.fold(0.0, |count, range| count + (range.last - range.first) as f64);
+    let help = "The share of all account hashes that it leads. The cluster's sum is 1";
+    registry.register("led_range_ratio", help, ConstGauge::new(led_hash_count / u64::MAX as f64));
 }
 
 fn register_counters(registry: &mut Registry, status: &RelayStatus) {
@@ -121,29 +126,32 @@ fn register_push_metrics(registry: &mut Registry, push: &ruvo_push::Statistics) 
     }
 }
 
-fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus]) {
-    let mut register = |name: &str, help: &str, get_value: fn(&ShardStatus) -> i64| {
+fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus], is_disk_stalled: bool) {
+    let mut register = |name: &str, help: &str, get_value: &dyn Fn(&ShardStatus) -> i64| {
         let family = Family::<[(&str, u32); 1], Gauge>::default();
         for shard in shards {
             family.get_or_create(&[("shard", shard.shard_id.0)]).set(get_value(shard));
         }
         registry.register(name, help, family);
     };
-    register("shard_leader", "1 if this replica leads the shard", |shard| shard.replica.is_leader.into());
-    register("shard_available", "1 if this replica is current and has a leader", |shard| shard.is_available().into());
-    register("shard_waiting", "1 if its recovery waits for another node or an operator", |shard| {
+    register("shard_leader", "1 if this replica leads the shard", &|shard| shard.replica.is_leader.into());
+    register("shard_available", "1 if this replica is current, has a leader and makes entries durable", &|shard| {
+        (shard.is_available() && !is_disk_stalled).into()
+    });
+    register("shard_quorum", "The replicas that the shard needs", &|shard| shard.voters.len() as i64 / 2 + 1);
+    register("shard_waiting", "1 if its recovery waits for another node or an operator", &|shard| {
         (shard.replica.waiting_for.is_some() || shard.replica.recovery_obstacle.is_some()).into()
     });
-    register("shard_unapplied_entries", "Committed log entries that it has not applied", |shard| {
+    register("shard_unapplied_entries", "Committed log entries that it has not applied", &|shard| {
         shard.replica.commit_index.saturating_sub(shard.replica.applied_index) as i64
     });
-    register("shard_outbox_operations", "Accepted sends that wait for other shards", |shard| {
+    register("shard_outbox_operations", "Accepted sends that wait for other shards", &|shard| {
         shard.outbox_operation_count as i64
     });
-    register("shard_oldest_outbox_position", "It stays the same while a destination is stuck", |shard| {
+    register("shard_oldest_outbox_position", "It stays the same while a destination is stuck", &|shard| {
         shard.oldest_outbox_position.unwrap_or(0) as i64
     });
-    register("shard_unstored_bytes", "The memory of changes that are not yet in the store", |shard| {
+    register("shard_unstored_bytes", "The memory of changes that are not yet in the store", &|shard| {
         shard.unstored_bytes as i64
     });
 }

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::metrics::Durations;
 use crate::admin::RelayStatus;
+use crate::disk_watchdog::DiskWatchdog;
 use crate::event_loop::ControlMessage;
 use crate::threads::spawn_async_thread;
 use crate::transport::WakingSender;
@@ -37,6 +38,7 @@ const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.
 struct MonitoringServer {
     control_sender: WakingSender<ControlMessage>,
     durations: Durations,
+    disk_watchdog: DiskWatchdog,
 }
 
 /// Serves `listener` until the process ends.
@@ -44,12 +46,13 @@ pub(crate) fn spawn_monitoring_server(
     listener: std::net::TcpListener,
     control_sender: WakingSender<ControlMessage>,
     durations: Durations,
+    disk_watchdog: DiskWatchdog,
 ) -> io::Result<()> {
     let runtime = spawn_async_thread("monitoring")?;
     let _guard = runtime.enter();
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
-    let server = Arc::new(MonitoringServer { control_sender, durations });
+    let server = Arc::new(MonitoringServer { control_sender, durations, disk_watchdog });
     runtime.spawn(async move {
         loop {
             match listener.accept().await {
@@ -76,6 +79,10 @@ impl MonitoringServer {
     async fn build_response(&self, path: &str) -> Response<Full<Bytes>> {
         if !matches!(path, "/metrics" | "/healthz" | "/readyz") {
             return build_text_response(StatusCode::NOT_FOUND, "the paths are /metrics, /healthz and /readyz");
+        }
+        if path != "/healthz" {
+            let disk_watchdog = self.disk_watchdog.clone();
+            tokio::task::spawn_blocking(move || disk_watchdog.probe_disk()).await.expect("a probe does not panic");
         }
         let Some(status) = self.request_status().await else {
             let message = format!("the event loop did not answer within {STATUS_TIMEOUT:?}");

@@ -244,14 +244,9 @@ impl File for SimulatedFile {
         self.directory.process.modify_or_fail(sync, fail_sync)
     }
 
-    /// The eviction is advisory, so it may not happen.
     fn sync_and_evict(&self) -> Result<()> {
         self.sync()?;
-        let mut machine = self.directory.process.lock_machine()?;
-        if machine.random.random() {
-            self.select_inode(self.directory.select_table(&mut machine))?.evict();
-        }
-        Ok(())
+        self.select_inode(&mut *self.directory.lock_table()?).map(Inode::evict)
     }
 }
 

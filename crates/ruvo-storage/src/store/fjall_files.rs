@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 
 use crate::file_system::sync_and_evict;
 
-const COPY_STEP_BYTES: usize = 1 << 20;
+const STEP_BYTES: usize = 256 << 10;
 
 /// A keyspace's `current` file, which names its list of tables.
 pub(super) struct CurrentVersion {
@@ -50,8 +50,8 @@ pub(super) fn verify_version_files(store_path: &Path) -> io::Result<()> {
 /// is missing and the trailer is not.
 pub(super) fn discard_last_batch(store_path: &Path) -> io::Result<()> {
     let path = find_last_journal(store_path)?.ok_or(io::ErrorKind::NotFound)?;
-    let length = trim_zeros(&fs::read(&path)?).len().saturating_sub(1);
-    fs::File::options().write(true).open(&path)?.set_len(length as u64)
+    let journal = fs::File::options().read(true).write(true).open(path)?;
+    journal.set_len(find_used_length(&journal)?.saturating_sub(1))
 }
 
 /// Makes durable what fjall is about to read and build on, whichever sync of the previous process failed.
@@ -68,23 +68,22 @@ pub(super) fn persist_files(store_path: &Path) -> io::Result<()> {
     }
     let Some(path) = find_last_journal(store_path)? else { return Ok(()) };
     let journal = fs::File::options().read(true).write(true).open(path)?;
-    sync_and_evict(&journal)?;
-    // An eviction is advisory and does not reach the device's cache, so the contents are also written again.
-    match copy_journal(&journal, &journal).and_then(|()| journal.sync_data()) {
-        // A copy-on-write file system needs space for that. A node must start on a full disk.
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => sync_and_evict(&journal),
-        result => result,
+    // If the file system loses a page again, the eviction turns its batch, which was never confirmed, into a torn one.
+    match copy_journal(&journal, &journal) {
+        Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+        // A write within the file needs space only for a hole that a power loss left. A node must start on a full disk.
+        _ => sync_and_evict(&journal),
     }
 }
 
 /// Writes the contents of `source` at the same offsets of `target`, without the zeros that fjall preallocates.
 pub(super) fn copy_journal(source: &fs::File, target: &fs::File) -> io::Result<()> {
-    let length = source.metadata()?.len();
-    let mut buffer = vec![0; COPY_STEP_BYTES];
-    for offset in (0..length).step_by(COPY_STEP_BYTES) {
-        let bytes = &mut buffer[..COPY_STEP_BYTES.min((length - offset) as usize)];
+    let length = find_used_length(source)?;
+    let mut buffer = vec![0; STEP_BYTES];
+    for offset in (0..length).step_by(STEP_BYTES) {
+        let bytes = &mut buffer[..STEP_BYTES.min((length - offset) as usize)];
         source.read_exact_at(bytes, offset)?;
-        target.write_all_at(trim_zeros(bytes), offset)?;
+        target.write_all_at(bytes, offset)?;
     }
     Ok(())
 }
@@ -99,10 +98,17 @@ fn find_last_journal(store_path: &Path) -> io::Result<Option<PathBuf>> {
 }
 
 /// A batch's trailer ends with a nonzero byte, and only preallocated zeros follow the last one.
-fn trim_zeros(bytes: &[u8]) -> &[u8] {
-    // Comparing whole blocks is far faster than comparing bytes.
-    const ZEROS: [u8; 4096] = [0; 4096];
-    let zero_block_count = bytes.rchunks_exact(ZEROS.len()).take_while(|&block| *block == ZEROS).count();
-    let bytes = &bytes[..bytes.len() - zero_block_count * ZEROS.len()];
-    &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
+fn find_used_length(journal: &fs::File) -> io::Result<u64> {
+    let (mut buffer, zeros) = (vec![0; STEP_BYTES], vec![0; STEP_BYTES]);
+    let mut end = journal.metadata()?.len();
+    while end > 0 {
+        let length = STEP_BYTES.min(end as usize);
+        end -= length as u64;
+        journal.read_exact_at(&mut buffer[..length], end)?;
+        // Comparing slices is far faster than comparing bytes.
+        if buffer[..length] != zeros[..length] {
+            return Ok(end + buffer[..length].iter().rposition(|&byte| byte != 0).map_or(0, |index| index as u64 + 1));
+        }
+    }
+    Ok(0)
 }

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use self::record::Header;
+pub(crate) use self::recovery::RecoveredLog;
 use self::recovery::UsedSegment;
-pub(crate) use self::recovery::{RecoveredLog, evict_segments};
 use self::segments::SegmentPool;
 pub(crate) use self::segments::parse_segment_name;
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
@@ -103,6 +103,21 @@ impl Wal {
         buffer.limit_capacity(MAX_RETAINED_BUFFER_BYTES);
         *buffer_slot = Some(buffer);
         Ok(position)
+    }
+
+    /// Writes the end of the log again and syncs it, like an append that adds nothing. It waits for a running append.
+    pub fn probe(&self) -> Result<()> {
+        let mut buffer_slot = self.append_buffer.lock();
+        let mut buffer = buffer_slot.take().ok_or(StorageError::Poisoned { component: "WAL" })?;
+        let (UsedSegment { segment, end_offset, .. }, length) = (self.clone_last_segment(), buffer.len());
+        if length > 0 || end_offset + DIRECT_ALIGNMENT_BYTES as u64 <= segment.length {
+            buffer.resize(DIRECT_ALIGNMENT_BYTES);
+            segment.file.write_direct(end_offset - length as u64, buffer.as_slice())?;
+            buffer.resize(length);
+        }
+        segment.file.sync()?;
+        *buffer_slot = Some(buffer);
+        Ok(())
     }
 
     /// Reads and verifies `length` bytes at `offset` in the payload of the record at `position`.

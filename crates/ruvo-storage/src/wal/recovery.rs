@@ -33,14 +33,6 @@ pub(super) struct UsedSegment {
     pub preceding_record_count: u64,
 }
 
-/// Makes the next scan read what the disk has, instead of pages whose write failed.
-pub(crate) fn evict_segments(directory: &dyn Directory) -> Result<()> {
-    for name in directory.list_names()?.iter().filter(|name| parse_segment_name(name).is_some()) {
-        directory.open_file_for_reading(name)?.map(|file| file.sync_and_evict()).transpose()?;
-    }
-    Ok(())
-}
-
 impl RecoveredLog {
     /// Verifies every record from `manifest.first_segment` on, without changing any file.
     pub fn scan(directory: &dyn Directory, manifest: &Manifest) -> Result<Self> {
@@ -65,12 +57,17 @@ impl RecoveredLog {
 
     /// Makes the end of the log durable as it was found.
     pub(super) fn persist_tail(&self) -> Result<()> {
-        // An eviction is advisory and does not reach the device's cache, so write the last record again.
+        // The last record may be only in the page cache, even marked clean if its sync failed, so write it again.
         if let Some(UsedSegment { segment, end_offset, .. }) = self.used_segments.last()
             && let length = (end_offset - self.last_record_offset) as usize
             && let Some(record) = segment.file.read_at(self.last_record_offset, length)?
         {
             segment.file.write_at(self.last_record_offset, &record)?;
+            segment.file.sync_and_evict()?;
+            if segment.file.read_at(self.last_record_offset, length)? != Some(record) {
+                // The record was never confirmed, and the next start finds it torn.
+                return Err(StorageError::io("rewrite", "the last WAL record", std::io::ErrorKind::WriteZero));
+            }
         }
         // Erase a torn record's header, so that a second torn write cannot complete that record.
         for (segment, start_offset) in self.list_unused_ranges().take(2) {

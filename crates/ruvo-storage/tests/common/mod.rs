@@ -22,6 +22,9 @@ pub fn generate_record(index: u64) -> Vec<u8> {
 pub fn write_record(storage: &Storage, index: u64, on_durable: impl FnOnce()) -> Result<(), StorageError> {
     let position = storage.wal.append(&[generate_record(index)])?;
     on_durable();
+    if index % 7 == 3 {
+        storage.wal.probe()?;
+    }
     if index.is_multiple_of(CHECKPOINT_INTERVAL) {
         let mut batch = WriteBatch::new();
         for index in count_stored_records(storage)?..index {

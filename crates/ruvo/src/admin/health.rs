@@ -78,6 +78,7 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
         HealthState::Healthy => "HEALTHY".to_owned(),
         HealthState::Degraded => "DEGRADED: every shard serves".to_owned(),
         HealthState::Unavailable => "UNAVAILABLE: sends to and from some accounts wait".to_owned(),
+        HealthState::Critical => "CRITICAL: some accounts have two histories".to_owned(),
     };
     let versions = health.versions.iter().map(|(version, count)| format!("{count} on {}", version.escape_debug()));
     let versions =
@@ -91,7 +92,8 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
         ),
         format!("devices  {connection_count} connected"),
     ];
-    let mut problems = format_problems(&health.shard_problems, format_shard_ids);
+    let mut problems = format_problems(&health.critical_problems, format_shard_ids);
+    problems.extend(format_problems(&health.shard_problems, format_shard_ids));
     problems.extend(health.controller_problem.iter().map(|description| format!("  the controller: {description}")));
     problems.extend(format_problems(&health.node_problems, |ids| format_ids("node", ids)));
     if !problems.is_empty() {

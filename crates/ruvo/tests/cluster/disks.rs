@@ -3,10 +3,21 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use ruvo_cluster::LocalNode;
 
 use crate::fixture::{TestCluster, run_command};
+
+/// Compiles `source_name`, a path in the tests' directory, for `LD_PRELOAD`. The build needs the compiler anyway.
+pub fn compile_library(source_name: &str, output_directory: &Path) -> PathBuf {
+    let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(source_name);
+    let path = output_directory.join(source_path.with_extension("so").file_name().unwrap());
+    let mut command = Command::new("cc");
+    command.args(["-shared", "-fPIC", "-Wall", "-Wextra", "-Werror"]).arg(source_path).arg("-o").arg(&path);
+    assert!(command.status().unwrap().success());
+    path
+}
 
 fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     match path.is_dir() {

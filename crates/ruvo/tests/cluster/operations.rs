@@ -14,7 +14,8 @@ use ruvo_session::test_identity::TestAccount;
 use serde_json::{Value, json};
 
 use crate::device::Device;
-use crate::fixture::{TestCluster, run_command, wait_for_value, wait_until};
+use crate::disks::compile_library;
+use crate::fixture::{PROGRAM, TestCluster, run_command, wait_for_value, wait_until};
 
 /// Returns the status code and the body of `path` on the node's monitoring listener.
 fn request_path(node: &LocalNode, path: &str) -> (u16, String) {
@@ -36,6 +37,46 @@ fn replace_credential(cluster: &TestCluster, command: &[&str], stem: &Path) {
     cluster.run_admin(&[command, &files].concat());
     fs::rename(certificate, stem.with_extension("pem")).unwrap();
     fs::rename(key, stem.with_extension("key")).unwrap();
+}
+
+#[test]
+fn stalled_disk_of_an_idle_node_does_not_count() {
+    let cluster = TestCluster::start();
+    let (node, stall_path) = (&cluster.nodes()[0], cluster.directory().join("stall"));
+    node.stop().unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["cluster", "start", "--node", "0", "--dir"]).arg(cluster.directory()).env("STALL_PATH", &stall_path);
+    command.env("LD_PRELOAD", compile_library("cluster/stalled_sync.c", cluster.directory()));
+    assert!(command.output().unwrap().status.success());
+    cluster.run_admin(&["status", "--wait", "2m"]);
+
+    fs::write(&stall_path, "").unwrap();
+    wait_until("the refusal", || try_admin(&cluster, &["check-restart", "1"]).1.to_string().contains("stalled disk"));
+    assert_ne!(cluster.run_admin(&["status"])["health"]["state"], "healthy");
+    assert_eq!(request_path(node, "/readyz"), (503, "the disk does not complete the WAL's syncs\n".to_owned()));
+    assert!(request_path(node, "/metrics").1.contains("ruvo_disk_stalled 1"));
+    assert!(!cluster.get_node_status(0).unwrap().ready);
+    cluster.run_admin(&["check-restart", "0", "--wait", "2m"]);
+
+    fs::remove_file(stall_path).unwrap();
+    cluster.run_admin(&["status", "--wait", "2m"]);
+}
+
+#[test]
+fn deposed_leader_is_no_critical_fault() {
+    let cluster = TestCluster::start_with(|options| options.has_partition_proxies = true);
+    let shard_id = cluster.list_shard_ids()[0];
+    for _ in 0..2 {
+        let leader = cluster.find_leader(shard_id);
+        leader.pause().unwrap();
+        cluster.partition(&[leader.index()]);
+        wait_until("new leaders", || cluster.run_admin(&["status"])["health"]["state"] == "degraded");
+        // It missed its ticks, so it leads for another second.
+        leader.resume().unwrap();
+        assert_ne!(cluster.run_admin(&["status"])["health"]["state"], "critical");
+        cluster.heal_partition();
+        cluster.run_admin(&["status", "--wait", "2m"]);
+    }
 }
 
 #[test]
