@@ -3,6 +3,7 @@
 mod dots;
 mod header_item;
 mod keys;
+mod migration;
 mod operations;
 mod sql;
 
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keys::Keys;
+pub(crate) use migration::migrate_resolutions;
 use operations::{HeaderKeys, Operations, select_records};
 use ruvo_history::{
     ConversationId, Direction, Header, HistoryStore, OperationHandle, Position, Record, Resolution, StoreError, Stream,

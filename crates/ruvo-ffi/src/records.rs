@@ -84,6 +84,7 @@ pub struct Message {
 
 impl From<sdk::Message> for Message {
     fn from(message: sdk::Message) -> Self {
+        let time = message.time_ms().map(|time_ms| SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms));
         let sdk::Message { id, author, position, content, is_edited, is_unread, state, .. } = message;
         let (is_deleted, relates_to) = (content.is_none(), content.as_ref().and_then(|content| content.relates_to));
         let (text, content) = content.map(Content::split_text).unwrap_or_default();
@@ -91,7 +92,7 @@ impl From<sdk::Message> for Message {
             id,
             author,
             position,
-            time: position.time_ms().map(|time_ms| SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms)),
+            time,
             text,
             content,
             relates_to,

@@ -44,12 +44,12 @@ fn encode_all<T: Copy + Into<M>, M>(values: &[T]) -> Vec<M> {
     values.iter().map(|&value| value.into()).collect()
 }
 
-fn decode_membership_ids(ids: &[Bytes], field: &'static str) -> Result<Vec<MembershipId>, OperationError> {
+pub(crate) fn decode_membership_ids(ids: &[Bytes], field: &'static str) -> Result<Vec<MembershipId>, OperationError> {
     let ids = ids.iter().map(|id| id[..].try_into().map(MembershipId)).collect::<Result<_, _>>();
     ids.map_err(|_| OperationError::InvalidField { field, expected: "32 bytes" })
 }
 
-fn encode_membership_ids(ids: &[MembershipId]) -> Vec<Bytes> {
+pub(crate) fn encode_membership_ids(ids: &[MembershipId]) -> Vec<Bytes> {
     ids.iter().map(|id| Bytes::copy_from_slice(&id.0)).collect()
 }
 
@@ -155,11 +155,14 @@ fn encode_action(action: &Action) -> Option<WireAction> {
         Action::CreateGroup { members } => {
             WireAction::CreateGroup(wire::CreateGroup { members: encode_accounts(members) })
         }
-        Action::ChangeMembers { add_members, add_admins, removals } => WireAction::ChangeMembers(wire::ChangeMembers {
-            add_members: encode_accounts(add_members),
-            add_admins: encode_accounts(add_admins),
-            removals: removals.iter().map(Into::into).collect(),
-        }),
+        Action::ChangeMembers { add_members, add_admins, removals, is_provisional } => {
+            WireAction::ChangeMembers(wire::ChangeMembers {
+                is_provisional: *is_provisional,
+                add_members: encode_accounts(add_members),
+                add_admins: encode_accounts(add_admins),
+                removals: removals.iter().map(Into::into).collect(),
+            })
+        }
     })
 }
 
@@ -177,6 +180,7 @@ fn decode_action(action: WireAction) -> Result<Action, OperationError> {
             add_members: decode_ids(&change.add_members)?,
             add_admins: decode_ids(&change.add_admins)?,
             removals: decode_all(change.removals)?,
+            is_provisional: change.is_provisional,
         },
     })
 }
@@ -231,6 +235,10 @@ impl Placement {
             previous_exceptions: encode_all(&self.previous_exceptions),
             cutoff: encode_all(&self.cutoff),
             withheld: self.withheld.clone(),
+            is_cutoff_complete: self.is_cutoff_complete,
+            omitted: (!self.omitted.is_empty()).then(|| (&self.omitted).into()),
+            time_ms: self.time_ms,
+            keeps_views: self.keeps_views,
         }
     }
 }
@@ -248,6 +256,10 @@ impl TryFrom<wire::Header> for Placement {
             previous_exceptions: decode_account_counters(&message.previous_exceptions)?,
             cutoff: decode_all(message.cutoff)?,
             withheld: message.withheld,
+            is_cutoff_complete: message.is_cutoff_complete,
+            omitted: message.omitted.map(TryInto::try_into).transpose()?.unwrap_or_default(),
+            time_ms: message.time_ms,
+            keeps_views: message.keeps_views,
         })
     }
 }

@@ -3,7 +3,11 @@
 mod apply;
 mod create;
 mod damage;
+mod maintenance;
+mod migration;
 mod outbox;
+mod pending;
+mod placement;
 mod prune;
 mod query;
 mod state;
@@ -22,8 +26,8 @@ pub use sync::{SyncCursor, SyncFilter, SyncPage, SyncRequest};
 
 use crate::merge::Subject;
 use crate::{
-    ConversationId, Dot, HistoryError, HistoryStore, Identity, Lane, MembershipCache, OperationHandle, Record,
-    StoreError, Stream,
+    ConversationId, Dot, HistoryError, HistoryStore, Identity, Lane, MembershipCache, OperationHandle, OperationId,
+    Record, StoreError, Stream,
 };
 
 /// The records that a scan loads at once.
@@ -68,6 +72,8 @@ pub struct Changes {
     pub memberships: BTreeSet<ConversationId>,
     /// The equivocations that were found.
     pub conflicts: Vec<Conflict>,
+    /// The local account's sealed operations that a removal has voided, possibly with repetitions.
+    pub voided: Vec<(ConversationId, OperationId)>,
     /// Whether content was erased, so that the store's log must be truncated after the commit.
     pub has_erased_content: bool,
     /// The operations that were returned without their content, because it is damaged. Such a message looks deleted:
@@ -131,6 +137,25 @@ impl<'a> History<'a> {
             self.store.list_by_dot(conversation_id, dot.stream, counters, OperationHandle::default(), usize::MAX)?;
         records.retain(|record| !record.header.is_pending());
         Ok(records)
+    }
+
+    /// Calls `visit` for each record of `stream` from `first_counter` on. It may change the records.
+    fn scan_stream(
+        &mut self,
+        conversation_id: ConversationId,
+        stream: Stream,
+        first_counter: u64,
+        mut visit: impl FnMut(&mut Self, &Record) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let (mut counter, mut after) = (first_counter, OperationHandle::default());
+        while counter <= Dot::MAX_COUNTER {
+            let counters = counter..=Dot::MAX_COUNTER;
+            let records = self.store.list_by_dot(conversation_id, stream, counters, after, SCAN_PAGE_SIZE)?;
+            let Some(last) = records.last() else { break };
+            (counter, after) = (last.header.placement.counter, last.handle);
+            records.iter().try_for_each(|record| visit(self, record))?;
+        }
+        Ok(())
     }
 
     /// Calls `visit` for each record whose resolution is waiting. It may change the records.

@@ -179,9 +179,4 @@ impl Position {
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         Dot::decode_with_prefix(bytes).map(|(timestamp, dot)| Self { timestamp: u64::from_be_bytes(timestamp), dot })
     }
-
-    /// The relay's time at upload in Unix milliseconds, or `None` for a pending operation.
-    pub fn time_ms(self) -> Option<u64> {
-        (self.timestamp < Self::FIRST_PENDING_TIMESTAMP).then_some(self.timestamp >> Self::LOGICAL_BITS)
-    }
 }

@@ -5,6 +5,8 @@
 //! whichever copies of a reissued operation it stores.
 
 mod cache;
+mod changes;
+mod confirmations;
 mod evaluation;
 mod graph;
 mod rescan;
@@ -14,6 +16,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
 pub use cache::MembershipCache;
+pub(crate) use changes::{Author, MemberChange};
+use confirmations::UnconfirmedGrant;
 use evaluation::Evaluation;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
@@ -21,7 +25,7 @@ pub(crate) use graph::{list_new_roles, list_required_roles};
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
-use crate::{Action, Header, Lane, MembershipId, Payload, Removal, Role, View};
+use crate::{Header, Lane, MembershipId, Payload, Role, VersionVector, View};
 
 /// The evaluated membership operations of one group. It is empty for a direct conversation.
 #[derive(Debug, Default)]
@@ -33,8 +37,8 @@ pub(crate) struct Membership {
     current: Arc<Evaluation>,
     heads: View,
     members: Arc<[AccountId]>,
-    /// The admin grants, with their holders, that are not active but would still put a removal in force.
-    stale_admin_grants: Vec<(AccountId, usize)>,
+    successor: Option<AccountId>,
+    unconfirmed_grants: Vec<UnconfirmedGrant>,
     cached_views: Mutex<Vec<(View, Arc<Evaluation>)>>,
 }
 
@@ -45,6 +49,8 @@ struct Node {
     copies: Vec<Arc<Header>>,
     /// The indexes of the operations in its view and its authorization.
     parents: Vec<usize>,
+    /// The length of the longest path to an operation without parents.
+    depth: usize,
     /// The indexes of the operations in its authorization that made its author an admin, if it needs that role.
     admin_grant_indexes: Vec<usize>,
     is_valid: bool,
@@ -58,6 +64,8 @@ struct Grant {
     role: Role,
     /// The valid operations that end the grant while they are in force.
     removal_indexes: Vec<usize>,
+    /// For an admin grant that its holder gave up, the valid operations of other accounts that confirm that.
+    witness_indexes: Vec<usize>,
 }
 
 /// Whether an operation's author was allowed to create it.
@@ -78,7 +86,8 @@ impl Membership {
         membership.current = Arc::new(membership.evaluate(0..membership.nodes.len()));
         membership.heads = membership.find_heads();
         membership.members = membership.collect_members(std::slice::from_ref(&membership.current));
-        membership.stale_admin_grants = membership.find_stale_admin_grants();
+        membership.successor = membership.find_successor(&membership.current);
+        membership.unconfirmed_grants = membership.find_unconfirmed_grants();
         membership
     }
 
@@ -116,7 +125,7 @@ impl Membership {
     /// is left out, because naming it would lower the author's rank.
     pub fn list_admin_authorization(&self, account_id: AccountId) -> Vec<MembershipId> {
         let indexes =
-            [Role::Member, Role::Admin].into_iter().flat_map(|role| self.list_eldest_grants(account_id, role));
+            [Role::Member, Role::Admin].into_iter().flat_map(|role| self.list_earliest_grants(account_id, role));
         indexes.map(|index| self.nodes[index].id).collect()
     }
 
@@ -134,20 +143,6 @@ impl Membership {
     pub fn list_unended_grants(&self, account_id: AccountId, role: Role) -> Vec<MembershipId> {
         let grants = self.list_grants(account_id, role).filter(|grant| !self.is_ended(grant, &self.current));
         grants.map(|grant| self.get_id(grant)).collect()
-    }
-
-    /// The removals with which the admin `author` confirms that former admins below it have lost that role. Until one
-    /// of them is applied, such an account can still remove members.
-    pub fn list_admin_confirmations(&self, author: AccountId) -> Vec<Removal> {
-        if self.stale_admin_grants.is_empty() || !self.is_admin(author) {
-            return Vec::new();
-        }
-        let author_grants = self.list_rank_grants(author);
-        let grants = self.stale_admin_grants.iter().copied();
-        grants
-            .filter(|&(account_id, index)| account_id != author && self.outranks(&author_grants, index))
-            .map(|(account_id, index)| Removal { account_id, role: Role::Admin, grants: vec![self.nodes[index].id] })
-            .collect()
     }
 
     /// The accounts that would be members if their add were not voided. Each comes with the latest timestamp of that
@@ -178,9 +173,40 @@ impl Membership {
             && self.list_grants(other_id, Role::Member).all(is_member_at)
     }
 
-    /// Whether `account_id` may currently manage the members.
+    /// Whether `account_id` may currently manage the members, if necessary after a claim.
     pub fn is_admin(&self, account_id: AccountId) -> bool {
-        self.has_role(account_id, Role::Member) && self.has_role(account_id, Role::Admin)
+        self.is_successor(account_id)
+            || (self.has_role(account_id, Role::Member) && self.has_role(account_id, Role::Admin))
+    }
+
+    /// Whether `account_id` acts as the admin because no member has that role.
+    pub fn is_successor(&self, account_id: AccountId) -> bool {
+        self.successor == Some(account_id)
+    }
+
+    /// Whether a successor has ever claimed the admin role.
+    pub fn has_claim(&self) -> bool {
+        self.nodes.iter().any(|node| node.is_valid && node.payload().is_claim())
+    }
+
+    /// Whether `view` is complete and lacks a current member.
+    pub fn omits_member(&self, view: View) -> bool {
+        self.list_audience(&[view])
+            .is_some_and(|audience| self.members.iter().any(|account_id| audience.binary_search(account_id).is_err()))
+    }
+
+    /// Whether a stored operation that names an add of `account_id` can be voided now.
+    pub fn may_void(&self, account_id: AccountId) -> bool {
+        self.list_grants(account_id, Role::Member).any(|grant| !self.is_live(grant, &self.current))
+    }
+
+    /// The sets of overwritten conversation state that the adds of `account_id` omit, each with whether the add is
+    /// effective.
+    pub fn list_omitted_state(&self, account_id: AccountId) -> impl Iterator<Item = (&VersionVector, bool)> {
+        self.list_grants(account_id, Role::Member).flat_map(|grant| {
+            let copies = self.nodes[grant.node_index].copies.iter();
+            copies.map(|copy| (&copy.placement.omitted, self.current.is_effective[grant.node_index]))
+        })
     }
 
     /// Decides on an operation that is not a membership operation.
@@ -214,8 +240,12 @@ impl Membership {
     }
 
     /// Whether `account_id` may receive a control operation: as a member, or as a former member if the operation's
-    /// author did not know of what ended its membership.
+    /// author did not know of what ended its membership. State that was overwritten before its add is excluded.
     pub fn may_read_control(&self, header: &Header, account_id: AccountId) -> bool {
+        let is_omitted = |(omitted, is_effective): (&VersionVector, _)| is_effective && omitted.contains(header.dot());
+        if !header.payload.is_membership_operation() && self.list_omitted_state(account_id).any(is_omitted) {
+            return false;
+        }
         if self.has_role(account_id, Role::Member) {
             return true;
         }
@@ -233,24 +263,29 @@ impl Membership {
 
     /// Whether `account_id` has an effective add of which the author of `payload` knew no removal that is in force now.
     /// A removal that it did know may have lost its force, and the account was then sent operations that depend on it.
+    /// For a membership operation only a final removal counts, because the account must apply the confirmation.
     fn precedes_removals(&self, payload: &Payload, account_id: AccountId) -> bool {
         let Some(view) = payload.audience.first().and_then(|view| self.expand_view(view)) else { return false };
         self.list_grants(account_id, Role::Member).any(|grant| {
             self.current.is_effective[grant.node_index]
-                && !grant.removal_indexes.iter().any(|&index| self.current.is_in_force[index] && view.contains(index))
+                && !grant.removal_indexes.iter().any(|&index| {
+                    self.current.is_in_force[index]
+                        && view.contains(index)
+                        && !(payload.is_membership_operation() && self.nodes[index].payload().action.is_provisional())
+                })
         })
     }
 
     /// Returns the maximal operations among those that affect the members. Leaving out the others keeps a removed
-    /// member's operations, which few devices store, from becoming dependencies.
+    /// member's operations, which few devices store, and actions of later versions from becoming dependencies.
     fn find_heads(&self) -> View {
         let mut is_ancestor = vec![false; self.nodes.len()];
         let mut heads = View::new();
         for (index, node) in self.nodes.iter().enumerate().rev() {
-            let is_removal =
-                matches!(&node.payload().action, Action::ChangeMembers { removals, .. } if !removals.is_empty());
+            let is_removal = !node.payload().action.removals().is_empty();
             let is_head = !is_ancestor[index]
-                && (self.current.is_effective[index] || (self.current.is_in_force[index] && is_removal));
+                && (self.current.is_effective[index] || (self.current.is_in_force[index] && is_removal))
+                && !node.copies[0].has_unknown_action();
             if is_head {
                 heads.push(node.id);
             }
@@ -260,20 +295,6 @@ impl Membership {
         }
         heads.sort();
         heads
-    }
-
-    fn find_stale_admin_grants(&self) -> Vec<(AccountId, usize)> {
-        let mut stale_grants = Vec::new();
-        for &account_id in self.grants.keys() {
-            for grant in self.list_grants(account_id, Role::Admin) {
-                let is_active = self.is_live(grant, &self.current) && self.has_role(account_id, Role::Member);
-                let (_, other_removals) = self.split_removals(account_id, grant, &self.current);
-                if !is_active && self.current.is_in_force[grant.node_index] && other_removals.is_empty() {
-                    stale_grants.push((account_id, grant.node_index));
-                }
-            }
-        }
-        stale_grants
     }
 
     /// The indexes of the admin grants that [`Self::list_admin_authorization`] names, which determine the admin's rank.
@@ -286,11 +307,11 @@ impl Membership {
     }
 
     /// The indexes of the current grants of `role` to `account_id` that descend from none of the others.
-    fn list_eldest_grants(&self, account_id: AccountId, role: Role) -> Vec<usize> {
+    fn list_earliest_grants(&self, account_id: AccountId, role: Role) -> Vec<usize> {
         let indexes: Vec<_> =
             self.list_live_grants(account_id, role, &self.current).map(|grant| grant.node_index).collect();
-        let is_eldest = |&index: &usize| !indexes.iter().any(|&other| self.is_ancestor(other, index));
-        indexes.iter().copied().filter(is_eldest).collect()
+        let is_earliest = |&index: &usize| !indexes.iter().any(|&other| self.is_ancestor(other, index));
+        indexes.iter().copied().filter(is_earliest).collect()
     }
 
     fn collect_members(&self, evaluations: &[Arc<Evaluation>]) -> Arc<[AccountId]> {
@@ -323,6 +344,20 @@ impl Membership {
 impl Node {
     fn payload(&self) -> &Payload {
         &self.copies[0].payload
+    }
+
+    fn author(&self) -> AccountId {
+        self.payload().identity.author
+    }
+
+    /// Whether its removals void the operations that they do not spare.
+    fn is_final(&self) -> bool {
+        !self.payload().action.is_provisional() && self.list_final_copies().next().is_some()
+    }
+
+    /// The copies whose view and cutoff can no longer change.
+    fn list_final_copies(&self) -> impl Iterator<Item = &Header> {
+        self.copies.iter().map(Arc::as_ref).filter(|copy| !copy.is_pending() || copy.placement.keeps_views)
     }
 
     fn list_sealed_copies(&self) -> impl Iterator<Item = &Header> {

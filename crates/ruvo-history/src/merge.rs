@@ -3,7 +3,7 @@
 //! Nothing here is incremental. Whenever a subject gains an operation, or the membership changes under it, all of its
 //! records are resolved again, so the result cannot depend on the order of arrival.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_protocol::AccountId;
 
@@ -74,13 +74,13 @@ pub(crate) fn derive_id_key(id: OperationId) -> SubjectKey {
 pub(crate) struct Winners {
     /// For each record, whether it lost to no other operation.
     pub is_winner: Vec<bool>,
-    /// The identities that have more than one payload.
+    /// The identities that have more than one action.
     pub contested: BTreeSet<Identity>,
 }
 
 impl Winners {
-    /// Drops the records that are outranked at their dot, and then all but the lowest payload of each identity.
-    /// Irrevocable operations always win.
+    /// Drops the records that are outranked at their dot, and then all but the copies of the lowest payload of each
+    /// identity. Irrevocable operations always win, and a no-op displaces nothing with its identity.
     pub fn select(records: &[Record]) -> Self {
         let mut is_winner: Vec<_> = records
             .iter()
@@ -91,17 +91,16 @@ impl Winners {
             let get_header = |index: usize| &*records[index].header;
             let mut indexes: Vec<_> = (0..records.len())
                 .filter(|&index| is_winner[index] && !get_header(index).payload.is_irrevocable())
+                .filter(|&index| get_header(index).payload.action != Action::NoOp)
                 .collect();
             indexes.sort_by_key(|&index| get_header(index).payload.identity);
             for group in indexes.chunk_by(|&a, &b| get_header(a).payload.identity == get_header(b).payload.identity) {
                 let first = get_header(group[0]);
-                if group.iter().any(|&index| get_header(index).encoded_payload != first.encoded_payload) {
+                if group.iter().any(|&index| !has_equal_effect(get_header(index), first)) {
                     contested.insert(first.payload.identity);
-                    let hashes: Vec<_> = group.iter().map(|&index| get_header(index).compute_payload_hash()).collect();
-                    let lowest_hash = hashes.iter().min();
-                    for (&index, hash) in group.iter().zip(&hashes) {
-                        is_winner[index] = Some(hash) == lowest_hash;
-                    }
+                    let headers = group.iter().map(|&index| get_header(index));
+                    let lowest = headers.min_by_key(|header| header.compute_payload_hash()).unwrap_or(first);
+                    group.iter().for_each(|&index| is_winner[index] = has_equal_effect(get_header(index), lowest));
                 }
             }
         }
@@ -112,6 +111,22 @@ impl Winners {
     pub fn filter<'a>(&self, records: &'a [Record]) -> impl Iterator<Item = &'a Record> {
         records.iter().zip(&self.is_winner).filter_map(|(record, &is_winner)| is_winner.then_some(record))
     }
+}
+
+/// Whether two operations with one identity are copies. A restored device may have addressed them differently.
+fn has_equal_effect(first: &Header, second: &Header) -> bool {
+    first.payload.action == second.payload.action && first.payload.content_hash == second.payload.content_hash
+}
+
+/// Returns the index of the copy with the least position for each identity among `indexes`, so that a reissue does not
+/// apply an operation a second time.
+fn select_first_copies(records: &[Record], indexes: &[usize]) -> impl Iterator<Item = usize> + use<> {
+    let mut first_copies = BTreeMap::new();
+    for &index in indexes {
+        let first = first_copies.entry(records[index].header.payload.identity).or_insert(index);
+        *first = std::cmp::min_by_key(*first, index, |&index| records[index].header.position());
+    }
+    first_copies.into_values()
 }
 
 /// Sets the resolution of all of `subject`'s records, and returns whether their content must be erased.
@@ -150,7 +165,8 @@ pub(crate) fn resolve(
     if let Subject::Message(.., identity) = *subject {
         return resolve_message(identity, records, winners, candidates, &withheld);
     }
-    if let Some(index) = candidates.into_iter().max_by_key(|&index| records[index].header.position()) {
+    if let Some(index) = select_first_copies(records, &candidates).max_by_key(|&index| records[index].header.position())
+    {
         records[index].resolution.status = Status::Latest;
     }
     false
@@ -220,8 +236,11 @@ fn resolve_message(
 
 /// Returns the greatest of the `edits` that none of them supersedes, or the greatest of all if they form a cycle.
 fn select_latest_edit(records: &[Record], edits: &[usize]) -> Option<usize> {
+    if edits.len() <= 1 {
+        return edits.first().copied();
+    }
     let superseded = collect_superseded(edits.iter().map(|&index| &*records[index].header));
-    edits.iter().copied().max_by_key(|&index| {
+    select_first_copies(records, edits).max_by_key(|&index| {
         let header = &records[index].header;
         (!superseded.contains(&header.payload.identity.id), header.position())
     })

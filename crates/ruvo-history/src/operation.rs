@@ -1,6 +1,5 @@
 //! The parsed form of `operation.proto`, and the checks that a received operation passes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -107,6 +106,8 @@ pub enum Action {
         add_admins: Vec<AccountId>,
         /// The grants that end.
         removals: Vec<Removal>,
+        /// Whether `removals` void no operation until another operation confirms them.
+        is_provisional: bool,
     },
 }
 
@@ -145,10 +146,18 @@ pub struct Placement {
     pub previous_counter: u64,
     /// The recipients with another previous counter.
     pub previous_exceptions: Vec<(AccountId, u64)>,
-    /// For a removal, the highest dot that its author had applied from each stream of the removed accounts.
+    /// For a removal, the highest dot that its author had accepted from each stream of the removed members.
     pub cutoff: Vec<Dot>,
     /// A bitmap over the ascending audience, of the accounts that may not read the content. Usually empty.
     pub withheld: Bytes,
+    /// Whether `cutoff` covers all earlier operations that were addressed to the author.
+    pub is_cutoff_complete: bool,
+    /// For an add, the overwritten conversation state, which the added accounts do not get.
+    pub omitted: VersionVector,
+    /// The relay's time at upload if `timestamp` is ahead of it, or else 0.
+    pub time_ms: u64,
+    /// For a pending copy, whether its views must stay because an earlier copy may have been sent.
+    pub keeps_views: bool,
 }
 
 /// An operation that [`Operation::authenticate`] accepted.
@@ -287,6 +296,19 @@ impl Header {
         Position { timestamp, dot: self.dot() }
     }
 
+    /// The relay's time at upload in Unix milliseconds, or `None` while the operation is pending.
+    pub fn time_ms(&self) -> Option<u64> {
+        let Placement { timestamp, time_ms, .. } = self.placement;
+        let timestamp_ms = timestamp >> Position::LOGICAL_BITS;
+        (!self.is_pending()).then_some(if time_ms == 0 { timestamp_ms } else { time_ms.min(timestamp_ms) })
+    }
+
+    /// Whether the action is of a later version, and was therefore parsed as a no-op.
+    pub(crate) fn has_unknown_action(&self) -> bool {
+        self.payload.action == Action::NoOp
+            && wire::Payload::from(&self.payload).encoded_len() != self.encoded_payload.len()
+    }
+
     /// The stream's previous counter that was addressed to `account_id`, or 0.
     pub fn find_previous_counter(&self, account_id: AccountId) -> u64 {
         let exception = self.placement.previous_exceptions.iter().find(|exception| exception.0 == account_id);
@@ -332,13 +354,65 @@ impl Header {
     }
 }
 
-impl Action {
-    /// The accounts that lose a role.
-    pub(crate) fn list_removed_accounts(&self) -> BTreeSet<AccountId> {
-        match self {
-            Self::ChangeMembers { removals, .. } => removals.iter().map(|removal| removal.account_id).collect(),
-            _ => BTreeSet::new(),
+impl Placement {
+    /// Returns the dot and the previous counters, without what sealing adds.
+    pub(crate) fn to_pending(&self) -> Self {
+        Self {
+            previous_exceptions: self.previous_exceptions.clone(),
+            previous_counter: self.previous_counter,
+            ..Self::from_dot(self.device_index, self.incarnation, self.counter)
         }
+    }
+
+    /// Returns the placement of a pending operation that has the recipients of its predecessor.
+    pub(crate) fn from_dot(device_index: DeviceIndex, incarnation: u64, counter: u64) -> Self {
+        Self {
+            device_index,
+            incarnation,
+            counter,
+            timestamp: 0,
+            previous_counter: counter - 1,
+            previous_exceptions: Vec::new(),
+            cutoff: Vec::new(),
+            withheld: Bytes::new(),
+            is_cutoff_complete: false,
+            omitted: VersionVector::default(),
+            time_ms: 0,
+            keeps_views: false,
+        }
+    }
+}
+
+impl Action {
+    /// Returns the action that only ends grants.
+    pub fn from_removals(removals: Vec<Removal>, is_provisional: bool) -> Self {
+        Self::ChangeMembers { add_members: Vec::new(), add_admins: Vec::new(), removals, is_provisional }
+    }
+
+    /// Returns the action that only makes `add_admins` admins.
+    pub fn from_promotion(add_admins: Vec<AccountId>) -> Self {
+        Self::ChangeMembers { add_members: Vec::new(), add_admins, removals: Vec::new(), is_provisional: false }
+    }
+
+    /// The grants that the action ends.
+    pub(crate) fn removals(&self) -> &[Removal] {
+        if let Self::ChangeMembers { removals, .. } = self { removals } else { &[] }
+    }
+
+    /// The removals of `removals` that end a membership.
+    pub(crate) fn list_member_removals(&self) -> impl Iterator<Item = &Removal> {
+        self.removals().iter().filter(|removal| removal.role == Role::Member)
+    }
+
+    /// Whether the action's removals void nothing.
+    pub(crate) fn is_provisional(&self) -> bool {
+        matches!(self, Self::ChangeMembers { is_provisional: true, .. })
+    }
+
+    /// Whether the action does nothing but end grants, and voids the operations that it does not spare.
+    pub(crate) fn is_confirmation(&self) -> bool {
+        matches!(self, Self::ChangeMembers { add_members, add_admins, removals, is_provisional: false }
+            if add_members.is_empty() && add_admins.is_empty() && !removals.is_empty())
     }
 }
 
@@ -346,6 +420,12 @@ impl Payload {
     /// Whether this is a group's creation, a change of its members, or a no-op of its control lane.
     pub fn is_membership_operation(&self) -> bool {
         self.lane == Lane::Control && self.conversation_id.is_group() && !matches!(self.action, Action::SetState { .. })
+    }
+
+    /// Whether this is a *claim*, with which the successor in a group without an admin promotes itself.
+    pub(crate) fn is_claim(&self) -> bool {
+        matches!(&self.action, Action::ChangeMembers { add_members, add_admins, removals, .. }
+            if add_members.is_empty() && removals.is_empty() && add_admins[..] == [self.identity.author])
     }
 
     /// Whether the operation keeps its effect after an equivocation or a refusal. An erasure cannot be undone, read

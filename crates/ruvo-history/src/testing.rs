@@ -24,6 +24,8 @@ pub struct TestDevice<S = MemoryStore> {
     pub local_device: LocalDevice,
     /// The device's store.
     pub store: S,
+    /// Whether the device knows that it may lack operations, as after its mailbox expired.
+    pub has_gap: bool,
     membership_cache: MembershipCache,
     rng: StdRng,
 }
@@ -74,7 +76,7 @@ impl<S: HistoryStore> TestDevice<S> {
         let address = DeviceAddress { account_id, device_index: DeviceIndex(device_index) };
         let rng = StdRng::seed_from_u64((u64::from(account_number) << 32) | u64::from(device_index));
         let local_device = LocalDevice { address, incarnation: 1 };
-        Self { local_device, store, membership_cache: MembershipCache::default(), rng }
+        Self { local_device, store, has_gap: false, membership_cache: MembershipCache::default(), rng }
     }
 
     /// The device's account.
@@ -98,11 +100,20 @@ impl<S: HistoryStore> TestDevice<S> {
         history.create(draft, wall_time_ms, &mut self.rng)
     }
 
-    /// Seals a pending operation.
+    /// Seals a pending operation with the current membership.
     pub fn seal(&mut self, handle: OperationHandle, relay_time_ms: u64) -> Sealed {
         let signing_key = TestDevice::derive_signing_key(self.local_device.address);
         let sign_text = |text: &[u8]| signing_key.sign(text).to_bytes();
-        self.open_history().seal(handle, relay_time_ms, sign_text).expect("the handle is of an own operation")
+        let has_gap = self.has_gap;
+        let mut history = self.open_history();
+        let mut seal_operation = || {
+            history.update_pending_operations(history.get_operation(handle)?.header.payload.conversation_id)?;
+            if history.list_recipients(handle)?.is_confirmation && !has_gap {
+                history.complete_cutoff(handle)?;
+            }
+            history.seal(handle, relay_time_ms, sign_text)
+        };
+        seal_operation().expect("the handle is of an own operation")
     }
 
     /// Creates and seals the operations of `draft`.

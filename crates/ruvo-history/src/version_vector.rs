@@ -1,6 +1,7 @@
 //! Sets of dots.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use prost::Message;
@@ -31,6 +32,11 @@ impl VersionVector {
     /// The streams that have a dot in the set, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = (Stream, &Counters)> {
         self.0.iter().map(|(&stream, counters)| (stream, counters))
+    }
+
+    /// The ranges of consecutive dots, in ascending order.
+    pub(crate) fn list_ranges(&self) -> impl Iterator<Item = (Stream, RangeInclusive<u64>)> {
+        self.iter().flat_map(|(stream, counters)| counters.iter().map(move |range| (stream, range.clone())))
     }
 
     /// Adds `counters` of `stream`.

@@ -45,7 +45,7 @@ pub struct Message {
     pub id: OperationId,
     /// The author's account.
     pub author: AccountId,
-    /// The position in display order, with the time of sending. A read can continue from it.
+    /// The position in display order. A read can continue from it.
     pub position: Position,
     /// The latest revision, or `None` if the message is deleted.
     pub content: Option<Content>,
@@ -59,6 +59,7 @@ pub struct Message {
     pub hold_reason: Option<HoldReason>,
     /// Why an own message that this account still shows did not reach its recipient, whatever its `state`.
     pub failure_reason: Option<FailureReason>,
+    time_ms: Option<u64>,
 }
 
 impl Message {
@@ -69,7 +70,7 @@ impl Message {
 
     /// The relay's time at upload in Unix milliseconds, or `None` before the upload.
     pub fn time_ms(&self) -> Option<u64> {
-        self.position.time_ms()
+        self.time_ms
     }
 
     /// The latest revision, if the message is a text and is not deleted.
@@ -246,8 +247,19 @@ impl Device {
             let is_held = hold_reason.is_some() && self.context.store.holds().contains_operation(message.handle)?;
             let (hold_reason, is_own) = (hold_reason.filter(|_| is_held), message.author == self.context.account_id());
             let failure_reason = failure_reasons.get(&message.id).copied().filter(|_| is_own);
-            let ruvo_history::Message { id, author, position, content, is_edited, is_unread, .. } = message;
-            Ok(Message { id, author, position, content, is_edited, is_unread, state, hold_reason, failure_reason })
+            let ruvo_history::Message { id, author, position, content, is_edited, is_unread, time_ms, .. } = message;
+            Ok(Message {
+                id,
+                author,
+                position,
+                content,
+                is_edited,
+                is_unread,
+                state,
+                hold_reason,
+                failure_reason,
+                time_ms,
+            })
         };
         messages.into_iter().map(describe_message).collect()
     }

@@ -63,7 +63,8 @@ fn notification_shows_only_what_the_history_would() {
     let mut earlier_self = TestDevice::new(1, 2);
     earlier_self.local_device.address.account_id = sender.history.account_id();
     earlier_self.receive(&creation);
-    deliver(&mut recipient, 2, &[sender.encrypt(&earlier_self.publish(id, removal, 5)[0])]);
+    let departure: Vec<_> = earlier_self.publish(id, removal, 5).iter().map(|step| sender.encrypt(step)).collect();
+    deliver(&mut recipient, 2, &departure);
     assert_eq!(decrypt(&[sender.encrypt(&message)]), Notification::Silent, "the author has left the group");
 
     let mut other_author = TestDevice::new(3, 1);

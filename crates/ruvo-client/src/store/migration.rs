@@ -7,8 +7,11 @@ use crate::Result;
 pub(super) const OLDEST_FORMAT_VERSION: u32 = 5;
 
 /// The steps from format 5 to format 6, in order.
-const STEPS_TO_VERSION_6: &[fn(&Store) -> Result<()>] =
-    &[super::tables::device_lists::create_abandoned_lists, super::tables::outbox::migrate];
+const STEPS_TO_VERSION_6: &[fn(&Store) -> Result<()>] = &[
+    super::tables::device_lists::create_abandoned_lists,
+    super::tables::outbox::migrate,
+    crate::history_store::migrate_resolutions,
+];
 
 impl Store {
     /// Migrates a store that has format `version`, in one transaction.

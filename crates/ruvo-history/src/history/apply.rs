@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{Conflict, History, SCAN_PAGE_SIZE};
-use crate::membership::Rescan;
+use super::{Conflict, History};
+use crate::membership::{Authority, Membership, Rescan};
 use crate::merge::{Subject, Winners, resolve};
 use crate::version_vector::subtract;
 use crate::{
@@ -86,7 +86,9 @@ impl History<'_> {
         if let Some(peer) = payload.direct_peer.filter(|_| state.direct_peer.is_empty()) {
             state.direct_peer = if peer == local_account_id { payload.identity.author } else { peer }.to_bytes();
         }
-        state.last_timestamp = state.last_timestamp.max(header.placement.timestamp);
+        if header.placement.timestamp > state.last_timestamp {
+            (state.last_timestamp, state.last_time_ms) = (header.placement.timestamp, header.placement.time_ms);
+        }
         if !header.is_pending() {
             let first_counter = header.find_previous_counter(local_account_id) + 1;
             self.edit_stream(payload.conversation_id, dot.stream)?.known.insert(first_counter..=dot.counter);
@@ -195,7 +197,11 @@ impl History<'_> {
             self.changes.messages.push((conversation_id, *identity));
         }
         if let Some(new_membership) = new_membership {
-            self.rescan(conversation_id, &Rescan::compare(&old_membership, &new_membership))?;
+            // Own operations are addressed in order, so only another device's can outdate them.
+            self.edit_conversation(conversation_id)?.must_update_pending |=
+                records[old_records.len()..].iter().any(|record| !record.header.is_pending());
+            self.register_omitted_state(conversation_id, &new_membership)?;
+            self.rescan(conversation_id, &old_membership, &new_membership)?;
         }
         Ok(records)
     }
@@ -213,33 +219,68 @@ impl History<'_> {
         self.update_totals(new, 1)?;
         self.store.put_resolution(new.handle, new.resolution)?;
         let (old_status, new_status) = (old.resolution.status, new.resolution.status);
-        self.changes.applied_count += u64::from(old_status.is_buffered() && !new_status.is_buffered());
+        self.changes.applied_count +=
+            u64::from(old_status.is_buffered() && !new_status.is_buffered() && !new.header.is_pending());
         Ok(old_status != new_status && (is_visible(old) || is_visible(new)))
     }
 
-    /// Resolves the operations that a change of membership may have released, voided or restored.
-    fn rescan(&mut self, conversation_id: ConversationId, rescan: &Rescan) -> Result<(), StoreError> {
-        self.scan_waiting(conversation_id, |history, record| {
-            if record.resolution.lacks_membership { history.resolve_dependent(record) } else { Ok(()) }
-        })?;
-        self.flush()?;
-        for account_id in rescan.list_accounts() {
-            for (stream, _) in self.store.list_streams(conversation_id, Some(account_id))? {
-                let (mut counter, mut after) = (rescan.find_first_counter(stream), OperationHandle::default());
-                while stream.lane != Lane::Private && counter <= Dot::MAX_COUNTER {
-                    let counters = counter..=Dot::MAX_COUNTER;
-                    let records = self.store.list_by_dot(conversation_id, stream, counters, after, SCAN_PAGE_SIZE)?;
-                    let Some(last) = records.last() else { break };
-                    (counter, after) = (last.header.placement.counter, last.handle);
-                    records.iter().try_for_each(|record| self.resolve_dependent(record))?;
+    /// Records the conversation state that the local account's adds omit, so that its dots are no holes.
+    fn register_omitted_state(&mut self, id: ConversationId, membership: &Membership) -> Result<(), StoreError> {
+        for (omitted, _) in membership.list_omitted_state(self.local_account_id()) {
+            for (stream, counters) in omitted.iter().filter(|entry| entry.0.lane == Lane::Control) {
+                if !subtract(counters, &self.load_stream(id, stream)?.omitted).is_empty() {
+                    self.edit_stream(id, stream)?.omitted.extend(counters.iter().cloned());
                 }
             }
         }
         Ok(())
     }
 
+    /// Resolves the operations that the change from `old` to `new` may have released, voided or restored, and reports
+    /// the voided ones of the local account.
+    fn rescan(
+        &mut self,
+        conversation_id: ConversationId,
+        old: &Membership,
+        new: &Membership,
+    ) -> Result<(), StoreError> {
+        self.scan_waiting(conversation_id, |history, record| {
+            if record.resolution.lacks_membership { history.resolve_dependent(record) } else { Ok(()) }
+        })?;
+        self.flush()?;
+        let (rescan, local_account_id) = (Rescan::compare(old, new), self.local_account_id());
+        let mut voided_ids = new.list_voided_changes(old, local_account_id);
+        let is_voided = |header: &Header| {
+            header.payload.identity.author == local_account_id
+                && header.payload.can_be_withheld()
+                && !header.is_pending()
+                && (old.check_authority(header), new.check_authority(header)) == (Authority::Granted, Authority::Denied)
+        };
+        for account_id in rescan.list_accounts() {
+            let streams = self.store.list_streams(conversation_id, Some(account_id))?;
+            for (stream, _) in streams.into_iter().filter(|entry| entry.0.lane != Lane::Private) {
+                self.scan_stream(conversation_id, stream, rescan.find_first_counter(stream), |history, record| {
+                    if is_voided(&record.header) && !history.has_authorized_copy(&record.header, new)? {
+                        voided_ids.push(record.header.payload.identity.id);
+                    }
+                    history.resolve_dependent(record)
+                })?;
+            }
+        }
+        self.changes.voided.extend(voided_ids.into_iter().map(|id| (conversation_id, id)));
+        Ok(())
+    }
+
+    fn has_authorized_copy(&self, header: &Header, membership: &Membership) -> Result<bool, StoreError> {
+        let records = self.load_subject(&Subject::from_payload(&header.payload))?;
+        Ok(records.iter().any(|record| {
+            record.header.payload.identity == header.payload.identity
+                && membership.check_authority(&record.header) == Authority::Granted
+        }))
+    }
+
     /// Resolves the subject of `record`, unless it is the membership itself.
-    fn resolve_dependent(&mut self, record: &Record) -> Result<(), StoreError> {
+    pub(super) fn resolve_dependent(&mut self, record: &Record) -> Result<(), StoreError> {
         match Subject::from_payload(&record.header.payload) {
             Subject::Members(_) => Ok(()),
             subject => self.resolve_subject(&subject),

@@ -1,6 +1,7 @@
 //! Builds the local device's operations.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
@@ -9,21 +10,19 @@ use ruvo_protocol::AccountId;
 
 use super::History;
 use crate::error::check_limit;
-use crate::membership::list_required_roles;
+use crate::membership::{Author, MemberChange, Membership, list_required_roles};
 use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
 use crate::{
-    Action, Content, ConversationId, Dot, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT,
-    MAX_NAME_BYTES, MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Record, Removal, Role, Status,
-    VersionVector, View, wire,
+    Action, Content, ConversationId, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT, MAX_NAME_BYTES,
+    MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Record, Removal, Role, Status, VersionVector, View,
+    wire,
 };
 
 /// The heads of a view. Beyond it, a no-op merges them, so that messages do not grow with concurrent changes.
 const MAX_HEAD_COUNT: usize = 32;
 /// The heads that one no-op merges.
-const MAX_MERGED_HEAD_COUNT: usize = 1_000;
-/// The admin grants that one confirmation ends.
-const MAX_CONFIRMATION_COUNT: usize = 1_000;
+pub(super) const MAX_MERGED_HEAD_COUNT: usize = 1_000;
 /// The edits that an edit supersedes. The timestamps decide against any others.
 const MAX_SUPERSEDED_COUNT: usize = 64;
 /// The ranges of one read marker. A larger marker is split.
@@ -31,7 +30,7 @@ const MAX_MARKER_RANGE_COUNT: usize = 1_000;
 /// The previous counters that an operation lists. Beyond it, a no-op before the operation lists them.
 const MAX_EXCEPTION_COUNT: usize = 256;
 /// The part of an operation's size that is reserved for its placement and its signature.
-const PLACEMENT_BYTES: usize = 8 << 10;
+pub(super) const PLACEMENT_BYTES: usize = 8 << 10;
 
 /// What the user wants to do.
 #[derive(Clone, Debug)]
@@ -46,11 +45,21 @@ pub enum Draft {
         /// The other members.
         members: Vec<AccountId>,
     },
-    /// Names a group's concurrent membership operations for all members, who then sync those that they lack, and
-    /// confirms that admins who left have lost their role.
+    /// Shows a group's members the control operations that they lack, which they then sync, and confirms removals.
+    /// [`History::plan_maintenance`] returns it.
     MergeMembership {
-        /// The group, for which [`History::must_merge_membership`] is true.
+        /// The group.
         conversation_id: ConversationId,
+        /// The removals to confirm.
+        removals: Vec<Removal>,
+    },
+    /// Follows an own operation that the relay refused and that cannot be undone with a no-op. That shows its
+    /// recipients a gap, so they get it by sync.
+    RevealOperation {
+        /// The operation's conversation.
+        conversation_id: ConversationId,
+        /// The operation.
+        handle: OperationHandle,
     },
     /// Acts in a conversation that this device knows.
     Change {
@@ -66,14 +75,14 @@ pub enum Draft {
 pub enum Change {
     /// Adds a message.
     Send(Content),
-    /// Replaces the whole content of an undeleted message of the local account.
+    /// Replaces the content of an undeleted message of the local account.
     Edit {
         /// The message.
         message_id: OperationId,
-        /// The new content.
+        /// The new content. Without a `relates_to`, it keeps the message's.
         content: Content,
     },
-    /// Deletes an undeleted message of the local account, even after it left the group.
+    /// Deletes an undeleted message of the local account, even a voided or pruned one, or after it left the group.
     Delete {
         /// The message.
         message_id: OperationId,
@@ -83,6 +92,7 @@ pub enum Change {
     /// Adds accounts, as an admin. Current members are ignored.
     AddMembers(Vec<AccountId>),
     /// Removes members, as an admin. Any member may remove itself, and an admin only admins that were promoted later.
+    /// If no admin would remain, the earliest remaining member is promoted first.
     RemoveMembers(Vec<AccountId>),
     /// Makes members admins, as an admin.
     AddAdmins(Vec<AccountId>),
@@ -148,7 +158,9 @@ impl History<'_> {
                     BTreeSet::from_iter(members.drain(..).filter(|&id| id != identity.author)).into_iter().collect();
                 (ConversationId::derive_group(identity, members), None)
             }
-            Draft::MergeMembership { conversation_id } | Draft::Change { conversation_id, .. } => {
+            Draft::MergeMembership { conversation_id, .. }
+            | Draft::RevealOperation { conversation_id, .. }
+            | Draft::Change { conversation_id, .. } => {
                 (conversation_id, self.require_conversation(conversation_id)?.decode_direct_peer()?)
             }
         };
@@ -157,7 +169,8 @@ impl History<'_> {
         match draft {
             Draft::OpenDirect { .. } => builder.open_direct()?,
             Draft::CreateGroup { members } => builder.create_group(members)?,
-            Draft::MergeMembership { .. } => builder.merge_membership()?,
+            Draft::MergeMembership { removals, .. } => builder.merge_membership(removals)?,
+            Draft::RevealOperation { handle, .. } => builder.reveal_operation(handle)?,
             Draft::Change { change, .. } => builder.add_change(change)?,
         }
         let created = builder.created;
@@ -171,53 +184,62 @@ impl<R: Rng> Builder<'_, '_, R> {
         if self.history.load_conversation(self.created.conversation_id)?.exists {
             return Ok(());
         }
-        self.add_operation(self.build_payload(Lane::Control, Action::NoOp), None, Vec::new())
+        self.add_operation(self.build_payload(Lane::Control, Action::NoOp), None)
     }
 
     fn create_group(&mut self, members: Vec<AccountId>) -> Result<(), HistoryError> {
         check_limit("member_count", members.len() + 1, MAX_MEMBER_COUNT)?;
         let action = Action::CreateGroup { members };
-        self.add_operation(self.build_payload(Lane::Control, action), None, Vec::new())
+        self.add_operation(self.build_payload(Lane::Control, action), None)
     }
 
-    fn merge_membership(&mut self) -> Result<(), HistoryError> {
-        let membership = self.history.load_membership(self.created.conversation_id)?;
-        let mut removals = membership.list_admin_confirmations(self.history.local_account_id());
-        removals.truncate(MAX_CONFIRMATION_COUNT);
-        if !removals.is_empty() {
-            let action = Action::ChangeMembers { add_members: Vec::new(), add_admins: Vec::new(), removals };
-            let payload = self.authorize(self.build_payload(Lane::Control, action))?;
-            return self.add_operation(payload, None, Vec::new());
-        }
-        let payload = self.authorize(self.build_payload(Lane::Control, Action::NoOp))?;
-        self.add_operation(payload, None, Vec::new())
+    fn merge_membership(&mut self, removals: Vec<Removal>) -> Result<(), HistoryError> {
+        self.history.edit_conversation(self.created.conversation_id)?.last_state_view.clear();
+        let action = if removals.is_empty() { Action::NoOp } else { Action::from_removals(removals, false) };
+        let payload = self.authorize(self.build_payload(Lane::Control, action))?;
+        self.add_operation(payload, None)
+    }
+
+    fn reveal_operation(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
+        let header = self.history.load_record(handle)?.header;
+        let Payload { lane, ref audience, ref authorization, ref action, .. } = header.payload;
+        let audience = match action {
+            // The relay would refuse the next no-op too.
+            Action::NoOp => return Ok(()),
+            Action::CreateGroup { .. } | Action::ChangeMembers { .. } => vec![vec![header.compute_membership_id()]],
+            _ => audience.clone(),
+        };
+        let payload = self.build_payload(lane, Action::NoOp);
+        self.add_operation(Payload { audience, authorization: authorization.clone(), ..payload }, None)
     }
 
     fn add_change(&mut self, change: Change) -> Result<(), HistoryError> {
         match change {
             Change::Send(content) => self.add_content(Action::Message, None, &content),
-            Change::Edit { message_id, content } => self.edit_message(message_id, &content),
-            Change::Delete { message_id } => {
-                let target = &self.find_own_message(message_id)?.header.payload;
-                let payload = self.build_payload(Lane::Message, Action::Delete { target: target.identity });
-                self.add_operation(Payload { audience: target.audience.clone(), ..payload }, None, Vec::new())
-            }
+            Change::Edit { message_id, content } => self.edit_message(message_id, content),
+            Change::Delete { message_id } => self.delete_message(message_id),
             Change::MarkRead => self.mark_read(),
-            Change::AddMembers(account_ids) => self.add_role(Role::Member, account_ids),
-            Change::AddAdmins(account_ids) => self.add_role(Role::Admin, account_ids),
-            Change::RemoveMembers(account_ids) => self.remove_roles(&[Role::Member, Role::Admin], account_ids),
-            Change::RemoveAdmins(account_ids) => self.remove_roles(&[Role::Admin], account_ids),
+            Change::AddMembers(account_ids) => self.change_members(MemberChange::Add(Role::Member), &account_ids),
+            Change::AddAdmins(account_ids) => self.change_members(MemberChange::Add(Role::Admin), &account_ids),
+            Change::RemoveMembers(account_ids) => self.change_members(MemberChange::Remove(Role::Member), &account_ids),
+            Change::RemoveAdmins(account_ids) => self.change_members(MemberChange::Remove(Role::Admin), &account_ids),
             Change::SetState { scope, key, value } => {
                 check_limit("key_bytes", key.len(), MAX_NAME_BYTES)?;
                 check_limit("value_bytes", value.len(), MAX_CONTENT_BYTES)?;
                 let payload = self.authorize(self.build_payload(scope.lane(), Action::SetState { key, value }))?;
-                self.add_operation(payload, None, Vec::new())
+                self.add_operation(payload, None)
             }
         }
     }
 
-    fn edit_message(&mut self, message_id: OperationId, content: &Content) -> Result<(), HistoryError> {
-        let original = &self.find_own_message(message_id)?.header.payload;
+    fn edit_message(&mut self, message_id: OperationId, mut content: Content) -> Result<(), HistoryError> {
+        let mut copies = self.list_own_copies(message_id)?.into_iter();
+        let record = copies.find(|record| record.resolution.status.is_displayed());
+        let record = record.ok_or(HistoryError::UnknownMessage { message_id })?;
+        if content.relates_to.is_none() {
+            content.relates_to = self.history.build_message(&record)?.content.and_then(|shown| shown.relates_to);
+        }
+        let original = &record.header.payload;
         let target = original.identity;
         let mut edits = self.history.load_subject(&Subject::from_message(original.conversation_id, target))?;
         edits.retain(|record| {
@@ -228,7 +250,20 @@ impl<R: Rng> Builder<'_, '_, R> {
         let superseded = collect_superseded(edits.iter().map(|record| &*record.header));
         let ids = edits.iter().map(|record| record.header.payload.identity.id);
         let supersedes = ids.filter(|id| !superseded.contains(id)).take(MAX_SUPERSEDED_COUNT).collect();
-        self.add_content(Action::Edit { target, supersedes }, original.audience.first(), content)
+        self.add_content(Action::Edit { target, supersedes }, original.audience.first(), &content)
+    }
+
+    /// Adds a delete for each audience to which a copy of the message was sent.
+    fn delete_message(&mut self, message_id: OperationId) -> Result<(), HistoryError> {
+        let copies = self.list_own_copies(message_id)?;
+        for audience in BTreeSet::from_iter(copies.iter().map(|record| &record.header.payload.audience)) {
+            let action = Action::Delete { target: copies[0].header.payload.identity };
+            self.add_operation(
+                Payload { audience: audience.clone(), ..self.build_payload(Lane::Message, action) },
+                None,
+            )?;
+        }
+        Ok(())
     }
 
     /// Adds a message, or an edit of a message that was sent to `target_view`.
@@ -249,124 +284,107 @@ impl<R: Rng> Builder<'_, '_, R> {
             payload.audience.insert(0, view.clone());
         }
         check_limit("recipient_count", self.history.compute_recipients(&payload)?.len(), MAX_MEMBER_COUNT)?;
-        self.add_operation(payload, Some(content), Vec::new())
+        self.add_operation(payload, Some(content))
     }
 
-    fn find_own_message(&self, message_id: OperationId) -> Result<Record, HistoryError> {
-        let local_account_id = self.history.local_account_id();
-        let records = self.history.store.list_by_subject(derive_id_key(message_id))?;
-        let messages = records.into_iter().filter(|record| {
-            let Payload { conversation_id, identity, .. } = record.header.payload;
-            record.resolution.status.is_displayed()
-                && (conversation_id, identity.id) == (self.created.conversation_id, message_id)
+    /// Returns the stored copies of an undeleted message of the local account, of which there is at least one.
+    fn list_own_copies(&self, message_id: OperationId) -> Result<Vec<Record>, HistoryError> {
+        let identity = Identity { author: self.history.local_account_id(), id: message_id };
+        let mut records = self.history.store.list_by_subject(derive_id_key(message_id))?;
+        records.retain(|record| record.header.payload.conversation_id == self.created.conversation_id);
+        let is_deleted = records.iter().any(|record| {
+            let payload = &record.header.payload;
+            payload.action == Action::Delete { target: identity } && payload.identity.author == identity.author
         });
-        let message = messages.max_by_key(|record| record.header.payload.identity.author == local_account_id);
-        let message = message.ok_or(HistoryError::UnknownMessage { message_id })?;
-        let author = message.header.payload.identity.author;
-        if author != local_account_id {
-            Err(HistoryError::NotAuthor { message_id, author })
-        } else if message.resolution.status == Status::Deleted {
-            Err(HistoryError::MessageDeleted { message_id })
-        } else {
-            Ok(message)
+        records.retain(|record| {
+            record.header.payload.action == Action::Message && record.header.payload.identity.id == message_id
+        });
+        let (copies, others): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|record| record.header.payload.identity == identity);
+        match others.iter().find(|record| record.resolution.status.is_displayed()) {
+            Some(other) if copies.is_empty() => {
+                Err(HistoryError::NotAuthor { message_id, author: other.header.payload.identity.author })
+            }
+            None if copies.is_empty() => Err(HistoryError::UnknownMessage { message_id }),
+            _ if is_deleted => Err(HistoryError::MessageDeleted { message_id }),
+            _ => Ok(copies),
         }
     }
 
-    /// Adds markers for the dots that no earlier marker covers, in the streams that have an unread message.
+    /// Adds markers for the dots that no earlier marker covers, in the streams that have an unread message. They leave
+    /// out the messages that are hidden now and can appear later.
     fn mark_read(&mut self) -> Result<(), HistoryError> {
-        let conversation_id = self.created.conversation_id;
-        let mut dots = VersionVector::default();
-        for (stream, state) in self.history.list_streams(conversation_id, None)? {
-            if state.unread_count > 0 {
-                dots.insert(stream, subtract(&state.known, &state.read));
-            }
-        }
-        self.history.scan_waiting(conversation_id, |_, record| {
-            if record.resolution.status.is_buffered() && record.header.payload.action == Action::Message {
-                dots.remove(record.header.dot());
+        let (conversation_id, membership) = (self.created.conversation_id, self.load_membership()?);
+        let (mut dots, mut hidden_dots) = (VersionVector::default(), Vec::new());
+        let mut collect_hidden = |_: &mut History<'_>, record: &Record| {
+            let status = record.resolution.status;
+            if record.header.payload.action == Action::Message && (status.is_buffered() || status == Status::Inactive) {
+                hidden_dots.push(record.header.dot());
             }
             Ok(())
-        })?;
-        let ranges = dots.iter().flat_map(|(stream, counters)| counters.iter().map(move |range| (stream, range)));
-        for chunk in ranges.collect::<Vec<_>>().chunks(MAX_MARKER_RANGE_COUNT) {
+        };
+        for (stream, state) in self.history.list_streams(conversation_id, None)? {
+            let counters = subtract(&state.known, &state.read);
+            let Some(first) = counters.first().filter(|_| state.unread_count > 0) else { continue };
+            if membership.may_void(stream.device.account_id) {
+                self.history.scan_stream(conversation_id, stream, *first.start(), &mut collect_hidden)?;
+            }
+            dots.insert(stream, counters);
+        }
+        self.history.scan_waiting(conversation_id, collect_hidden)?;
+        hidden_dots.into_iter().for_each(|dot| dots.remove(dot));
+        for chunk in dots.list_ranges().collect::<Vec<_>>().chunks(MAX_MARKER_RANGE_COUNT) {
             let mut marker = VersionVector::default();
-            chunk.iter().for_each(|&(stream, range)| marker.insert(stream, [range.clone()].into()));
+            chunk.iter().for_each(|(stream, range)| marker.insert(*stream, [range.clone()].into()));
             let payload = self.build_auxiliary_payload(Lane::Private, Action::MarkRead(marker));
-            self.add_operation(payload, None, Vec::new())?;
+            self.add_operation(payload, None)?;
         }
         Ok(())
     }
 
-    fn add_role(&mut self, role: Role, account_ids: Vec<AccountId>) -> Result<(), HistoryError> {
-        self.check_role(self.history.local_account_id(), Role::Admin)?;
-        let membership = self.history.load_membership(self.created.conversation_id)?;
-        let added = BTreeSet::from_iter(account_ids).into_iter().filter(|&id| !membership.has_role(id, role));
-        let added: Vec<_> = added.collect();
-        if added.is_empty() {
-            return Ok(());
-        }
-        let action = if role == Role::Member {
-            check_limit("member_count", membership.members().len() + added.len(), MAX_MEMBER_COUNT)?;
-            // A promotion that was concurrent with the account's removal must not take effect now.
-            let removals = self.build_removals(&[Role::Admin], &added)?;
-            Action::ChangeMembers { add_members: added, add_admins: Vec::new(), removals }
-        } else {
-            added.iter().try_for_each(|&account_id| self.check_role(account_id, Role::Member))?;
-            Action::ChangeMembers { add_members: Vec::new(), add_admins: added, removals: Vec::new() }
-        };
-        self.change_members(action)
-    }
-
-    /// Ends `roles` for accounts that have the first of them.
-    fn remove_roles(&mut self, roles: &[Role], account_ids: Vec<AccountId>) -> Result<(), HistoryError> {
-        let account_ids: Vec<_> = BTreeSet::from_iter(account_ids).into_iter().collect();
-        account_ids.iter().try_for_each(|&account_id| self.check_role(account_id, roles[0]))?;
-        let (conversation_id, author) = (self.created.conversation_id, self.history.local_account_id());
-        let membership = self.history.load_membership(conversation_id)?;
-        if let Some(&account_id) = account_ids.iter().find(|&&account_id| !membership.may_remove(author, account_id)) {
-            return Err(HistoryError::SeniorAdmin { conversation_id, account_id });
-        }
-        let removals = self.build_removals(roles, &account_ids)?;
-        if removals.is_empty() {
-            return Ok(());
-        }
-        self.change_members(Action::ChangeMembers { add_members: Vec::new(), add_admins: Vec::new(), removals })
-    }
-
-    fn build_removals(&mut self, roles: &[Role], account_ids: &[AccountId]) -> Result<Vec<Removal>, HistoryError> {
-        let membership = self.history.load_membership(self.created.conversation_id)?;
-        let pairs = account_ids.iter().flat_map(|&account_id| roles.iter().map(move |&role| (account_id, role)));
-        let removals = pairs.map(|(account_id, role)| Removal {
-            account_id,
-            role,
-            grants: membership.list_unended_grants(account_id, role),
-        });
-        Ok(removals.filter(|removal| !removal.grants.is_empty()).collect())
-    }
-
-    fn change_members(&mut self, action: Action) -> Result<(), HistoryError> {
-        let mut cutoff = Vec::new();
-        for account_id in action.list_removed_accounts() {
-            cutoff.extend(self.history.build_cutoff(self.created.conversation_id, account_id)?);
-        }
-        let payload = self.authorize(self.build_payload(Lane::Control, action))?;
-        self.add_operation(payload, None, cutoff)
-    }
-
-    /// Fails unless `account_id` is a member with `role`.
-    fn check_role(&mut self, account_id: AccountId, role: Role) -> Result<(), HistoryError> {
+    fn change_members(&mut self, change: MemberChange, account_ids: &[AccountId]) -> Result<(), HistoryError> {
         let conversation_id = self.created.conversation_id;
-        let membership = self.history.load_membership(conversation_id)?;
         if self.direct_peer.is_some() {
-            Err(HistoryError::NotGroup { conversation_id })
-        } else if membership.heads().is_empty() {
-            Err(HistoryError::MissingMembership { conversation_id })
-        } else if !membership.has_role(account_id, Role::Member) {
-            Err(HistoryError::NotMember { conversation_id, account_id })
-        } else if !membership.has_role(account_id, role) {
-            Err(HistoryError::NotAdmin { conversation_id, account_id })
-        } else {
-            Ok(())
+            return Err(HistoryError::NotGroup { conversation_id });
+        }
+        let membership = self.load_membership()?;
+        let author = self.build_author(&membership);
+        if let MemberChange::Remove(role) = change {
+            account_ids.iter().try_for_each(|&account_id| author.check_role(account_id, role))?;
+        }
+        let Some(action) = author.plan_change(change, account_ids)? else { return Ok(()) };
+        let removals = action.is_provisional().then(|| action.removals().to_vec());
+        // A removal, the promotion before it and its confirmation share an ID, so that they are cancelled together.
+        for action in author.plan_succession(&action).into_iter().chain([action]) {
+            let payload = self.authorize(self.build_payload(Lane::Control, action))?;
+            self.add_operation(payload, None)?;
+        }
+        let Some(removals) = removals else { return Ok(()) };
+        let removal = self.history.load_record(self.created.handles[self.created.handles.len() - 1])?.header;
+        let (action, audience) = (Action::from_removals(removals, false), vec![vec![removal.compute_membership_id()]]);
+        self.add_operation(Payload { action, audience, ..removal.payload.clone() }, None)
+    }
+
+    /// Makes the local account an admin if it is the successor.
+    fn claim_admin_role(&mut self) -> Result<(), HistoryError> {
+        let account_id = self.history.local_account_id();
+        if !self.load_membership()?.is_successor(account_id) {
+            return Ok(());
+        }
+        let claim = self.build_auxiliary_payload(Lane::Control, Action::from_promotion(vec![account_id]));
+        let claim = self.authorize(claim)?;
+        self.add_operation(claim, None)
+    }
+
+    fn load_membership(&mut self) -> Result<Arc<Membership>, HistoryError> {
+        Ok(self.history.load_membership(self.created.conversation_id)?)
+    }
+
+    fn build_author<'m>(&self, membership: &'m Membership) -> Author<'m> {
+        Author {
+            membership,
+            conversation_id: self.created.conversation_id,
+            account_id: self.history.local_account_id(),
         }
     }
 
@@ -375,22 +393,17 @@ impl<R: Rng> Builder<'_, '_, R> {
         if self.direct_peer.is_some() || payload.lane == Lane::Private {
             return Ok(payload);
         }
-        let (conversation_id, author) = (payload.conversation_id, payload.identity.author);
-        let mut membership = self.history.load_membership(conversation_id)?;
         if list_required_roles(&payload).contains(&Role::Admin) {
-            self.check_role(author, Role::Admin)?;
-            payload.authorization = membership.list_admin_authorization(author);
-        } else {
-            self.check_role(author, Role::Member)?;
-            payload.authorization = membership.list_authorization(author);
+            self.claim_admin_role()?;
         }
-        payload.authorization.dedup();
+        let mut membership = self.load_membership()?;
+        payload.authorization = self.build_author(&membership).list_authorization(&payload)?;
         while membership.heads().len() > MAX_HEAD_COUNT {
             let heads = membership.heads().iter().copied().take(MAX_MERGED_HEAD_COUNT).collect();
             let no_op = self.build_auxiliary_payload(Lane::Control, Action::NoOp);
             let no_op = Payload { audience: vec![heads], authorization: payload.authorization.clone(), ..no_op };
-            self.add_operation(no_op, None, Vec::new())?;
-            membership = self.history.load_membership(conversation_id)?;
+            self.add_operation(no_op, None)?;
+            membership = self.load_membership()?;
         }
         payload.audience = vec![membership.heads().clone()];
         Ok(payload)
@@ -417,15 +430,8 @@ impl<R: Rng> Builder<'_, '_, R> {
         payload
     }
 
-    fn add_operation(
-        &mut self,
-        payload: Payload,
-        content: Option<Bytes>,
-        cutoff: Vec<Dot>,
-    ) -> Result<(), HistoryError> {
-        let size = wire::Payload::from(&payload).encoded_len()
-            + content.as_ref().map_or(0, Bytes::len)
-            + cutoff.iter().map(|&dot| wire::Dot::from(dot).encoded_len() + 2).sum::<usize>();
+    fn add_operation(&mut self, payload: Payload, content: Option<Bytes>) -> Result<(), HistoryError> {
+        let size = wire::Payload::from(&payload).encoded_len() + content.as_ref().map_or(0, Bytes::len);
         check_limit("operation_bytes", size, MAX_OPERATION_BYTES - PLACEMENT_BYTES)?;
         let mut placement = self.history.assign_placement(&payload)?;
         if placement.previous_exceptions.len() > MAX_EXCEPTION_COUNT {
@@ -434,7 +440,6 @@ impl<R: Rng> Builder<'_, '_, R> {
             self.created.handles.push(self.history.insert_pending(no_op, placement, None)?);
             placement = self.history.assign_placement(&payload)?;
         }
-        placement.cutoff = cutoff;
         self.created.handles.push(self.history.insert_pending(payload, placement, content)?);
         Ok(())
     }

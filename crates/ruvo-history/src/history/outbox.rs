@@ -1,25 +1,17 @@
-//! The life of an own operation after its creation: its dot, its recipients, sealing, refusal and reissue.
+//! The life of an own operation after its creation: its recipients, sealing, refusal and reissue.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use prost::Message;
 use ruvo_protocol::AccountId;
 
 use super::History;
-use super::state::decode_state;
-use crate::codec::{decode_account_counters, decode_ids, encode_accounts};
 use crate::membership::list_new_roles;
 use crate::merge::Subject;
 use crate::{
-    Action, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Position,
-    Record, Role, StoreError, compute_short_hash, wire,
+    Action, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Record, Role, StoreError,
 };
-
-/// How far other devices' timestamps can push a new timestamp beyond the relay's time. Without a limit, one forged
-/// timestamp would move all later messages of the conversation into the future.
-const MAX_CLOCK_LEAD_MS: u64 = 10 * 60 * 1_000;
 
 /// An operation that is ready for encryption.
 #[derive(Clone, Debug)]
@@ -39,6 +31,9 @@ pub struct Recipients {
     pub withheld_accounts: Vec<AccountId>,
     /// The readers that this operation adds to an existing group. They need its earlier control operations.
     pub added_accounts: Vec<AccountId>,
+    /// Whether the operation confirms a removal, and voids what this device has not applied. Seal it only after the
+    /// relay has accepted the conversation's earlier operations, and after a later check of the mailbox is applied.
+    pub is_confirmation: bool,
 }
 
 impl History<'_> {
@@ -50,7 +45,7 @@ impl History<'_> {
 
     /// Gives the pending operation `handle` its timestamp and its signature. A sealed operation is returned unchanged.
     ///
-    /// Seal operations in the order of their creation.
+    /// Seal operations in the order of their creation, and after [`Self::update_pending_operations`].
     pub fn seal(
         &mut self,
         handle: OperationHandle,
@@ -61,15 +56,8 @@ impl History<'_> {
         let payload = &record.header.payload;
         let (recipients, withheld) = self.address_operation(&record.header)?;
         if record.header.is_pending() {
-            let mut placement = Placement { withheld, ..record.header.placement.clone() };
-            placement.timestamp = self.issue_timestamp(payload.conversation_id, relay_time_ms)?;
-            let local_account_id = self.local_account_id();
-            if payload.action.list_removed_accounts().contains(&local_account_id) {
-                // An account that leaves must not void its own operations that were pending when it did so.
-                let own_cutoff = self.build_cutoff(payload.conversation_id, local_account_id)?;
-                placement.cutoff.retain(|dot| own_cutoff.iter().all(|own_dot| own_dot.stream != dot.stream));
-                placement.cutoff.extend(own_cutoff);
-            }
+            let placement = Placement { withheld, ..self.complete_placement(&record.header, relay_time_ms)? };
+            self.record_state_view(payload)?;
             self.replace_header(&record, Header::new(payload.clone(), placement).sign(sign_text))?;
         }
         Ok(Sealed { operation: self.get_operation(handle)?, recipients })
@@ -89,8 +77,8 @@ impl History<'_> {
     ///
     /// The no-op keeps the identity, so that its edits do not wait forever. Seal and upload it under the same handle.
     ///
-    /// Returns `false` for a delete, a read marker or a membership operation, which cannot be undone. There is then
-    /// nothing to upload: the recipients get the operation by sync, once a later one shows them the gap.
+    /// Returns `false` for a delete, a read marker or a membership operation, which cannot be undone. Create
+    /// [`Draft::RevealOperation`](crate::Draft::RevealOperation) then, so that the recipients get it by sync.
     pub fn replace_with_no_op(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
         let record = self.load_record(handle)?;
         if record.header.payload.is_irrevocable() {
@@ -101,8 +89,7 @@ impl History<'_> {
             self.changes.has_erased_content = true;
         }
         let payload = Payload { action: Action::NoOp, content_hash: None, ..record.header.payload.clone() };
-        let placement =
-            Placement { timestamp: 0, cutoff: Vec::new(), withheld: Bytes::new(), ..record.header.placement.clone() };
+        let placement = record.header.placement.to_pending();
         self.replace_header(&record, Header::new(payload, placement))?;
         Ok(true)
     }
@@ -114,8 +101,18 @@ impl History<'_> {
     pub fn reissue(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
         let payload = record.header.payload.clone();
-        let placement =
-            Placement { cutoff: record.header.placement.cutoff.clone(), ..self.assign_placement(&payload)? };
+        let Placement { ref cutoff, is_cutoff_complete, ref omitted, keeps_views, .. } = record.header.placement;
+        // The original of a restored device may have sent it, so accounts that were added since must not get it. A
+        // confirmation with an outdated view would void operations.
+        let keeps_views = keeps_views || !record.header.is_pending() || !payload.action.is_confirmation();
+        let placement = Placement {
+            cutoff: cutoff.clone(),
+            is_cutoff_complete,
+            omitted: omitted.clone(),
+            keeps_views,
+            ..self.assign_placement(&payload)?
+        };
+        self.edit_conversation(payload.conversation_id)?.must_update_pending = true;
         Ok(self.replace_header(&record, Header::new(payload, placement))?)
     }
 
@@ -131,63 +128,6 @@ impl History<'_> {
         self.register_header(&operation.header)?;
         let records = self.update_subject(&subject, [&operation])?;
         Ok(records[records.len() - 1].handle)
-    }
-
-    /// Takes the next counter of the local stream, and determines each recipient's previous counter.
-    pub(super) fn assign_placement(&mut self, payload: &Payload) -> Result<Placement, HistoryError> {
-        let (conversation_id, stream) = (payload.conversation_id, self.local_stream(payload.lane));
-        let state = self.load_stream(conversation_id, stream)?;
-        let last_counter = state.last_issued_counter.max(state.last_known_counter());
-        let mut placement = Placement {
-            device_index: stream.device.device_index,
-            incarnation: stream.incarnation,
-            counter: last_counter + 1,
-            timestamp: 0,
-            previous_counter: last_counter,
-            previous_exceptions: Vec::new(),
-            cutoff: Vec::new(),
-            withheld: Bytes::new(),
-        };
-        if payload.lane == Lane::Message && conversation_id.is_group() {
-            let audience = wire::Payload { audience: wire::Payload::from(payload).audience, ..Default::default() };
-            let audience_hash = Bytes::from_owner(compute_short_hash([&audience.encode_to_vec()[..]]));
-            if state.last_audience_hash != audience_hash {
-                let recipients = self.compute_recipients(payload)?;
-                self.change_recipients(conversation_id, &recipients, &mut placement)?;
-                self.edit_stream(conversation_id, stream)?.last_audience_hash = audience_hash;
-            }
-        }
-        self.edit_stream(conversation_id, stream)?.last_issued_counter = placement.counter;
-        Ok(placement)
-    }
-
-    /// Sets the previous counters of an operation whose `recipients` may differ from its predecessor's.
-    fn change_recipients(
-        &mut self,
-        conversation_id: ConversationId,
-        recipients: &[AccountId],
-        placement: &mut Placement,
-    ) -> Result<(), StoreError> {
-        let last_counter = placement.counter - 1;
-        let stored = self.store.get_addressed_counters(conversation_id)?.filter(|_| last_counter > 0);
-        let stored: wire::AddressedCounters = decode_state(stored.unwrap_or_default())?;
-        let earlier_recipients = decode_account_counters(&stored.earlier_recipients).map_err(StoreError::new)?;
-        let last_recipients: Vec<AccountId> = decode_ids(&stored.last_recipients).map_err(StoreError::new)?;
-        let mut counters = BTreeMap::from_iter(earlier_recipients);
-        counters.extend(last_recipients.into_iter().map(|account_id| (account_id, last_counter)));
-
-        let previous: Vec<_> = recipients.iter().map(|id| (*id, counters.remove(id).unwrap_or(0))).collect();
-        let mut frequencies = BTreeMap::<u64, usize>::new();
-        previous.iter().for_each(|entry| *frequencies.entry(entry.1).or_default() += 1);
-        let most_frequent = frequencies.into_iter().max_by_key(|entry| entry.1).map_or(last_counter, |entry| entry.0);
-        placement.previous_counter = most_frequent;
-        placement.previous_exceptions = previous.into_iter().filter(|entry| entry.1 != most_frequent).collect();
-
-        let updated = wire::AddressedCounters {
-            last_recipients: encode_accounts(recipients),
-            earlier_recipients: counters.into_iter().map(Into::into).collect(),
-        };
-        self.store.put_addressed_counters(conversation_id, &updated.encode_to_vec())
     }
 
     /// Returns the recipients of an own operation, and its [`Placement::withheld`].
@@ -213,7 +153,14 @@ impl History<'_> {
             Action::ChangeMembers { add_members, .. } => add_members.clone(),
             _ => Vec::new(),
         };
-        Ok((Recipients { readers, withheld_accounts, added_accounts }, bitmap))
+        let is_confirmation = payload.action.is_confirmation();
+        if is_confirmation {
+            // A removed account learns from it which of its operations are voided.
+            let removed_ids = payload.action.list_member_removals().map(|removal| removal.account_id);
+            let removed_ids = removed_ids.filter(|&account_id| membership.may_read_control(header, account_id));
+            readers = BTreeSet::from_iter(readers.iter().copied().chain(removed_ids)).into_iter().collect();
+        }
+        Ok((Recipients { readers, withheld_accounts, added_accounts, is_confirmation }, bitmap))
     }
 
     /// Returns the accounts that an own operation addresses, including those from which it is withheld.
@@ -235,28 +182,8 @@ impl History<'_> {
         Ok(recipients.into_iter().collect())
     }
 
-    /// Returns the highest known dot of each shared stream of `account_id`.
-    pub(super) fn build_cutoff(
-        &self,
-        conversation_id: ConversationId,
-        account_id: AccountId,
-    ) -> Result<Vec<Dot>, StoreError> {
-        let streams = self.list_streams(conversation_id, Some(account_id))?;
-        let dots = streams.into_iter().map(|(stream, state)| Dot { stream, counter: state.last_known_counter() });
-        Ok(dots.filter(|dot| dot.counter > 0 && dot.stream.lane != Lane::Private).collect())
-    }
-
-    fn issue_timestamp(&mut self, conversation_id: ConversationId, relay_time_ms: u64) -> Result<u64, StoreError> {
-        let convert = |time_ms: u64| time_ms.saturating_mul(1 << Position::LOGICAL_BITS);
-        let state = self.edit_conversation(conversation_id)?;
-        let observed = state.last_timestamp.min(convert(relay_time_ms.saturating_add(MAX_CLOCK_LEAD_MS)));
-        let timestamp = convert(relay_time_ms).max(observed.max(state.last_issued_timestamp) + 1);
-        state.last_issued_timestamp = timestamp.min(Position::FIRST_PENDING_TIMESTAMP - 1);
-        Ok(state.last_issued_timestamp)
-    }
-
     /// Removes the own operation `old` from the applied set, and adds `header` with the same handle and content.
-    fn replace_header(&mut self, old: &Record, header: Header) -> Result<(), StoreError> {
+    pub(super) fn replace_header(&mut self, old: &Record, header: Header) -> Result<(), StoreError> {
         let (header, conversation_id) = (Arc::new(header), old.header.payload.conversation_id);
         let (old_dot, dot) = (old.header.dot(), header.dot());
         let (old_subject, subject) =

@@ -32,7 +32,7 @@ impl History<'_> {
     ) -> Result<PrunedPage, HistoryError> {
         self.require_conversation(conversation_id)?;
         let mut messages = self.store.list_displayed(conversation_id, Direction::Forward, after, PAGE_LENGTH)?;
-        messages.retain(|record| record.header.position().time_ms().is_some_and(|time_ms| time_ms < before_ms));
+        messages.retain(|record| record.header.time_ms().is_some_and(|time_ms| time_ms < before_ms));
         let mut message_count = 0;
         for message in &messages {
             let subject = Subject::from_payload(&message.header.payload);

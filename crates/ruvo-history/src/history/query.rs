@@ -11,7 +11,7 @@ use super::{History, StateScope};
 use crate::merge::Subject;
 use crate::{
     Action, Content, ConversationId, Direction, HistoryError, Identity, Operation, OperationHandle, OperationId,
-    Position, Record, Role, Status, StoreError, VersionVector, compute_hash, wire,
+    Position, Record, Status, StoreError, VersionVector, compute_hash, wire,
 };
 
 /// A conversation's entry in a list.
@@ -47,6 +47,8 @@ pub struct Message {
     pub author: AccountId,
     /// The position in display order, from which a read can continue.
     pub position: Position,
+    /// The relay's time at upload in Unix milliseconds, or `None` while the message is pending.
+    pub time_ms: Option<u64>,
     /// The latest revision, or `None` if the message is deleted.
     pub content: Option<Content>,
     /// Whether `content` comes from an edit.
@@ -101,7 +103,7 @@ impl History<'_> {
             Some(peer) => BTreeSet::from([peer, self.local_account_id()]).into_iter().collect(),
             None => membership.members().clone(),
         };
-        let build_member = |&account_id| Member { account_id, is_admin: membership.has_role(account_id, Role::Admin) };
+        let build_member = |&account_id| Member { account_id, is_admin: membership.is_admin(account_id) };
         Ok(account_ids.iter().map(build_member).collect())
     }
 
@@ -178,7 +180,7 @@ impl History<'_> {
         })
     }
 
-    fn build_message(&mut self, record: &Record) -> Result<Message, StoreError> {
+    pub(super) fn build_message(&mut self, record: &Record) -> Result<Message, StoreError> {
         let Record { handle, ref header, resolution, .. } = *record;
         let revision = match resolution.status {
             Status::Original => Some(record.clone()),
@@ -190,6 +192,7 @@ impl History<'_> {
             id: header.payload.identity.id,
             author: header.payload.identity.author,
             position: header.position(),
+            time_ms: header.time_ms(),
             content: content.map(Content::decode).transpose().map_err(StoreError::new)?,
             is_edited: resolution.status == Status::Edited,
             is_unread: self.is_unread(record)?,

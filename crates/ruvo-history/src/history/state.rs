@@ -39,6 +39,7 @@ pub(super) struct StreamState {
     pub known: Counters,
     pub read: Counters,
     pub sealed_read: Counters,
+    pub omitted: Counters,
     pub unread_count: u64,
     pub last_issued_counter: u64,
     pub last_audience_hash: Bytes,
@@ -207,7 +208,10 @@ impl StreamState {
 
     /// Whether a counter below the highest known one is missing.
     pub fn has_hole(&self) -> bool {
-        self.known.last().is_some_and(|range| *range.start() > 1)
+        self.known.last().is_some_and(|last| {
+            *last.start() > 1
+                && self.known.gaps(&(1..=*last.start())).any(|hole| self.omitted.gaps(&hole).next().is_some())
+        })
     }
 
     fn decode(bytes: Bytes) -> Result<Self, StoreError> {
@@ -216,6 +220,7 @@ impl StreamState {
             known: decode_ranges(&message.known_ranges).map_err(StoreError::new)?,
             read: decode_ranges(&message.read_ranges).map_err(StoreError::new)?,
             sealed_read: decode_ranges(&message.sealed_read_ranges).map_err(StoreError::new)?,
+            omitted: decode_ranges(&message.omitted_ranges).map_err(StoreError::new)?,
             unread_count: message.unread_count,
             last_issued_counter: message.last_issued_counter,
             last_audience_hash: message.last_audience_hash,
@@ -229,6 +234,7 @@ impl StreamState {
             known_ranges: encode_ranges(&self.known),
             read_ranges: encode_ranges(&self.read),
             sealed_read_ranges: encode_ranges(&self.sealed_read),
+            omitted_ranges: encode_ranges(&self.omitted),
             unread_count: self.unread_count,
             last_issued_counter: self.last_issued_counter,
             last_audience_hash: self.last_audience_hash.clone(),

@@ -104,23 +104,6 @@ impl History<'_> {
         Ok(lanes.iter().all(|&lane| lane == Lane::Control))
     }
 
-    /// Whether the local account is an admin of a group with a member that was added concurrently with another
-    /// membership operation, which nothing else would reveal to it, or with a former admin whose role it must end.
-    pub fn must_merge_membership(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
-        if !conversation_id.is_group() {
-            return Ok(false);
-        }
-        let membership = self.load_membership(conversation_id)?;
-        let omits_member = |&head| {
-            membership.list_audience(&[vec![head]]).is_some_and(|audience| {
-                membership.members().iter().any(|account_id| audience.binary_search(account_id).is_err())
-            })
-        };
-        let has_uninformed_member = || membership.heads().len() > 1 && membership.heads().iter().any(omits_member);
-        Ok(membership.is_admin(self.local_account_id())
-            && (has_uninformed_member() || !membership.list_admin_confirmations(self.local_account_id()).is_empty()))
-    }
-
     /// If the local account is an admin, returns the accounts whose add to a group is voided, each with the relay's time
     /// in milliseconds since which it is. The removal that voids it was not sent to them, but sync serves it.
     pub fn list_voided_members(

@@ -1,11 +1,11 @@
 //! Decides which operations count within a view.
 //!
-//! - The removals of a valid operation are *in force* unless a higher admin has removed its author without knowing it.
-//!   Ranks have no cycles, so one pass from the highest rank decides that.
-//! - Its grants count while it is *effective*: while no removal that is in force, not even its author's own, voids it.
+//! - The removals of a valid operation are *in force* unless another admin has confirmed the end of its author's role
+//!   without knowing it. Ranks have no cycles, so one pass from the highest rank decides that.
+//! - Its grants count while it is *effective*: while no final removal in force, not even its author's own, voids it.
 //!
-//! A removal spares exactly the membership operations that are its ancestors. Those are named by hash, so a removed
-//! account cannot add one, whatever dot and timestamp it claims.
+//! A provisional removal voids nothing. A final one spares exactly the membership operations that are its ancestors.
+//! Those are named by hash, so a removed account cannot add one, whatever dot and timestamp it claims.
 
 use std::sync::{Arc, PoisonError};
 
@@ -13,7 +13,7 @@ use fixedbitset::FixedBitSet;
 use ruvo_protocol::AccountId;
 
 use super::{Grant, Membership, list_required_roles};
-use crate::{Dot, Header, Lane, MembershipId, Role};
+use crate::{Dot, Header, MembershipId, Role};
 
 /// The views besides the current one whose evaluation is kept.
 const MAX_CACHED_VIEW_COUNT: usize = 8;
@@ -62,8 +62,11 @@ impl Membership {
             evaluation.is_in_force[index] = !needs_admin
                 || self.list_named_grants(payload, Role::Admin).any(|grant| {
                     let (_, others) = self.split_removals(payload.identity.author, grant, &evaluation);
+                    // A witness has a lower rank, so it counts even if this operation would remove it.
+                    let witnesses = grant.witness_indexes.iter().filter(|index| indexes.binary_search(index).is_ok());
+                    let deciding = if others.is_empty() { witnesses.copied().collect() } else { others };
                     evaluation.is_in_force[grant.node_index]
-                        && (others.is_empty() || self.is_known_to_any(index, &others))
+                        && (deciding.is_empty() || self.is_known_to_any(index, &deciding))
                 });
         }
 
@@ -74,18 +77,19 @@ impl Membership {
                 && self
                     .list_named_grants(payload, Role::Admin)
                     .all(|grant| !self.split_removals(payload.identity.author, grant, &evaluation).1.is_empty());
-            evaluation.is_effective[index] = list_required_roles(payload).iter().all(|&role| {
-                self.list_named_grants(payload, role).any(|grant| {
-                    let (own, others) = self.split_removals(payload.identity.author, grant, &evaluation);
-                    // Every own removal must know it, or an account could undo its leaving by leaving again.
-                    let is_spared = if others.is_empty() {
-                        is_role_ended || own.iter().all(|&removal_index| self.is_ancestor(index, removal_index))
-                    } else {
-                        self.is_known_to_any(index, &others)
-                    };
-                    evaluation.is_effective[grant.node_index] && is_spared
-                })
-            });
+            evaluation.is_effective[index] = evaluation.is_in_force[index]
+                && list_required_roles(payload).iter().all(|&role| {
+                    self.list_named_grants(payload, role).any(|grant| {
+                        let (own, others) = self.split_removals(payload.identity.author, grant, &evaluation);
+                        // Every own removal must know it, or an account could undo its leaving by leaving again.
+                        let is_spared = if others.is_empty() {
+                            is_role_ended || own.iter().all(|&removal_index| self.is_ancestor(index, removal_index))
+                        } else {
+                            self.is_known_to_any(index, &others)
+                        };
+                        evaluation.is_effective[grant.node_index] && is_spared
+                    })
+                });
         }
         evaluation
     }
@@ -95,22 +99,21 @@ impl Membership {
     pub(super) fn is_authorized(&self, header: &Header) -> bool {
         self.list_named_grants(&header.payload, Role::Member).any(|grant| {
             let removals = self.list_deciding_removals(header.payload.identity.author, grant);
-            self.current.is_effective[grant.node_index]
-                && (removals.is_empty() || removals.iter().any(|removal| self.is_spared(header, removal)))
+            self.current.is_effective[grant.node_index] && (removals.is_empty() || self.is_spared(header, &removals))
         })
     }
 
-    /// The sealed removals whose cutoffs apply to `grant`. An account's own count only if no other account removed it,
+    /// The copies of the removals whose cutoffs apply to `grant`. An account's own count only if no other account removed it,
     /// because it could otherwise lift its removal by leaving with an unlimited cutoff.
     pub(super) fn list_deciding_removals(&self, account_id: AccountId, grant: &Grant) -> Vec<&Header> {
         let list_copies = |indexes: Vec<usize>| -> Vec<_> {
-            indexes.into_iter().flat_map(|index| self.nodes[index].list_sealed_copies()).collect()
+            indexes.into_iter().flat_map(|index| self.nodes[index].list_final_copies()).collect()
         };
         let (own, others) = self.split_removals(account_id, grant, &self.current);
         Some(list_copies(others)).filter(|copies| !copies.is_empty()).unwrap_or_else(|| list_copies(own))
     }
 
-    /// The indexes of the removals in force that end `grant` of `account_id`: its own, and those of other accounts.
+    /// The indexes of the final removals in force that end `grant` of `account_id`: its own, and those of other accounts.
     pub(super) fn split_removals(
         &self,
         account_id: AccountId,
@@ -118,7 +121,8 @@ impl Membership {
         evaluation: &Evaluation,
     ) -> (Vec<usize>, Vec<usize>) {
         let indexes = grant.removal_indexes.iter().copied().filter(|&index| evaluation.is_in_force[index]);
-        indexes.partition(|&index| self.nodes[index].payload().identity.author == account_id)
+        let indexes = indexes.filter(|&index| self.nodes[index].is_final());
+        indexes.partition(|&index| self.nodes[index].author() == account_id)
     }
 
     pub(super) fn is_ended(&self, grant: &Grant, evaluation: &Evaluation) -> bool {
@@ -133,13 +137,42 @@ impl Membership {
         removal_indexes.iter().any(|&removal_index| self.is_ancestor(index, removal_index))
     }
 
-    /// Whether `removal` leaves `header` in effect. An admin cannot have applied messages from before it joined, so
-    /// its cutoff says nothing about them.
-    fn is_spared(&self, header: &Header, removal: &Header) -> bool {
+    /// Returns the member that acts as the admin because no member has that role: the one that was added first.
+    pub(super) fn find_successor(&self, evaluation: &Evaluation) -> Option<AccountId> {
+        let is_admin = |&account_id: &AccountId| {
+            self.list_live_grants(account_id, Role::Admin, evaluation).next().is_some()
+                && self.is_member_in(account_id, evaluation)
+        };
+        if self.grants.keys().any(is_admin) {
+            return None;
+        }
+        self.find_earliest_member(self.grants.keys().copied(), evaluation)
+    }
+
+    /// Returns the member among `account_ids` whose add has the least depth, and then the lowest ID.
+    pub(super) fn find_earliest_member(
+        &self,
+        account_ids: impl Iterator<Item = AccountId>,
+        evaluation: &Evaluation,
+    ) -> Option<AccountId> {
+        let adds = account_ids.flat_map(|account_id| {
+            let grants = self.list_live_grants(account_id, Role::Member, evaluation);
+            grants.map(move |grant| (self.nodes[grant.node_index].depth, account_id))
+        });
+        adds.min().map(|(_, account_id)| account_id)
+    }
+
+    /// Whether `removals` leave `header` in effect: a cutoff covers it, or it is older than each of them and none of
+    /// their authors was certain to have received it.
+    fn is_spared(&self, header: &Header, removals: &[&Header]) -> bool {
         let Dot { stream, counter } = header.dot();
-        removal.placement.cutoff.iter().any(|limit| limit.stream == stream && counter <= limit.counter)
-            || (stream.lane == Lane::Message
-                && header.position().timestamp < removal.placement.timestamp
-                && self.is_in_audience(&header.payload.audience, removal.payload.identity.author) == Some(false))
+        let mut limits = removals.iter().flat_map(|removal| &removal.placement.cutoff);
+        limits.any(|limit| limit.stream == stream && counter <= limit.counter)
+            || removals.iter().all(|removal| {
+                header.position().timestamp < removal.position().timestamp
+                    && (!removal.placement.is_cutoff_complete
+                        || self.is_in_audience(&header.payload.audience, removal.payload.identity.author)
+                            == Some(false))
+            })
     }
 }

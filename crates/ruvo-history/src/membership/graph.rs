@@ -1,8 +1,8 @@
 //! Builds the graph of membership operations, and decides what depends only on an operation and its ancestors.
 //!
-//! An operation is *valid* if its authorization names valid operations that grant the roles that it needs, and if it
-//! removes no admin that its author does not outrank. An admin outranks the admins whose promotion descends from its
-//! own, so admins never remove each other in a cycle.
+//! An operation is *valid* if its authorization names valid operations that grant the roles that it needs, if it gives
+//! its author no role, and if it removes no admin that its author does not outrank. An admin outranks the admins whose
+//! promotion descends from its own, so admins never remove each other in a cycle.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -59,17 +59,20 @@ impl Membership {
         let (node_index, header) = (self.nodes.len(), copies[0].clone());
         let (payload, roles) = (&header.payload, list_required_roles(&header.payload));
         let admin_grants = self.list_named_grants(payload, Role::Admin).filter(|_| roles.contains(&Role::Admin));
+        let parents: Vec<_> = payload.list_membership_references().map(|id| self.node_indexes[id]).collect();
         self.nodes.push(Node {
             id,
             copies,
-            parents: payload.list_membership_references().map(|id| self.node_indexes[id]).collect(),
+            depth: parents.iter().map(|&index| self.nodes[index].depth + 1).max().unwrap_or(0),
+            parents,
             admin_grant_indexes: admin_grants.map(|grant| grant.node_index).collect(),
             is_valid: false,
             ancestors: OnceLock::new(),
         });
         self.node_indexes.insert(id, node_index);
         if roles.iter().any(|&role| self.list_named_grants(payload, role).next().is_none())
-            || list_removals(payload).iter().any(|removal| self.removes_senior_admin(node_index, removal))
+            || payload.action.removals().iter().any(|removal| self.removes_senior_admin(node_index, removal))
+            || self.promotes_author_improperly(node_index, payload)
         {
             return;
         }
@@ -77,9 +80,22 @@ impl Membership {
         for (account_id, role) in list_new_roles(payload) {
             let grants = self.grants.entry(account_id).or_default();
             if !grants.last().is_some_and(|last| last.node_index == node_index && last.role == role) {
-                grants.push(Grant { node_index, role, removal_indexes: Vec::new() });
+                grants.push(Grant { node_index, role, removal_indexes: Vec::new(), witness_indexes: Vec::new() });
             }
         }
+    }
+
+    /// Whether the operation at `node_index` gives its author a role, and is neither the group's creation nor the claim
+    /// of the successor among its ancestors.
+    fn promotes_author_improperly(&mut self, node_index: usize, payload: &Payload) -> bool {
+        let author = payload.identity.author;
+        if !payload.is_claim() {
+            return matches!(payload.action, Action::ChangeMembers { .. })
+                && list_new_roles(payload).any(|(account_id, _)| account_id == author);
+        }
+        self.link_removals();
+        let ancestors = self.close_over_parents(self.nodes[node_index].parents.iter().copied());
+        self.find_successor(&self.evaluate(ancestors.ones())) != Some(author)
     }
 
     /// Whether `removal`, of the operation at `node_index`, ends the membership of an account that is an admin among
@@ -99,40 +115,68 @@ impl Membership {
 
     /// Whether the operation at `node_index` ends `grant`, of `account_id`, while it is in force.
     fn ends_grant(&self, node_index: usize, account_id: AccountId, grant: &Grant) -> bool {
-        let mut removals = list_removals(self.nodes[node_index].payload()).iter();
+        let mut removals = self.nodes[node_index].payload().action.removals().iter();
         removals.any(|removal| removal.account_id == account_id && self.is_ended_by(grant, node_index, removal))
     }
 
     /// Whether `removal`, of the operation at `node_index`, ends `grant` of the account that it names.
     fn is_ended_by(&self, grant: &Grant, node_index: usize, removal: &Removal) -> bool {
         let node = &self.nodes[node_index];
-        node.is_valid
-            && removal.role == grant.role
-            && removal.grants.contains(&self.get_id(grant))
+        self.is_listed_by(grant, node_index, removal)
             && (grant.role == Role::Member
-                || removal.account_id == node.payload().identity.author
+                || removal.account_id == node.author()
                 || self.outranks(&node.admin_grant_indexes, grant.node_index))
     }
 
+    /// Whether `removal`, of a valid operation at `node_index`, lists `grant` or an ancestor with its identity. A restored
+    /// device may issue an add again with another view, and that must not undo a removal.
+    fn is_listed_by(&self, grant: &Grant, node_index: usize, removal: &Removal) -> bool {
+        let identity = self.nodes[grant.node_index].payload().identity;
+        let mut indexes = removal.grants.iter().filter_map(|id| self.node_indexes.get(id).copied());
+        self.nodes[node_index].is_valid
+            && removal.role == grant.role
+            && indexes.any(|index| {
+                index == grant.node_index
+                    || (self.nodes[index].payload().identity == identity && self.is_ancestor(index, node_index))
+            })
+    }
+
+    /// Whether `removal`, of the operation at `node_index`, confirms that another account gave up the admin `grant`.
+    fn is_witnessed_by(&self, grant: &Grant, node_index: usize, removal: &Removal) -> bool {
+        let node = &self.nodes[node_index];
+        let is_resignation =
+            |&index: &usize| self.nodes[index].author() == removal.account_id && self.is_ancestor(index, node_index);
+        grant.role == Role::Admin
+            && node.author() != removal.account_id
+            && node.is_final()
+            && self.is_listed_by(grant, node_index, removal)
+            && grant.removal_indexes.iter().any(is_resignation)
+    }
+
+    /// Fills the index lists of all grants.
     fn link_removals(&mut self) {
+        self.link_grants(Self::is_ended_by, |grant| &mut grant.removal_indexes);
+        self.link_grants(Self::is_witnessed_by, |grant| &mut grant.witness_indexes);
+    }
+
+    /// Sets the list that `select_list` returns for each grant to the operations with a removal that `is_linked` to it.
+    fn link_grants(
+        &mut self,
+        is_linked: fn(&Self, &Grant, usize, &Removal) -> bool,
+        select_list: fn(&mut Grant) -> &mut Vec<usize>,
+    ) {
         let mut links = Vec::new();
         for (node_index, node) in self.nodes.iter().enumerate() {
-            for removal in list_removals(node.payload()) {
+            for removal in node.payload().action.removals() {
                 let grants = self.grants.get(&removal.account_id).into_iter().flatten().enumerate();
-                let ended_grants = grants.filter(|(_, grant)| self.is_ended_by(grant, node_index, removal));
-                links.extend(ended_grants.map(|(grant_index, _)| (removal.account_id, grant_index, node_index)));
+                let linked_grants = grants.filter(|(_, grant)| is_linked(self, grant, node_index, removal));
+                links.extend(linked_grants.map(|(grant_index, _)| (removal.account_id, grant_index, node_index)));
             }
         }
+        self.grants.values_mut().flatten().for_each(|grant| select_list(grant).clear());
         for (account_id, grant_index, node_index) in links {
-            self.grants.entry(account_id).or_default()[grant_index].removal_indexes.push(node_index);
+            select_list(&mut self.grants.entry(account_id).or_default()[grant_index]).push(node_index);
         }
-    }
-}
-
-fn list_removals(payload: &Payload) -> &[Removal] {
-    match &payload.action {
-        Action::ChangeMembers { removals, .. } => removals,
-        _ => &[],
     }
 }
 
@@ -140,7 +184,8 @@ fn list_removals(payload: &Payload) -> &[Removal] {
 pub(crate) fn list_required_roles(payload: &Payload) -> &'static [Role] {
     match &payload.action {
         Action::CreateGroup { .. } => &[],
-        Action::ChangeMembers { add_members, add_admins, removals }
+        _ if payload.is_claim() => &[Role::Member],
+        Action::ChangeMembers { add_members, add_admins, removals, .. }
             if !add_members.is_empty()
                 || !add_admins.is_empty()
                 || removals.iter().any(|removal| removal.account_id != payload.identity.author) =>

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use ruvo_protocol::AccountId;
 
-use super::{Grant, Membership};
-use crate::{Dot, Header, Role, Stream};
+use super::{Grant, Membership, Node, list_new_roles};
+use crate::{Dot, Header, OperationId, Role, Stream};
 
 /// The operations to evaluate again, besides those that lack a membership operation. It has cutoffs for each affected
 /// account, and an operation that all of them cover is unaffected.
@@ -45,6 +45,26 @@ impl Rescan {
         let find_limit =
             |cutoff: &Vec<Dot>| cutoff.iter().find(|dot| dot.stream == stream).map_or(0, |dot| dot.counter);
         self.0.get(&stream.device.account_id).into_iter().flatten().map(find_limit).min().unwrap_or(0) + 1
+    }
+}
+
+impl Membership {
+    /// Returns the changes of members by `author` that had an effect in `old` and have none now.
+    pub fn list_voided_changes(&self, old: &Self, author: AccountId) -> Vec<OperationId> {
+        let is_voided = |&(old_index, node): &(usize, &Node)| {
+            let (payload, index) = (node.payload(), self.node_indexes.get(&node.id));
+            index.is_some_and(|&index| match list_new_roles(payload).next() {
+                Some(_) => old.current.is_effective[old_index] && !self.current.is_effective[index],
+                None => {
+                    payload.action.is_provisional()
+                        && old.current.is_in_force[old_index]
+                        && !self.current.is_in_force[index]
+                }
+            })
+        };
+        let nodes = old.nodes.iter().enumerate();
+        let nodes = nodes.filter(|(_, node)| node.author() == author && node.list_sealed_copies().next().is_some());
+        nodes.filter(is_voided).map(|(_, node)| node.payload().identity.id).collect()
     }
 }
 

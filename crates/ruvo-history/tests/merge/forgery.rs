@@ -46,7 +46,8 @@ fn membership_change_and_message_without_authority_have_no_effect() {
         let removal =
             Removal { account_id: admin.account_id(), role: Role::Member, grants: payload.authorization.clone() };
         let (add_members, add_admins) = (vec![outsider.account_id()], vec![member.account_id()]);
-        payload.action = Action::ChangeMembers { add_members, add_admins, removals: vec![removal] };
+        payload.action =
+            Action::ChangeMembers { add_members, add_admins, removals: vec![removal], is_provisional: false };
     });
     let intrusion = alter(&message, |payload, _| {
         payload.identity.author = outsider.account_id();
@@ -111,7 +112,8 @@ fn former_admin_cannot_backdate_a_removal_or_an_add() {
             let grants = &payload.authorization;
             let removals =
                 pairs.map(|(account_id, role)| Removal { account_id, role, grants: grants.clone() }).collect();
-            payload.action = Action::ChangeMembers { add_admins: add_members.clone(), add_members, removals };
+            payload.action =
+                Action::ChangeMembers { add_admins: add_members.clone(), add_members, removals, is_provisional: false };
             *placement = observed.header.placement.clone();
         })
     };
@@ -134,7 +136,8 @@ fn admin_cannot_lower_the_rank_of_an_earlier_admin_or_rejoin_after_leaving() {
     let grant_roles = |account_id| {
         alter(&template, |payload, _| {
             let (add_members, add_admins) = (vec![account_id], vec![account_id]);
-            payload.action = Action::ChangeMembers { add_members, add_admins, removals: Vec::new() };
+            payload.action =
+                Action::ChangeMembers { add_members, add_admins, removals: Vec::new(), is_provisional: false };
         })
     };
     let mut demoted = TestDevice::with_store(0, 2, creator.store.clone());
@@ -166,12 +169,16 @@ fn creator_cannot_return_through_the_confirmation_of_a_backdated_grant() {
             payload.action = action;
         })
     };
-    let grant_roles = |add_members, add_admins| Action::ChangeMembers { add_members, add_admins, removals: vec![] };
+    let grant_roles = |add_members, add_admins| Action::ChangeMembers {
+        add_members,
+        add_admins,
+        removals: vec![],
+        is_provisional: false,
+    };
     let promotion = forge(None, grant_roles(vec![], vec![creator.account_id()]));
     let add = forge(Some(&promotion), grant_roles(vec![creator.account_id()], vec![]));
     admin.receive([&promotion, &add, &forge(Some(&add), template.header.payload.action.clone())]);
-    assert!(admin.open_history().must_merge_membership(id).unwrap());
-    admin.publish_draft(Draft::MergeMembership { conversation_id: id }, 30);
+    assert!(!run_maintenance(&mut admin, id, 30).is_empty());
 
     assert_eq!(admin.open_history().list_members(id).unwrap().len(), 1);
 }
@@ -232,4 +239,32 @@ fn no_single_byte_change_makes_the_engine_panic() {
         }
     }
     admin.take_snapshots();
+}
+
+#[test]
+fn unknown_control_action_is_no_dependency_of_later_operations() {
+    let ([mut admin, mut member], conversation_id) = create_group(2);
+    let (_, no_op) = member.publish_draft(Draft::MergeMembership { conversation_id, removals: Vec::new() }, 10);
+    let header = &no_op[0].header;
+    // An empty field 100 of the payload, which is the header's first field and has a length of 1 or 2 bytes.
+    let payload = [&header.encoded_payload[..], &[0xa2, 0x06, 0]].concat();
+    let payload_end = prost::length_delimiter_len(header.encoded_payload.len()) + 1 + header.encoded_payload.len();
+    let mut encoded = vec![0x0a];
+    prost::encode_length_delimiter(payload.len(), &mut encoded).unwrap();
+    encoded.extend([&payload[..], &header.encoded[payload_end..]].concat());
+    let header = Arc::new(Header::decode(encoded.into(), header.signature.clone()).unwrap());
+    admin.receive([&Operation { header, ..no_op[0].clone() }]);
+
+    assert_eq!(export_operations(&mut admin, conversation_id).len(), 2);
+    assert_eq!(admin.send_text(conversation_id, "m", 20).header.payload.audience, no_op[0].header.payload.audience);
+}
+
+#[test]
+fn only_the_successor_can_claim_the_admin_role() {
+    let ([mut admin, mut member], id) = create_group(2);
+    let expected = admin.open_history().list_members(id).unwrap();
+    let departure = member.publish(id, Change::RemoveMembers(vec![member.account_id()]), 10).remove(0);
+    admin
+        .receive([&alter(&departure, |payload, _| payload.action = Action::from_promotion(vec![member.account_id()]))]);
+    assert_eq!(admin.open_history().list_members(id).unwrap(), expected);
 }

@@ -1,27 +1,8 @@
 //! Membership, audiences and voiding.
 
 use ruvo_history::{HistoryError, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT};
-use ruvo_protocol::AccountId;
 
 use super::*;
-
-/// Returns the numbers of the accounts that are members.
-fn list_members(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<u32> {
-    let members = device.open_history().list_members(conversation_id).unwrap();
-    let is_member =
-        |number: &u32| members.iter().any(|member| member.account_id == TestDevice::derive_account_id(*number));
-    (0..10).filter(is_member).collect()
-}
-
-fn derive_account_ids(numbers: impl IntoIterator<Item = u32>) -> Vec<AccountId> {
-    numbers.into_iter().map(TestDevice::derive_account_id).collect()
-}
-
-/// Returns everything that `device` stores of the group.
-fn export_operations(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<Operation> {
-    let (account_id, filter) = (device.account_id(), ruvo_history::SyncFilter::All);
-    device.read_missing(&ruvo_history::SyncRequest { conversation_id, account_id, known: &Default::default(), filter })
-}
 
 #[test]
 fn only_admins_change_members_and_any_member_may_leave() {
@@ -90,9 +71,7 @@ fn admin_that_left_cannot_remove_members_once_an_earlier_admin_has_confirmed_it(
     former.receive(&creator.publish(id, Change::AddAdmins(vec![former.account_id()]), 10));
     let mut backup = TestDevice::with_store(1, 2, former.store.clone());
     creator.receive(&former.publish(id, Change::RemoveMembers(vec![former.account_id()]), 20));
-    assert!(creator.open_history().must_merge_membership(id).unwrap());
-    creator.publish_draft(Draft::MergeMembership { conversation_id: id }, 30);
-    assert!(!creator.open_history().must_merge_membership(id).unwrap());
+    assert_eq!(run_maintenance(&mut creator, id, 30).len(), 1);
 
     creator.receive(&backup.publish(id, Change::RemoveMembers(vec![member.account_id()]), 15));
     assert_eq!(list_members(&mut creator, id), [0, 2]);

@@ -7,10 +7,15 @@ mod groups;
 mod messages;
 mod outbox;
 mod pruning;
+mod removals;
 mod scenarios;
+mod state;
 
 use ruvo_history::testing::TestDevice;
-use ruvo_history::{Change, Content, ConversationId, ConversationSummary, Draft, Operation, OperationId};
+use ruvo_history::{
+    Change, Content, ConversationId, ConversationSummary, Draft, Operation, OperationHandle, OperationId,
+};
+use ruvo_protocol::AccountId;
 
 /// Returns devices 1 and 2 of account 1, device 1 of account 2, and their direct conversation.
 fn create_direct_conversation() -> ([TestDevice; 3], ConversationId) {
@@ -35,10 +40,14 @@ fn deliver<'a>(operations: &[Operation], devices: impl IntoIterator<Item = &'a m
     }
 }
 
-/// Calls `check` with a new device of `account_number` for each order of `operations`, received one at a time.
+/// Calls `check` with a new device of `account_number` for each order of `operations`, received one at a time. Of more
+/// than 40,320 orders, it takes 5,000 at even intervals.
 fn check_every_order(account_number: u32, operations: &[Operation], mut check: impl FnMut(&mut TestDevice)) {
     let mut first_snapshots = None;
-    for mut permutation_number in 0..(1..=operations.len()).product() {
+    let order_count: usize = (1..=operations.len()).product();
+    // An odd interval varies the first operations too.
+    let interval = if order_count > 40_320 { (order_count / 5_000) | 1 } else { 1 };
+    for mut permutation_number in (0..order_count).step_by(interval) {
         let mut device = TestDevice::new(account_number, 9);
         let mut remaining: Vec<_> = operations.iter().collect();
         while let length @ 1.. = remaining.len() {
@@ -49,6 +58,60 @@ fn check_every_order(account_number: u32, operations: &[Operation], mut check: i
         let snapshots = device.take_snapshots();
         assert_eq!(*first_snapshots.get_or_insert_with(|| snapshots.clone()), snapshots);
     }
+}
+
+/// Creates and seals what `device` must send by itself.
+fn run_maintenance(device: &mut TestDevice, conversation_id: ConversationId, time_ms: u64) -> Vec<Operation> {
+    let (mut operations, has_gap) = (Vec::new(), device.has_gap);
+    while let Some(draft) = device.open_history().plan_maintenance(conversation_id, time_ms, has_gap).unwrap() {
+        operations.extend(device.publish_draft(draft, time_ms).1);
+        assert!(operations.len() < 10, "maintenance does not end");
+    }
+    operations
+}
+
+/// Returns the numbers of the accounts that are members.
+fn list_members(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<u32> {
+    let members = device.open_history().list_members(conversation_id).unwrap();
+    let is_member =
+        |number: &u32| members.iter().any(|member| member.account_id == TestDevice::derive_account_id(*number));
+    (0..10).filter(is_member).collect()
+}
+
+fn derive_account_ids(numbers: impl IntoIterator<Item = u32>) -> Vec<AccountId> {
+    numbers.into_iter().map(TestDevice::derive_account_id).collect()
+}
+
+/// Returns everything that `device` stores of the group.
+fn export_operations(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<Operation> {
+    let (account_id, filter) = (device.account_id(), ruvo_history::SyncFilter::All);
+    device.read_missing(&ruvo_history::SyncRequest { conversation_id, account_id, known: &Default::default(), filter })
+}
+
+fn create_pending(device: &mut TestDevice, conversation_id: ConversationId, change: Change) -> OperationHandle {
+    device.create(Draft::Change { conversation_id, change }, 0).unwrap().handles[0]
+}
+
+/// Creates the pending operations of `change`, and returns all of their handles.
+fn create_steps<const N: usize>(
+    device: &mut TestDevice,
+    conversation_id: ConversationId,
+    change: Change,
+) -> [OperationHandle; N] {
+    device.create(Draft::Change { conversation_id, change }, 0).unwrap().handles.try_into().unwrap()
+}
+
+/// Returns a second device of the same account, with a copy of the store.
+fn link_device(device: &TestDevice, account_number: u32) -> TestDevice {
+    TestDevice::with_store(account_number, 2, device.store.clone())
+}
+
+/// Returns a backup of `device` after it has detected its restore and reissued `handles`.
+fn restore_backup(device: &TestDevice, account_number: u32, handles: &[OperationHandle]) -> TestDevice {
+    let mut restored = TestDevice::with_store(account_number, 1, device.store.clone());
+    restored.local_device.incarnation += 1;
+    handles.iter().for_each(|&handle| restored.open_history().reissue(handle).unwrap());
+    restored
 }
 
 fn get_id(operation: &Operation) -> OperationId {

@@ -137,3 +137,14 @@ fn last_writer_of_a_register_wins() {
         assert_eq!(device.open_history().get_state(id, StateScope::Account, "title").unwrap(), None);
     });
 }
+
+#[test]
+fn edit_without_a_relation_keeps_the_earlier_one() {
+    let ([mut a1, ..], id) = create_direct_conversation();
+    let relates_to = Some(a1.send_text(id, "question", 10).header.payload.identity);
+    let reply = a1.publish(id, Change::Send(Content { relates_to, ..Content::from_text("reply") }), 20).remove(0);
+    for text in ["edited", "edited again"] {
+        a1.publish(id, build_edit(&reply, text), 30);
+        assert_eq!(a1.read_messages(id)[1].content, Some(Content { relates_to, ..Content::from_text(text) }));
+    }
+}

@@ -1,12 +1,8 @@
 //! Pending operations, refusals and reissues.
 
-use ruvo_history::{Digest, OperationHandle, StateScope};
+use ruvo_history::{Digest, StateScope};
 
 use super::*;
-
-fn create_pending(device: &mut TestDevice, conversation_id: ConversationId, change: Change) -> OperationHandle {
-    device.create(Draft::Change { conversation_id, change }, 0).unwrap().handles[0]
-}
 
 fn compute_digest(device: &mut TestDevice, conversation_id: ConversationId) -> Digest {
     device.open_history().compute_digest(conversation_id).unwrap()
@@ -53,11 +49,13 @@ fn message_deleted_while_pending_is_uploaded_without_its_text() {
 }
 
 #[test]
-fn pending_operations_are_withheld_from_a_member_that_is_removed_before_their_upload() {
+fn reissued_operations_are_withheld_from_a_member_that_is_removed_before_their_upload() {
     let ([mut admin, mut author, mut removed], id) = create_group(3);
     let title = Change::SetState { scope: StateScope::Conversation, key: "title".to_owned(), value: "secret".into() };
     let changes = [Change::Send(Content::from_text("edited")), Change::Send(Content::from_text("deleted")), title];
     let handles = changes.map(|change| create_pending(&mut author, id, change));
+    author.local_device.incarnation = 2;
+    handles.iter().for_each(|&handle| author.open_history().reissue(handle).unwrap());
     deliver(&admin.publish(id, Change::RemoveMembers(vec![removed.account_id()]), 10), [&mut author, &mut removed]);
     let operations = handles.map(|handle| {
         let sealed = author.seal(handle, 20);
@@ -125,6 +123,38 @@ fn restored_backup_reissues_without_duplicating_or_hiding_messages() {
 fn timestamp_far_in_the_future_does_not_move_later_messages_there() {
     let ([mut a1, _, mut b1], id) = create_direct_conversation();
     a1.receive([&b1.send_text(id, "future", u64::MAX)]);
-    let reply = a1.send_text(id, "reply", 1_000);
-    assert_eq!(reply.header.position().time_ms(), Some(1_000 + 600_000));
+    b1.receive([&a1.send_text(id, "question", 1_000)]);
+    a1.receive([&b1.send_text(id, "answer", 2_000)]);
+    let messages = a1.read_messages(id);
+    assert_eq!([messages[0].time_ms, messages[1].time_ms], [Some(1_000), Some(2_000)]);
+    assert_texts(&mut a1, id, &["question", "answer", "future"]);
+}
+
+#[test]
+fn no_op_after_a_refused_delete_shows_its_recipients_a_gap() {
+    let ([mut author, mut reader], conversation_id) = create_group(2);
+    let message = author.send_text(conversation_id, "m", 10);
+    let handle = create_pending(&mut author, conversation_id, build_delete(&message));
+    author.seal(handle, 20);
+    assert!(!author.open_history().replace_with_no_op(handle).unwrap());
+    let (_, no_op) = author.publish_draft(Draft::RevealOperation { conversation_id, handle }, 30);
+
+    reader.receive(no_op.iter().chain([&message]));
+    assert!(get_summary(&mut reader, conversation_id).has_gap);
+    reader.sync_from(&mut author);
+    assert_texts(&mut reader, conversation_id, &["-"]);
+}
+
+#[test]
+fn cancelled_reissue_does_not_displace_the_uploaded_message() {
+    let ([mut author, mut reader], id) = create_group(2);
+    let handles =
+        ["1", "2", "3", "4", "5"].map(|text| create_pending(&mut author, id, Change::Send(Content::from_text(text))));
+    let mut restored = restore_backup(&author, 0, &handles);
+    for handle in handles {
+        assert_eq!(restored.open_history().cancel(handle).unwrap(), [handle]);
+        let changes = reader.receive([&author.seal(handle, 10).operation, &restored.seal(handle, 20).operation]);
+        assert_eq!(changes.conflicts, []);
+    }
+    assert_texts(&mut reader, id, &["1", "2", "3", "4", "5"]);
 }

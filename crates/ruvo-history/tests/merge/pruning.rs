@@ -121,3 +121,12 @@ fn random_pruning_changes_no_digest_vector_or_gap() {
         }
     }
 }
+
+#[test]
+fn author_deletes_a_message_that_it_has_pruned() {
+    let ([mut a1, _, mut b1], id) = create_direct_conversation();
+    let message = a1.send_text(id, "m", 10);
+    a1.open_history().prune_messages(id, 20, None, |_| Ok(false)).unwrap();
+    b1.receive(a1.publish(id, build_delete(&message), 30).iter().chain([&message]));
+    assert_texts(&mut b1, id, &["-"]);
+}

@@ -98,6 +98,7 @@ impl Scenario {
         // A narrow range produces equal and reversed timestamps.
         let time_ms = 1_000 + self.operations.len() as u64 / 4 + self.rng.random_range(0..3);
         let participant = &mut self.participants[index];
+        participant.device.has_gap = self.rng.random_bool(0.3);
         let draft = Draft::Change { conversation_id: self.conversation_id, change };
         for handle in participant.device.create(draft, time_ms).map_or(Vec::new(), |created| created.handles) {
             let operation = participant.device.seal(handle, time_ms).operation;
@@ -184,13 +185,13 @@ impl Scenario {
             }
             9 => {
                 let (add_members, add_admins) = (vec![self.choose_account()], vec![self.choose_account()]);
-                payload.action = Action::ChangeMembers { add_members, add_admins, removals: Vec::new() };
+                payload.action =
+                    Action::ChangeMembers { add_members, add_admins, removals: Vec::new(), is_provisional: false };
             }
             _ => {
                 let role = if self.rng.random() { Role::Member } else { Role::Admin };
                 let removal = Removal { account_id: self.choose_account(), role, grants: self.choose_membership_ids() };
-                payload.action =
-                    Action::ChangeMembers { add_members: Vec::new(), add_admins: Vec::new(), removals: vec![removal] };
+                payload.action = Action::from_removals(vec![removal], self.rng.random());
             }
         }
     }

@@ -54,12 +54,12 @@ fn choose_action(rng: &mut StdRng, operations: &[Operation], account_id: Account
     if rng.random_bool(0.6) {
         let list_added = |role| if roles.contains(&role) { vec![account_id] } else { Vec::new() };
         let [add_members, add_admins] = ROLES.map(list_added);
-        return Action::ChangeMembers { add_members, add_admins, removals: Vec::new() };
+        return Action::ChangeMembers { add_members, add_admins, removals: Vec::new(), is_provisional: false };
     }
     let removals = (roles.iter())
         .map(|&role| Removal { account_id, role, grants: choose_grants(rng, operations, account_id, role) })
         .collect();
-    Action::ChangeMembers { add_members: Vec::new(), add_admins: Vec::new(), removals }
+    Action::from_removals(removals, rng.random_bool(0.3))
 }
 
 /// Returns up to 3 of the operations that list `account_id` for `role`.

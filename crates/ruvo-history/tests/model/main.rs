@@ -187,9 +187,11 @@ fn assert_merging_terminates(seed: u64, operations: &[Operation], max_merge_coun
         let account_id = device.account_id();
         device.receive(&list_acceptable(operations, account_id));
         let mut merge_count = 0;
-        while device.open_history().must_merge_membership(conversation_id).expect("the conversation exists") {
+        while let Some(draft) =
+            device.open_history().plan_maintenance(conversation_id, 100_000, false).expect("the store works")
+        {
             assert!(merge_count < max_merge_count, "seed {seed}: more than {max_merge_count} merges");
-            device.publish_draft(ruvo_history::Draft::MergeMembership { conversation_id }, 2_000);
+            device.publish_draft(draft, 100_000);
             merge_count += 1;
         }
     }

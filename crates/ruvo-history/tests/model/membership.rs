@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{Action, Header, Lane, MembershipId, Payload, Role};
+use ruvo_history::{Action, Dot, Header, Lane, MembershipId, Payload, Role};
 use ruvo_protocol::AccountId;
 
 /// A set of membership operations that contains its members' parents.
@@ -17,6 +17,7 @@ struct Node<'a> {
     payload: &'a Payload,
     copies: Vec<&'a Header>,
     proper_ancestors: BTreeSet<MembershipId>,
+    depth: usize,
     /// Validity depends only on the ancestors, so it is the same in every view.
     is_valid: bool,
 }
@@ -41,7 +42,8 @@ impl<'a> Membership<'a> {
         {
             let copies = buffered.remove(&id).expect("id is a key of buffered");
             let proper_ancestors = membership.collect_with_ancestors(list_parents(copies[0]));
-            let node = Node { id, payload: &copies[0].payload, copies, proper_ancestors, is_valid: false };
+            let depth = list_parents(copies[0]).map(|id| membership.nodes[id].depth + 1).max().unwrap_or(0);
+            let node = Node { id, payload: &copies[0].payload, copies, proper_ancestors, depth, is_valid: false };
             let is_valid = membership.is_valid(&node);
             membership.nodes.insert(id, Node { is_valid, ..node });
         }
@@ -55,6 +57,17 @@ impl<'a> Membership<'a> {
 
     pub fn contains_valid(&self, id: MembershipId) -> bool {
         self.nodes.get(&id).is_some_and(|node| node.is_valid)
+    }
+
+    pub fn is_admin(&self, account_id: AccountId) -> bool {
+        self.has_role(account_id, Role::Admin) || self.find_successor() == Some(account_id)
+    }
+
+    /// Whether a valid add of `account_id` omits `dot`.
+    pub fn is_omitted(&self, account_id: AccountId, dot: Dot) -> bool {
+        let mut copies =
+            self.list_grants(self.nodes.keys(), account_id, Role::Member).flat_map(|add| &add.source.copies);
+        dot.stream.lane == Lane::Control && copies.any(|copy| copy.placement.omitted.contains(dot))
     }
 
     pub fn has_role(&self, account_id: AccountId, role: Role) -> bool {
@@ -79,6 +92,20 @@ impl<'a> Membership<'a> {
         let views = &header.payload.audience;
         self.contains_all(views.iter().flatten())
             .then(|| views.iter().all(|view| self.restrict_to_view(view).has_role(account_id, Role::Member)))
+    }
+
+    fn find_successor(&self) -> Option<AccountId> {
+        let account_ids = self.nodes.values().flat_map(|node| match &node.payload.action {
+            Action::CreateGroup { members } => [&members[..], &[node.payload.identity.author]].concat(),
+            Action::ChangeMembers { add_members, .. } => add_members.clone(),
+            _ => Vec::new(),
+        });
+        let adds: Vec<_> = (account_ids.collect::<BTreeSet<_>>().into_iter())
+            .flat_map(|account_id| self.list_grants(self.nodes.keys(), account_id, Role::Member))
+            .filter(|&add| self.list_ending_removals(add).is_empty() && self.is_effective(add.source))
+            .collect();
+        let earliest = adds.iter().min_by_key(|add| (add.source.depth, add.account_id))?;
+        (!adds.iter().any(|add| self.has_role(add.account_id, Role::Admin))).then_some(earliest.account_id)
     }
 
     fn restrict_to_view(&self, view: &[MembershipId]) -> Self {
@@ -117,27 +144,55 @@ impl<'a> Membership<'a> {
         let Action::ChangeMembers { removals, .. } = &node.payload.action else { return has_required_grants };
         let is_removed_by_ancestor =
             |grant| node.proper_ancestors.iter().any(|id| self.removes_grant(&self.nodes[id], grant));
+        let author = node.payload.identity.author;
+        let is_allowed_promotion = if is_claim(node.payload) {
+            self.restrict_to_view(&Vec::from_iter(node.proper_ancestors.clone())).find_successor() == Some(author)
+        } else {
+            [Role::Member, Role::Admin].iter().all(|&role| !gives_role(node.payload, author, role))
+        };
         has_required_grants
+            && is_allowed_promotion
             && (removals.iter())
                 .filter(|removal| removal.role == Role::Member && removal.account_id != node.payload.identity.author)
                 .flat_map(|removal| self.list_grants(&node.proper_ancestors, removal.account_id, Role::Admin))
                 .all(|grant| self.outranks_grant(node, grant) || is_removed_by_ancestor(grant))
     }
 
-    fn removes_grant(&self, node: &Node, grant: Grant) -> bool {
+    fn lists_grant(&self, node: &Node, grant: Grant) -> bool {
         let Action::ChangeMembers { removals, .. } = &node.payload.action else { return false };
-        let is_listed = removals.iter().any(|removal| {
+        let names_source = |id: &MembershipId| {
+            *id == grant.source.id
+                || node.proper_ancestors.contains(id)
+                    && self.nodes[id].payload.identity == grant.source.payload.identity
+        };
+        removals.iter().any(|removal| {
             (removal.account_id, removal.role) == (grant.account_id, grant.role)
-                && removal.grants.contains(&grant.source.id)
-        });
+                && removal.grants.iter().any(names_source)
+        })
+    }
+
+    fn removes_grant(&self, node: &Node, grant: Grant) -> bool {
         node.is_valid
-            && is_listed
+            && self.lists_grant(node, grant)
             && (grant.role == Role::Member || is_by_grantee(node, grant) || self.outranks_grant(node, grant))
+    }
+
+    fn list_witnesses(&self, grant: Grant) -> Vec<&Node<'a>> {
+        let is_resignation = |id| is_by_grantee(&self.nodes[id], grant) && self.removes_grant(&self.nodes[id], grant);
+        (self.nodes.values())
+            .filter(|node| {
+                node.is_valid && is_final(node) && !is_by_grantee(node, grant) && self.lists_grant(node, grant)
+            })
+            .filter(|node| node.proper_ancestors.iter().any(is_resignation))
+            .collect()
     }
 
     fn is_in_force(&self, node: &Node) -> bool {
         let is_usable = |grant: Grant| {
-            let removals = self.list_ending_removals_by_others(grant);
+            let mut removals = self.list_final_removals_by_others(grant);
+            if removals.is_empty() {
+                removals = self.list_witnesses(grant);
+            }
             self.is_in_force(grant.source)
                 && (removals.is_empty() || removals.iter().any(|removal| removal.proper_ancestors.contains(&node.id)))
         };
@@ -150,43 +205,45 @@ impl<'a> Membership<'a> {
     }
 
     /// Does not evaluate the grantee's own removals, on which `is_in_force` would recurse without end.
-    fn list_ending_removals_by_others(&self, grant: Grant) -> Vec<&Node<'a>> {
+    fn list_final_removals_by_others(&self, grant: Grant) -> Vec<&Node<'a>> {
         (self.nodes.values())
-            .filter(|node| !is_by_grantee(node, grant) && self.removes_grant(node, grant) && self.is_in_force(node))
+            .filter(|node| is_final(node) && !is_by_grantee(node, grant))
+            .filter(|node| self.removes_grant(node, grant) && self.is_in_force(node))
             .collect()
     }
 
     fn is_effective(&self, node: &Node) -> bool {
-        node.is_valid && self.is_authorized(node.copies[0])
+        self.is_in_force(node) && self.is_authorized(node.copies[0])
     }
 
     fn is_cut_off(&self, grant: Grant, header: &Header) -> bool {
-        let is_spared_by = |removal: &&Node| self.spares_operation(removal, header);
-        let removals_by_others = self.list_ending_removals_by_others(grant);
-        if !removals_by_others.is_empty() {
-            return !removals_by_others.iter().any(is_spared_by);
+        let mut removals = self.list_final_removals_by_others(grant);
+        let are_own = removals.is_empty();
+        if are_own {
+            removals.extend(self.list_ending_removals(grant).into_iter().filter(|node| is_final(node)));
         }
-        let own_removals = self.list_ending_removals(grant);
         if !is_membership_operation(header) {
-            return !own_removals.is_empty() && !own_removals.iter().any(is_spared_by);
+            return !self.spares_operation(&removals, header);
+        }
+        let is_known_to = |removal: &&Node| removal.proper_ancestors.contains(&header.compute_membership_id());
+        if !are_own {
+            return !removals.iter().any(is_known_to);
         }
         let is_exempt = requires_admin(&header.payload)
             && (self.list_named_grants(&header.payload, Role::Admin))
-                .all(|admin_grant| !self.list_ending_removals_by_others(admin_grant).is_empty());
-        !is_exempt && !own_removals.iter().all(is_spared_by)
+                .all(|admin_grant| !self.list_final_removals_by_others(admin_grant).is_empty());
+        !is_exempt && !removals.iter().all(is_known_to)
     }
 
-    fn spares_operation(&self, removal: &Node, header: &Header) -> bool {
-        if is_membership_operation(header) {
-            return removal.proper_ancestors.contains(&header.compute_membership_id());
-        }
-        let dot = header.dot();
-        removal.copies.iter().any(|copy| {
-            copy.placement.cutoff.iter().any(|cutoff| cutoff.stream == dot.stream && cutoff.counter >= dot.counter)
-                || header.payload.lane == Lane::Message
-                    && header.placement.timestamp < copy.placement.timestamp
-                    && self.is_in_audience(removal.payload.identity.author, header) == Some(false)
-        })
+    fn spares_operation(&self, removals: &[&Node], header: &Header) -> bool {
+        let (dot, mut copies) = (header.dot(), removals.iter().flat_map(|removal| &removal.copies));
+        let mut cutoffs = copies.clone().flat_map(|copy| &copy.placement.cutoff);
+        cutoffs.any(|cutoff| cutoff.stream == dot.stream && cutoff.counter >= dot.counter)
+            || copies.all(|copy| {
+                let is_excluded = copy.placement.is_cutoff_complete
+                    && self.is_in_audience(copy.payload.identity.author, header) != Some(false);
+                header.placement.timestamp < copy.placement.timestamp && !is_excluded
+            })
     }
 }
 
@@ -207,7 +264,8 @@ fn list_required_roles(payload: &Payload) -> &'static [Role] {
     match &payload.action {
         _ if payload.direct_peer.is_some() || payload.lane == Lane::Private => &[],
         Action::CreateGroup { .. } | Action::Delete { .. } => &[],
-        Action::ChangeMembers { add_members, add_admins, removals }
+        _ if is_claim(payload) => &[Role::Member],
+        Action::ChangeMembers { add_members, add_admins, removals, .. }
             if !add_members.is_empty()
                 || !add_admins.is_empty()
                 || removals.iter().any(|removal| removal.account_id != payload.identity.author) =>
@@ -216,6 +274,15 @@ fn list_required_roles(payload: &Payload) -> &'static [Role] {
         }
         _ => &[Role::Member],
     }
+}
+
+fn is_claim(payload: &Payload) -> bool {
+    matches!(&payload.action, Action::ChangeMembers { add_members, add_admins, removals, .. }
+        if add_members.is_empty() && removals.is_empty() && *add_admins == [payload.identity.author])
+}
+
+fn is_final(node: &Node) -> bool {
+    !matches!(node.payload.action, Action::ChangeMembers { is_provisional: true, .. })
 }
 
 fn requires_admin(payload: &Payload) -> bool {

@@ -1,6 +1,7 @@
 //! The model: a function from a set of operations to what a device shows. It is slow on purpose, and keeps no state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::mem::discriminant;
 
 use bytes::Bytes;
 use ruvo_history::{Action, Content, Dot, Header, Identity, Lane, Member, Operation, Role};
@@ -86,7 +87,10 @@ impl<'a> Model<'a> {
             self.membership.was_added(self.account_id) && !self.membership.has_role(self.account_id, Role::Member);
         let is_expected = |dot: Dot| !is_former_member || dot.stream.lane != Lane::Control;
         let has_hole = known_dots.iter().any(|&dot| {
-            is_expected(dot) && dot.counter > 1 && !known_dots.contains(&Dot { counter: dot.counter - 1, ..dot })
+            let mut earlier_dots = (1..dot.counter).map(|counter| Dot { counter, ..dot });
+            is_expected(dot)
+                && earlier_dots
+                    .any(|dot| !known_dots.contains(&dot) && !self.membership.is_omitted(self.account_id, dot))
         });
         let lacks_dependency = self.select(|header| is_expected(header.dot())).any(|header| {
             self.is_waiting(header)
@@ -129,14 +133,19 @@ impl<'a> Model<'a> {
     }
 
     fn is_loser(&self, header: &Header) -> bool {
-        let is_preferred = |other: &&Header| {
+        let is_rival = |other: &&Header| {
             other.payload.identity == header.payload.identity
                 && get_subject(other) == get_subject(header)
                 && is_revocable(other)
                 && !self.is_outranked(other)
-                && other.compute_payload_hash() < header.compute_payload_hash()
+                && other.payload.action != Action::NoOp
         };
-        is_revocable(header) && (self.is_outranked(header) || self.headers.iter().any(is_preferred))
+        let lowest = self.headers.iter().copied().filter(is_rival).min_by_key(|other| other.compute_payload_hash());
+        let is_displaced = lowest.is_some_and(|lowest| {
+            (&lowest.payload.action, lowest.payload.content_hash)
+                != (&header.payload.action, header.payload.content_hash)
+        });
+        is_revocable(header) && (self.is_outranked(header) || is_displaced && header.payload.action != Action::NoOp)
     }
 
     fn is_erased(&self, subject: &Subject) -> bool {
@@ -168,11 +177,13 @@ impl<'a> Model<'a> {
             && self.membership.is_authorized(header)
     }
 
-    /// Returns the candidates with `subject`, by ascending timestamp and dot.
+    /// Returns the first candidate copy of each operation with `subject`, by ascending timestamp and dot.
     fn list_candidates(&self, subject: &Subject) -> Vec<&'a Header> {
         let mut candidates: Vec<_> =
             self.select(|header| get_subject(header) == *subject && self.is_candidate(header)).collect();
         candidates.sort_by_key(|header| (header.placement.timestamp, header.dot()));
+        let mut visited = HashSet::new();
+        candidates.retain(|header| visited.insert((header.payload.identity, discriminant(&header.payload.action))));
         candidates
     }
 
@@ -246,7 +257,7 @@ impl<'a> Model<'a> {
         account_ids
             .into_iter()
             .filter(|&account_id| is_direct || self.membership.has_role(account_id, Role::Member))
-            .map(|account_id| Member { account_id, is_admin: self.membership.has_role(account_id, Role::Admin) })
+            .map(|account_id| Member { account_id, is_admin: self.membership.is_admin(account_id) })
             .collect()
     }
 

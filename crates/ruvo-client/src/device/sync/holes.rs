@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{ConversationId, Draft};
+use ruvo_history::{ConversationId, History};
 use ruvo_protocol::AccountId;
 
 use super::HistorySync;
@@ -33,8 +33,10 @@ impl HistorySync {
     /// to the wrong accounts, without a gap on either side. Returns false if it must be called again when a device list
     /// has arrived.
     fn review_membership(&mut self, context: &mut Context, conversation_id: ConversationId) -> Result<bool> {
-        if context.history.run(&context.store, |history| history.must_merge_membership(conversation_id))? {
-            outbox::add_draft(context, Draft::MergeMembership { conversation_id }, context.relay_time_ms)?;
+        let (relay_time_ms, has_gap) = (context.relay_time_ms, true);
+        let plan = |history: &mut History<'_>| history.plan_maintenance(conversation_id, relay_time_ms, has_gap);
+        if let Some(draft) = context.history.run(&context.store, plan)? {
+            outbox::add_draft(context, draft, relay_time_ms)?;
             context.has_more_work = true;
         }
         let mut voided_members =

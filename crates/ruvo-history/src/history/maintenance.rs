@@ -1,0 +1,72 @@
+//! Finds the operations that a device must create by itself, so that a group's members agree and removals are final.
+
+use super::History;
+use crate::codec::{decode_membership_ids, encode_membership_ids};
+use crate::merge::Subject;
+use crate::{Action, ConversationId, Draft, HistoryError, Lane, Payload, Removal, Role, StoreError};
+
+/// The grants that one confirmation ends.
+const MAX_CONFIRMED_GRANT_COUNT: usize = 200;
+/// The streams of the accounts of one confirmation, unless it has only one. Their cutoffs fit the operation.
+const MAX_CONFIRMED_STREAM_COUNT: usize = 1_000;
+
+impl History<'_> {
+    /// Returns the draft that this device must create in a conversation, after it has applied its mailbox. `has_gap`
+    /// tells whether it may lack operations that its history does not show.
+    ///
+    /// - An admin confirms removals that their authors have not confirmed, and the leaving of other admins.
+    /// - An admin names concurrent membership operations, one of which omits a member.
+    /// - A member follows its conversation state with a no-op if the state omits a member that was added concurrently.
+    pub fn plan_maintenance(
+        &mut self,
+        conversation_id: ConversationId,
+        relay_time_ms: u64,
+        has_gap: bool,
+    ) -> Result<Option<Draft>, HistoryError> {
+        let (membership, account_id) = (self.load_membership(conversation_id)?, self.local_account_id());
+        if !membership.has_role(account_id, Role::Member) {
+            return Ok(None);
+        }
+        let mut removals = membership.list_confirmations(account_id, relay_time_ms, has_gap);
+        // A pending confirmation has no effect yet.
+        if !removals.is_empty() && self.has_pending_confirmation(conversation_id)? {
+            removals.clear();
+        }
+        removals.truncate(self.count_fitting_removals(conversation_id, &removals)?);
+        let state_view = &self.load_conversation(conversation_id)?.state.last_state_view;
+        let state_view = decode_membership_ids(state_view, "last_state_view").map_err(StoreError::new)?;
+        let heads = membership.heads();
+        let is_due = !removals.is_empty()
+            || (!state_view.is_empty() && state_view != *heads && membership.omits_member(state_view))
+            || (heads.len() > 1
+                && membership.is_admin(account_id)
+                && heads.iter().any(|&head| membership.omits_member(vec![head])));
+        Ok(is_due.then_some(Draft::MergeMembership { conversation_id, removals }))
+    }
+
+    /// Remembers the view of an own operation that is being sealed, if it is the last control operation and writes state.
+    pub(super) fn record_state_view(&mut self, payload: &Payload) -> Result<(), StoreError> {
+        if payload.lane == Lane::Control {
+            let view = payload.audience.first().filter(|_| matches!(payload.action, Action::SetState { .. }));
+            self.edit_conversation(payload.conversation_id)?.last_state_view =
+                view.map(|view| encode_membership_ids(view)).unwrap_or_default();
+        }
+        Ok(())
+    }
+
+    fn has_pending_confirmation(&self, conversation_id: ConversationId) -> Result<bool, StoreError> {
+        let records = self.load_subject(&Subject::Members(conversation_id))?;
+        Ok(records.iter().any(|record| record.header.is_pending() && record.header.payload.action.is_confirmation()))
+    }
+
+    fn count_fitting_removals(&self, id: ConversationId, removals: &[Removal]) -> Result<usize, StoreError> {
+        let mut stream_count = 0;
+        for (index, removal) in removals.iter().enumerate() {
+            stream_count += self.store.list_streams(id, Some(removal.account_id))?.len();
+            if index == MAX_CONFIRMED_GRANT_COUNT || (index > 0 && stream_count > MAX_CONFIRMED_STREAM_COUNT) {
+                return Ok(index);
+            }
+        }
+        Ok(removals.len())
+    }
+}

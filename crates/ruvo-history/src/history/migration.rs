@@ -1,0 +1,45 @@
+//! Brings the resolutions that an earlier version of the rules stored up to date.
+
+use std::collections::BTreeMap;
+
+use super::History;
+use crate::merge::Subject;
+use crate::{ConversationId, HistoryError, Lane};
+
+impl History<'_> {
+    /// Resolves again every stored operation on which the rules of store format 5 can differ from the current ones.
+    ///
+    /// Those are the operations of accounts that were removed, and of devices that may have reissued one. The others,
+    /// which are nearly all, are not read.
+    pub fn migrate_resolutions(&mut self) -> Result<(), HistoryError> {
+        for conversation_id in self.list_conversation_ids()? {
+            if conversation_id.is_group() {
+                self.resolve_subject(&Subject::Members(conversation_id))?;
+                self.edit_conversation(conversation_id)?.must_update_pending = true;
+            }
+            self.migrate_streams(conversation_id)?;
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    fn migrate_streams(&mut self, conversation_id: ConversationId) -> Result<(), HistoryError> {
+        let membership = self.load_membership(conversation_id)?;
+        let streams = self.store.list_streams(conversation_id, None)?;
+        // Format 5 took the successor's claim for invalid, and with it the adds that followed.
+        let has_claim = membership.has_claim();
+        let is_affected = |account_id| has_claim || membership.may_void(account_id);
+        let mut incarnation_counts = BTreeMap::<_, usize>::new();
+        for (stream, _) in &streams {
+            *incarnation_counts.entry((stream.device, stream.lane)).or_default() += 1;
+        }
+        for (stream, _) in streams {
+            if incarnation_counts[&(stream.device, stream.lane)] > 1
+                || (stream.lane != Lane::Private && is_affected(stream.device.account_id))
+            {
+                self.scan_stream(conversation_id, stream, 1, Self::resolve_dependent)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,301 @@
+//! Addresses a group's pending operations again, after its membership has changed or one of them was cancelled.
+//!
+//! Each keeps its handle, its dot and its ID. It gets the view and the authorization that it would get if it were
+//! created now, after the pending operations before it. One that is no longer allowed becomes a no-op.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ruvo_protocol::AccountId;
+
+use super::History;
+use super::create::{MAX_MERGED_HEAD_COUNT, PLACEMENT_BYTES};
+use crate::error::check_limit;
+use crate::membership::{Author, MemberChange, Membership};
+use crate::merge::Subject;
+use crate::{
+    Action, ConversationId, Header, HistoryError, Identity, Lane, MAX_MEMBER_COUNT, MAX_OPERATION_BYTES, MembershipId,
+    OperationHandle, OperationId, Payload, Placement, Record, Role, Status, View,
+};
+
+/// The size of an operation besides its header and its content, and of the fields that sealing adds to the header.
+const SEALING_BYTES: usize = 1 << 10;
+
+/// The state of one pass over a group's pending operations.
+struct Pass {
+    conversation_id: ConversationId,
+    account_id: AccountId,
+    /// The sealed membership operations, and the pending ones that the pass has visited.
+    headers: Vec<Arc<Header>>,
+    membership: Arc<Membership>,
+    /// The new names of the visited membership operations.
+    new_ids: BTreeMap<MembershipId, MembershipId>,
+    /// The new payloads of the visited messages and provisional removals, on which later operations depend.
+    new_payloads: BTreeMap<OperationId, Payload>,
+}
+
+impl History<'_> {
+    /// Gives a group's pending operations the current membership. Call it before sealing them, once the mailbox is
+    /// applied.
+    ///
+    /// Returns those that the local account may no longer create. They are now no-ops, which must still be uploaded.
+    pub fn update_pending_operations(
+        &mut self,
+        conversation_id: ConversationId,
+    ) -> Result<Vec<(OperationHandle, HistoryError)>, HistoryError> {
+        if !conversation_id.is_group() || !self.load_conversation(conversation_id)?.state.must_update_pending {
+            return Ok(Vec::new());
+        }
+        let records = self.list_pending_records(conversation_id)?;
+        self.update_records(conversation_id, &records, &[])
+    }
+
+    /// Replaces the pending operation `handle` with a no-op, which must still be uploaded.
+    ///
+    /// Returns its handle and those of the operations that became no-ops with it. The result is empty if the operation is
+    /// sealed or cannot be undone: a delete, a read marker, a group's creation, or a removal whose first step is sealed.
+    pub fn cancel(&mut self, handle: OperationHandle) -> Result<Vec<OperationHandle>, HistoryError> {
+        let header = self.load_record(handle)?.header;
+        let Payload { conversation_id, identity, lane, ref action, .. } = header.payload;
+        if !header.is_pending() || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
+            return Ok(Vec::new());
+        } else if !conversation_id.is_group() || lane == Lane::Private {
+            return Ok(Vec::from_iter(self.replace_with_no_op(handle)?.then_some(handle)));
+        }
+        let records = self.list_pending_records(conversation_id)?;
+        let mut parts = records.clone();
+        parts.retain(|record| record.header.payload.identity == identity);
+        let mut handles: Vec<_> = parts.iter().map(|record| record.handle).collect();
+        if parts.iter().all(|record| record.header.payload.action.is_confirmation()) {
+            return Ok(Vec::new());
+        }
+        let failures = self.update_records(conversation_id, &records, &handles)?;
+        handles.extend(failures.into_iter().map(|(handle, _)| handle));
+        Ok(handles)
+    }
+
+    /// Returns the shared operations that follow the last sealed one of their stream, in the order of their creation.
+    fn list_pending_records(&mut self, conversation_id: ConversationId) -> Result<Vec<Record>, HistoryError> {
+        let mut records = Vec::new();
+        for stream in [Lane::Control, Lane::Message].map(|lane| self.local_stream(lane)) {
+            let first_counter = self.load_stream(conversation_id, stream)?.last_known_counter() + 1;
+            self.scan_stream(conversation_id, stream, first_counter, |_, record| {
+                records.push(record.clone());
+                Ok(())
+            })?;
+        }
+        records.sort_by_key(|record| record.handle);
+        Ok(records)
+    }
+
+    /// Addresses `records` again, replaces those among `cancelled_handles` with no-ops, and returns the other failures.
+    fn update_records(
+        &mut self,
+        conversation_id: ConversationId,
+        records: &[Record],
+        cancelled_handles: &[OperationHandle],
+    ) -> Result<Vec<(OperationHandle, HistoryError)>, HistoryError> {
+        self.edit_conversation(conversation_id)?.must_update_pending = false;
+        let mut pass = self.start_pass(conversation_id, records)?;
+        let messages: Vec<_> = records.iter().filter(|record| record.header.payload.lane == Lane::Message).collect();
+        self.rewind_previous_counters(&messages)?;
+        let mut failures = Vec::new();
+        for (index, Record { handle, header, .. }) in records.iter().enumerate() {
+            let result = match self.find_sealed_copy(header)? {
+                Some(copy) => Ok(Some(copy.header.payload.clone()).filter(|_| !is_overwritten(&copy))),
+                None if cancelled_handles.contains(handle) => Ok(None),
+                None => pass.update_payload(header, records.get(index + 1).map(|next| &next.header.payload)),
+            };
+            let payload = result.map_err(|error| failures.push((*handle, error))).ok().flatten();
+            let mut new_header = self.build_header(header, payload.unwrap_or_else(|| pass.build_no_op(header)))?;
+            if let Err(error) = self.check_size(*handle, &new_header) {
+                failures.push((*handle, error));
+                // It keeps the previous counters, which later operations continue.
+                let payload = Payload { action: Action::NoOp, content_hash: None, ..new_header.payload };
+                new_header = Header::new(payload, new_header.placement);
+            }
+            pass.record_update(header, &new_header);
+            self.save_header(*handle, new_header)?;
+        }
+        self.flush()?;
+        Ok(failures)
+    }
+
+    fn start_pass(&mut self, conversation_id: ConversationId, records: &[Record]) -> Result<Pass, HistoryError> {
+        let (mut headers, mut membership) = (Vec::new(), self.load_membership(conversation_id)?);
+        if records.iter().any(|record| record.header.payload.lane == Lane::Control) {
+            let mut settled = self.load_subject(&Subject::Members(conversation_id))?;
+            settled.retain(|record| records.binary_search_by_key(&record.handle, |pending| pending.handle).is_err());
+            headers.extend(settled.into_iter().map(|record| record.header));
+            membership = Arc::new(Membership::build(&headers));
+        }
+        let (new_ids, new_payloads) = Default::default();
+        Ok(Pass { conversation_id, account_id: self.local_account_id(), headers, membership, new_ids, new_payloads })
+    }
+
+    /// Returns the copy of `header` that the original of this restored device has sent, if it is stored.
+    fn find_sealed_copy(&self, header: &Header) -> Result<Option<Record>, HistoryError> {
+        let Payload { identity, action, .. } = &header.payload;
+        if !(header.placement.keeps_views || action.is_confirmation()) || matches!(action, Action::Delete { .. }) {
+            return Ok(None);
+        }
+        let classify =
+            |action: &Action| (std::mem::discriminant(action), action.is_provisional(), action.is_confirmation());
+        let copies = self.load_subject(&Subject::from_payload(&header.payload))?.into_iter().filter(|record| {
+            let payload = &record.header.payload;
+            !record.header.is_pending()
+                && !record.resolution.lacks_membership
+                && payload.identity == *identity
+                && classify(&payload.action) == classify(action)
+        });
+        Ok(copies.min_by_key(|record| record.header.position()))
+    }
+
+    fn build_header(&mut self, old: &Header, payload: Payload) -> Result<Header, HistoryError> {
+        let Placement { previous_counter, previous_exceptions, .. } =
+            self.build_placement(&payload, old.placement.counter)?;
+        Ok(Header::new(payload, Placement { previous_counter, previous_exceptions, ..old.placement.clone() }))
+    }
+
+    /// Fails if the relay would refuse the operation `handle` with `header`.
+    fn check_size(&mut self, handle: OperationHandle, header: &Header) -> Result<(), HistoryError> {
+        if header.payload.content_hash.is_some() {
+            check_limit("recipient_count", self.compute_recipients(&header.payload)?.len(), MAX_MEMBER_COUNT)?;
+        }
+        if header.encoded.len() <= PLACEMENT_BYTES
+            || header.placement.keeps_views && header.payload.lane == Lane::Control
+        {
+            return Ok(());
+        }
+        let content_bytes = self.store.get_content(handle)?.map_or(0, |content| content.len());
+        check_limit("operation_bytes", header.encoded.len() + content_bytes + SEALING_BYTES, MAX_OPERATION_BYTES)
+    }
+
+    fn save_header(&mut self, handle: OperationHandle, header: Header) -> Result<(), HistoryError> {
+        // An earlier update may have changed its resolution.
+        let record = self.load_record(handle)?;
+        if record.has_content && header.payload.action == Action::NoOp {
+            self.store.erase_content(handle)?;
+            self.changes.has_erased_content = true;
+        }
+        if record.header.encoded != header.encoded {
+            self.replace_header(&record, header)?;
+        }
+        Ok(())
+    }
+}
+
+impl Pass {
+    /// Returns the new payload of the pending operation `header`, which `next` follows, or `None` if it has no more effect.
+    fn update_payload(&self, header: &Header, next: Option<&Payload>) -> Result<Option<Payload>, HistoryError> {
+        let (mut payload, keeps_views) = (self.rename_references(&header.payload), header.placement.keeps_views);
+        let message_id = payload.identity.id;
+        let target_view = match payload.action {
+            Action::CreateGroup { .. } => return Ok(Some(payload)),
+            Action::NoOp if payload.lane == Lane::Message || keeps_views => return Ok(Some(payload)),
+            Action::NoOp => return Ok(None),
+            Action::Delete { target } => {
+                let audience = self.find_target(target).map_or(payload.audience, |target| target.audience.clone());
+                return Ok(Some(Payload { audience, ..payload }));
+            }
+            Action::Edit { target, .. } => match self.find_target(target) {
+                Some(Payload { action: Action::NoOp, .. }) => {
+                    return Err(HistoryError::UnknownMessage { message_id: target.id });
+                }
+                target => target.unwrap_or(&payload).audience.first().cloned(),
+            },
+            _ if payload.action.is_confirmation() => {
+                let removal = self.new_payloads.get(&message_id).unwrap_or(&payload);
+                let action = Action::from_removals(removal.action.removals().to_vec(), false);
+                let audience = if keeps_views { payload.audience.clone() } else { vec![self.list_heads()] };
+                return Ok(action.is_confirmation().then(|| Payload { action, audience, ..removal.clone() }));
+            }
+            Action::ChangeMembers { .. } if !keeps_views => {
+                let Some(action) = self.plan_again(&payload, next)? else { return Ok(None) };
+                payload.action = action;
+                None
+            }
+            _ => None,
+        };
+        payload.authorization = self.build_author().list_authorization(&payload)?;
+        if !keeps_views {
+            payload.audience = target_view.into_iter().chain([self.membership.heads().clone()]).collect();
+            payload.audience.dedup();
+        }
+        Ok(Some(payload))
+    }
+
+    /// Returns the action that does now what the change of members `payload` was to do.
+    fn plan_again(&self, payload: &Payload, next: Option<&Payload>) -> Result<Option<Action>, HistoryError> {
+        let author = self.build_author();
+        let Action::ChangeMembers { add_members, add_admins, removals, .. } = &payload.action else { return Ok(None) };
+        if payload.is_claim() {
+            Ok(self.membership.is_successor(self.account_id).then(|| payload.action.clone()))
+        } else if let Some(removal) =
+            next.filter(|next| next.identity == payload.identity && next.action.is_provisional())
+        {
+            let action = self.plan_again(removal, None).ok().flatten();
+            Ok(action.and_then(|action| author.plan_succession(&action)))
+        } else if !add_members.is_empty() {
+            author.plan_change(MemberChange::Add(Role::Member), add_members)
+        } else if !add_admins.is_empty() {
+            author.plan_change(MemberChange::Add(Role::Admin), add_admins)
+        } else {
+            let role = removals.iter().map(|removal| removal.role).min().unwrap_or(Role::Member);
+            let account_ids: Vec<_> = removals.iter().map(|removal| removal.account_id).collect();
+            author.plan_change(MemberChange::Remove(role), &account_ids)
+        }
+    }
+
+    /// Returns the no-op that fills the dot of `header`. In the message lane, it goes to no other account.
+    fn build_no_op(&self, header: &Header) -> Payload {
+        let payload = Payload { action: Action::NoOp, content_hash: None, ..self.rename_references(&header.payload) };
+        if payload.lane == Lane::Message {
+            return Payload { audience: vec![View::new()], authorization: Vec::new(), ..payload };
+        }
+        let authorization = self.build_author().list_authorization(&payload).unwrap_or(payload.authorization);
+        Payload { audience: vec![self.list_heads()], authorization, ..payload }
+    }
+
+    fn record_update(&mut self, old: &Header, new: &Header) {
+        if old.payload.action == Action::Message || old.payload.action.is_provisional() {
+            self.new_payloads.insert(old.payload.identity.id, new.payload.clone());
+        }
+        if old.payload.is_membership_operation() {
+            self.new_ids.insert(old.compute_membership_id(), new.compute_membership_id());
+        }
+        if new.payload.is_membership_operation() {
+            self.headers.push(Arc::new(Header::new(new.payload.clone(), new.placement.clone())));
+            self.membership = Arc::new(Membership::build(&self.headers));
+        }
+    }
+
+    fn rename_references(&self, payload: &Payload) -> Payload {
+        let mut payload = payload.clone();
+        let removals =
+            if let Action::ChangeMembers { removals, .. } = &mut payload.action { &mut removals[..] } else { &mut [] };
+        let lists = payload.audience.iter_mut().chain([&mut payload.authorization]);
+        for id in lists.chain(removals.iter_mut().map(|removal| &mut removal.grants)).flatten() {
+            *id = self.new_ids.get(id).copied().unwrap_or(*id);
+        }
+        payload
+    }
+
+    fn find_target(&self, target: Identity) -> Option<&Payload> {
+        self.new_payloads.get(&target.id)
+    }
+
+    fn list_heads(&self) -> View {
+        self.membership.heads().iter().copied().take(MAX_MERGED_HEAD_COUNT).collect()
+    }
+
+    fn build_author(&self) -> Author<'_> {
+        Author { membership: &self.membership, conversation_id: self.conversation_id, account_id: self.account_id }
+    }
+}
+
+/// Whether `record` is conversation state that is no longer current. A member that was added since lacks it, and would
+/// take another copy for a new write.
+fn is_overwritten(record: &Record) -> bool {
+    matches!(record.header.payload.action, Action::SetState { .. }) && record.resolution.status != Status::Latest
+}

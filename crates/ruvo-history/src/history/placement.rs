@@ -1,0 +1,223 @@
+//! Computes the placement of an own operation: its dot and previous counters at creation, and the rest when it is sealed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::AccountId;
+
+use super::History;
+use super::state::decode_state;
+use crate::codec::{decode_account_counters, decode_ids, encode_accounts};
+use crate::membership::Authority;
+use crate::merge::{Subject, Winners, resolve};
+use crate::{
+    Action, ConversationId, Dot, Header, HistoryError, Lane, MAX_OPERATION_BYTES, OperationHandle, Payload, Placement,
+    Position, Record, Removal, Status, StoreError, VersionVector, compute_short_hash, wire,
+};
+
+/// How far other timestamps can push a new one beyond the relay's time: 100 years. Without a limit, a forged timestamp
+/// could exhaust the range.
+const MAX_CLOCK_LEAD_MS: u64 = 100 * 365 * 24 * 3_600_000;
+/// The lead up to which a timestamp also serves as the operation's time.
+const MAX_IMPLICIT_LEAD_MS: u64 = 5_000;
+/// The size of an operation besides its payload, its cutoff and its omitted dots.
+const FIXED_BYTES: usize = 256;
+/// The most that one dot, or one range with its stream, adds to an operation.
+const MAX_DOT_BYTES: usize = 60;
+
+impl History<'_> {
+    /// Declares that this device lacks nothing that the accounts which the pending confirmation `handle` removes have
+    /// sent to it. The confirmation then also voids their other operations that claim an earlier timestamp.
+    pub fn complete_cutoff(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
+        let record = self.load_record(handle)?;
+        if record.header.is_pending() && !record.header.placement.keeps_views {
+            let placement = Placement { is_cutoff_complete: true, ..record.header.placement.clone() };
+            self.replace_header(&record, Header::new(record.header.payload.clone(), placement))?;
+        }
+        Ok(())
+    }
+
+    /// Takes the next counter of the local stream, and determines each recipient's previous counter.
+    pub(super) fn assign_placement(&mut self, payload: &Payload) -> Result<Placement, HistoryError> {
+        let (conversation_id, stream) = (payload.conversation_id, self.local_stream(payload.lane));
+        let state = self.edit_stream(conversation_id, stream)?;
+        state.last_issued_counter = state.last_issued_counter.max(state.last_known_counter()) + 1;
+        let counter = state.last_issued_counter;
+        self.build_placement(payload, counter)
+    }
+
+    /// Returns the placement with `counter` for `payload`, which follows the last operation that was addressed.
+    pub(super) fn build_placement(&mut self, payload: &Payload, counter: u64) -> Result<Placement, HistoryError> {
+        let (conversation_id, stream) = (payload.conversation_id, self.local_stream(payload.lane));
+        let mut placement = Placement::from_dot(stream.device.device_index, stream.incarnation, counter);
+        if payload.lane == Lane::Message && conversation_id.is_group() {
+            let audience = wire::Payload { audience: wire::Payload::from(payload).audience, ..Default::default() };
+            let audience_hash = Bytes::from_owner(compute_short_hash([&audience.encode_to_vec()[..]]));
+            if self.load_stream(conversation_id, stream)?.last_audience_hash != audience_hash {
+                let recipients = self.compute_recipients(payload)?;
+                self.change_recipients(conversation_id, &recipients, &mut placement)?;
+                self.edit_stream(conversation_id, stream)?.last_audience_hash = audience_hash;
+            }
+        }
+        Ok(placement)
+    }
+
+    /// Forgets to whom `records`, the last operations of the local message stream, were addressed.
+    pub(super) fn rewind_previous_counters(&mut self, records: &[&Record]) -> Result<(), HistoryError> {
+        let Some(last) = records.last() else { return Ok(()) };
+        let conversation_id = last.header.payload.conversation_id;
+        let mut counters = self.load_addressed_counters(conversation_id, last.header.placement.counter)?;
+        for run in records.chunk_by(|a, b| a.header.payload.audience == b.header.payload.audience).rev() {
+            let recipients = self.compute_recipients(&run[0].header.payload)?;
+            counters.extend(recipients.iter().map(|&id| (id, run[0].header.find_previous_counter(id))));
+        }
+        counters.retain(|_, counter| *counter > 0);
+        self.edit_stream(conversation_id, last.header.dot().stream)?.last_audience_hash = Bytes::new();
+        Ok(self.save_addressed_counters(conversation_id, &[], counters)?)
+    }
+
+    /// Returns the placement of the pending operation `header` with what depends on the time of its upload.
+    pub(super) fn complete_placement(&mut self, header: &Header, relay_time_ms: u64) -> Result<Placement, StoreError> {
+        let (conversation_id, action) = (header.payload.conversation_id, &header.payload.action);
+        let mut placement = Placement { keeps_views: false, ..header.placement.clone() };
+        placement.timestamp = self.issue_timestamp(conversation_id, relay_time_ms)?;
+        if placement.timestamp >> Position::LOGICAL_BITS > relay_time_ms.saturating_add(MAX_IMPLICIT_LEAD_MS) {
+            placement.time_ms = relay_time_ms;
+        }
+        let Action::ChangeMembers { add_members, .. } = action else { return Ok(placement) };
+        let max_dot_count = (MAX_OPERATION_BYTES - FIXED_BYTES - header.encoded_payload.len()) / MAX_DOT_BYTES;
+        if !add_members.is_empty() {
+            placement.omitted = self.list_overwritten_state(conversation_id, max_dot_count)?;
+        } else if !(header.placement.keeps_views && action.is_confirmation()) {
+            placement.cutoff.clear();
+            for removal in action.list_member_removals() {
+                placement.cutoff.extend(self.build_cutoff(conversation_id, removal)?);
+            }
+            // Admins then confirm the accounts separately. No honest account has too many streams by itself.
+            placement.is_cutoff_complete &=
+                placement.cutoff.len() <= max_dot_count || action.list_member_removals().count() == 1;
+            placement.cutoff.truncate(max_dot_count);
+        }
+        Ok(placement)
+    }
+
+    /// Sets the previous counters of an operation whose `recipients` may differ from its predecessor's.
+    fn change_recipients(
+        &mut self,
+        conversation_id: ConversationId,
+        recipients: &[AccountId],
+        placement: &mut Placement,
+    ) -> Result<(), StoreError> {
+        let last_counter = placement.counter - 1;
+        let mut counters = self.load_addressed_counters(conversation_id, last_counter)?;
+        let previous: Vec<_> = recipients.iter().map(|id| (*id, counters.remove(id).unwrap_or(0))).collect();
+        let mut frequencies = BTreeMap::<u64, usize>::new();
+        previous.iter().for_each(|entry| *frequencies.entry(entry.1).or_default() += 1);
+        let most_frequent = frequencies.into_iter().max_by_key(|entry| entry.1).map_or(last_counter, |entry| entry.0);
+        placement.previous_counter = most_frequent;
+        placement.previous_exceptions = previous.into_iter().filter(|entry| entry.1 != most_frequent).collect();
+        self.save_addressed_counters(conversation_id, recipients, counters)
+    }
+
+    /// Returns the last counter that was addressed to each account, given the stream's `last_counter`.
+    fn load_addressed_counters(
+        &self,
+        conversation_id: ConversationId,
+        last_counter: u64,
+    ) -> Result<BTreeMap<AccountId, u64>, StoreError> {
+        let stored = self.store.get_addressed_counters(conversation_id)?.filter(|_| last_counter > 0);
+        let stored: wire::AddressedCounters = decode_state(stored.unwrap_or_default())?;
+        let earlier_recipients = decode_account_counters(&stored.earlier_recipients).map_err(StoreError::new)?;
+        let last_recipients: Vec<AccountId> = decode_ids(&stored.last_recipients).map_err(StoreError::new)?;
+        Ok(earlier_recipients.into_iter().chain(last_recipients.into_iter().map(|id| (id, last_counter))).collect())
+    }
+
+    fn save_addressed_counters(
+        &mut self,
+        conversation_id: ConversationId,
+        last_recipients: &[AccountId],
+        earlier_counters: BTreeMap<AccountId, u64>,
+    ) -> Result<(), StoreError> {
+        let counters = wire::AddressedCounters {
+            last_recipients: encode_accounts(last_recipients),
+            earlier_recipients: earlier_counters.into_iter().map(Into::into).collect(),
+        };
+        self.store.put_addressed_counters(conversation_id, &counters.encode_to_vec())
+    }
+
+    /// Returns, for each shared stream of the account that `removal` names, the highest dot that is not voided.
+    fn build_cutoff(&mut self, conversation_id: ConversationId, removal: &Removal) -> Result<Vec<Dot>, StoreError> {
+        let membership = self.load_membership(conversation_id)?;
+        let confirmations = membership.list_earlier_confirmations(removal);
+        let mut cutoff = Vec::new();
+        for (stream, state) in self.list_streams(conversation_id, Some(removal.account_id))? {
+            let mut counter = state.last_known_counter();
+            if !confirmations.is_empty() {
+                let limits = confirmations.iter().flat_map(|confirmation| &confirmation.placement.cutoff);
+                counter = limits.filter(|dot| dot.stream == stream).map(|dot| dot.counter).max().unwrap_or(0);
+                self.scan_stream(conversation_id, stream, counter + 1, |_, Record { header, .. }| {
+                    if header.payload.authorization.iter().any(|id| removal.grants.contains(id))
+                        && membership.check_authority(header) == Authority::Granted
+                    {
+                        counter = header.placement.counter;
+                    }
+                    Ok(())
+                })?;
+            }
+            cutoff.extend((counter > 0 && stream.lane != Lane::Private).then_some(Dot { stream, counter }));
+        }
+        Ok(cutoff)
+    }
+
+    /// Returns up to `max_range_count` ranges with the dots of the sealed conversation state that is not current,
+    /// including what this account never got.
+    fn list_overwritten_state(
+        &mut self,
+        id: ConversationId,
+        max_range_count: usize,
+    ) -> Result<VersionVector, StoreError> {
+        let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
+        let mut subjects = BTreeSet::new();
+        for (stream, _) in self.store.list_streams(id, None)?.into_iter().filter(|entry| entry.0.lane == Lane::Control)
+        {
+            self.scan_stream(id, stream, 1, |_, record| {
+                subjects.insert(Subject::from_payload(&record.header.payload));
+                Ok(())
+            })?;
+        }
+        let mut dots = VersionVector::default();
+        for (omitted, _) in membership.list_omitted_state(account_id).filter(|&(_, is_effective)| is_effective) {
+            omitted.iter().for_each(|(stream, counters)| dots.insert(stream, counters.clone()));
+        }
+        for subject in subjects.iter().filter(|subject| matches!(subject, Subject::Register(..))) {
+            let mut records = self.load_subject(subject)?;
+            records.retain(|record| !record.header.is_pending());
+            let winners = Winners::select(&records);
+            resolve(subject, &mut records, &winners, &membership, account_id);
+            let latest = records.iter().find(|record| record.resolution.status == Status::Latest);
+            let latest_identity = latest.map(|record| record.header.payload.identity);
+            for Record { header, resolution, .. } in &records {
+                if Some(header.payload.identity) != latest_identity && !resolution.status.is_buffered() {
+                    dots.insert_dot(header.dot());
+                }
+            }
+        }
+        let mut omitted = VersionVector::default();
+        dots.list_ranges().take(max_range_count).for_each(|(stream, range)| omitted.insert(stream, [range].into()));
+        Ok(omitted)
+    }
+
+    /// Returns a timestamp above all of the conversation's. While a wrong clock has left those ahead of the relay's time,
+    /// they advance at half its rate. Concurrent operations thus keep their order in time, and the lead ends.
+    fn issue_timestamp(&mut self, conversation_id: ConversationId, relay_time_ms: u64) -> Result<u64, StoreError> {
+        let convert = |time_ms: u64| time_ms.saturating_mul(1 << Position::LOGICAL_BITS);
+        let state = &self.load_conversation(conversation_id)?.state;
+        let lead_ms = (state.last_timestamp >> Position::LOGICAL_BITS).saturating_sub(relay_time_ms);
+        let elapsed_ms = if state.last_time_ms == 0 { 0 } else { relay_time_ms.saturating_sub(state.last_time_ms) };
+        let following = state.last_timestamp + convert(lead_ms.min(elapsed_ms / 2)) + 1;
+        let timestamp =
+            following.clamp(convert(relay_time_ms), convert(relay_time_ms.saturating_add(MAX_CLOCK_LEAD_MS)));
+        Ok(timestamp.min(Position::FIRST_PENDING_TIMESTAMP - 1))
+    }
+}
