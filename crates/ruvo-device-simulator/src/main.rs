@@ -63,6 +63,7 @@ fn main() -> ExitCode {
     if arguments.trace {
         start_trace();
     }
+    system::disable_sqlite_statistics();
     let is_json = arguments.json;
     let summary = ruvo_simulator::run_simulations(arguments.seed..end, move |seed| simulate_seed(seed, &arguments));
     for failure in &summary.failures {

@@ -35,6 +35,14 @@ pub fn virtualize_thread(seed: u64) {
     let _ = std::hash::RandomState::new();
 }
 
+/// Turns off SQLite's memory statistics, whose global lock takes a third of the time of parallel seeds. SQLite must not
+/// have been used yet.
+#[allow(unsafe_code, reason = "rusqlite has no function for this setting")]
+pub fn disable_sqlite_statistics() {
+    // SAFETY: the setting takes one int, and no other thread exists.
+    unsafe { rusqlite::ffi::sqlite3_config(rusqlite::ffi::SQLITE_CONFIG_MEMSTATUS, 0) };
+}
+
 pub fn get_time() -> Time {
     TIME.get()
 }

@@ -139,7 +139,10 @@ impl Users {
         self.log_action(device, format_args!("prunes what is older than {cutoff:.3?}"));
         // A device's estimate of the relay's time is early by a connection's latency.
         let pruned_before = self.record.borrow().devices[device].pruned_before.max(cutoff + MAX_DELIVERY_TIME);
-        if self.call(device, |client| client.prune_history(None, system::convert_to_wall_time_ms(cutoff))).is_ok() {
+        // The app subtracts an age from its own clock.
+        let clock_offset_ms = world::access(|world| world.processes[device].clock_offset_ms);
+        let before_ms = system::convert_to_wall_time_ms(cutoff).saturating_add_signed(clock_offset_ms);
+        if self.call(device, |client| client.prune_history(None, before_ms)).is_ok() {
             self.record.borrow_mut().devices[device].pruned_before = pruned_before;
         }
     }

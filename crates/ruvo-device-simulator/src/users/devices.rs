@@ -18,11 +18,12 @@ use crate::world;
 /// What a device has transmitted reaches the relay within this time.
 const MAX_TRANSMISSION_TIME: Duration = Duration::from_secs(1);
 /// The errors that say what is wrong with a user's request or with the relay, and so are no fault of the SDK.
-const EXPECTED_ERROR_CODES: [&str; 15] = [
+const EXPECTED_ERROR_CODES: [&str; 16] = [
     "timeout",
     "account_lost",
     "device_unlisted",
     "device_revoked",
+    "device_superseded",
     "unknown_account",
     "unknown_device",
     "last_device",
@@ -81,7 +82,7 @@ impl Users {
         })
     }
 
-    /// Opens the app if necessary, and calls its client. If the relay has lost the account, it is registered again.
+    /// Opens the app if necessary, and calls its client. The user does what an error asks for.
     pub(super) fn call<T>(&mut self, device: DeviceNumber, function: impl FnOnce(&Client) -> Result<T>) -> Result<T> {
         if self.apps[device].client.is_none() {
             let client = self.run_call(device, || Client::open(self.get_directory(device), Duration::ZERO))?;
@@ -89,10 +90,12 @@ impl Users {
         }
         let client = self.apps[device].client.as_ref().expect("the app is open");
         let result = self.run_call(device, || function(client));
-        if let (Err(Error::AccountLost), Some(token)) = (&result, &self.config.sign_up_token) {
-            // The next call fails again if this one does.
-            let _ = self.run_call(device, || client.register_again(token, CALL_TIMEOUT));
-        }
+        // If the remedy fails, the next call has the same error.
+        let _ = self.run_call(device, || match (&result, &self.config.sign_up_token) {
+            (Err(Error::AccountLost), Some(token)) => client.register_again(token, CALL_TIMEOUT),
+            (Err(Error::DeviceSuperseded), _) => client.resume(),
+            _ => Ok(()),
+        });
         result
     }
 
@@ -159,10 +162,10 @@ impl Users {
         let Some(client) = self.apps[device].client.take() else { return };
         self.log_action(device, "crashes");
         let (directory, image) = (self.get_directory(device), self.directory.join("crash-image"));
-        copy_directory(&directory, &image);
+        synchronize_directory(&directory, &image);
         world::kill_process(device);
         drop(client);
-        copy_directory(&image, &directory);
+        synchronize_directory(&image, &directory);
     }
 
     pub(super) fn lose_device(&mut self, device: DeviceNumber) {
@@ -176,7 +179,7 @@ impl Users {
     pub(super) fn back_up_device(&mut self, device: DeviceNumber) {
         self.close_device(device);
         self.log_action(device, "is backed up");
-        copy_directory(&self.get_directory(device), &self.get_directory(device).with_extension("backup"));
+        synchronize_directory(&self.get_directory(device), &self.get_directory(device).with_extension("backup"));
         self.apps[device].backup = Some((system::get_time(), self.record.borrow().devices[device].pruned_before));
     }
 
@@ -185,8 +188,15 @@ impl Users {
             self.list_devices().into_iter().filter_map(|it| Some((it, self.apps[it].backup?))).collect();
         let Some(&(device, (backup_time, pruned_before))) = backups.choose(&mut self.random) else { return };
         self.crash_device(device);
-        self.log_action(device, format_args!("is restored from its backup of {backup_time:.3?}"));
-        copy_directory(&self.get_directory(device).with_extension("backup"), &self.get_directory(device));
+        let (directory, is_snapshot) = (self.get_directory(device), self.random.random_bool(0.3));
+        let source_name = if is_snapshot { "snapshot" } else { "backup" };
+        self.log_action(device, format_args!("is restored from its {source_name} of {backup_time:.3?}"));
+        if !is_snapshot {
+            // The old files stay, so that the new ones cannot get their inode numbers.
+            let old_directory = directory.with_extension(format!("until-{}", system::get_time().as_micros()));
+            fs::rename(&directory, old_directory).expect("a store can be moved");
+        }
+        synchronize_directory(&directory.with_extension("backup"), &directory);
         self.discard_operations(device, backup_time);
 
         let record = &mut *self.record.borrow_mut();
@@ -205,7 +215,7 @@ impl Users {
     }
 
     pub(super) fn set_clock(&mut self, device: DeviceNumber) {
-        let offset_s: i64 = self.choose(&[0, 30, 3_600, 100 * 86_400, 3_000 * 86_400]) * self.choose(&[-1, 1]);
+        let offset_s: i64 = self.choose(&[0, 300, 3_600, 100 * 86_400, 3_000 * 86_400]) * self.choose(&[-1, 1]);
         self.log_action(device, format_args!("has a clock error of {offset_s} s"));
         world::access(|world| world.processes[device].clock_offset_ms = offset_s * 1_000);
     }
@@ -225,17 +235,26 @@ impl Users {
     }
 }
 
-/// Replaces `target` by a copy of `source`, which has no subdirectory.
-fn copy_directory(source: &Path, target: &Path) {
-    let copy_files = || {
-        if target.exists() {
-            fs::remove_dir_all(target)?;
-        }
-        fs::create_dir(target)?;
-        fs::read_dir(source)?.try_for_each(|entry| {
+/// Gives `target` the files of `source`, which has no subdirectory. Like the rollback of a file system to its snapshot,
+/// it keeps the identity of the existing files, and does not touch those that are equal.
+fn synchronize_directory(source: &Path, target: &Path) {
+    let synchronize_files = || -> std::io::Result<()> {
+        fs::create_dir_all(target)?;
+        for entry in fs::read_dir(target)? {
             let entry = entry?;
-            fs::copy(entry.path(), target.join(entry.file_name())).map(drop)
-        })
+            if !source.join(entry.file_name()).exists() {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        for entry in fs::read_dir(source)? {
+            let entry = entry?;
+            let (bytes, path) = (fs::read(entry.path())?, target.join(entry.file_name()));
+            if fs::read(&path).ok().as_ref() != Some(&bytes) {
+                fs::write(path, bytes)?;
+            }
+        }
+        Ok(())
     };
-    copy_files().unwrap_or_else(|error| panic!("cannot copy {} to {}: {error}", source.display(), target.display()));
+    synchronize_files()
+        .unwrap_or_else(|error| panic!("cannot copy {} to {}: {error}", source.display(), target.display()));
 }
