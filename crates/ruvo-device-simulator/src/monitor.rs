@@ -6,7 +6,9 @@ use std::path::Path;
 use std::rc::{Rc, Weak};
 use std::sync::mpsc::{Receiver, channel};
 
-use ruvo_client::{Client, Conversation, Direction, Event, Identity, Message, MessageState, Result, StateScope};
+use ruvo_client::{
+    Client, Conversation, ConversationId, Direction, Event, Identity, Message, MessageState, Result, StateScope,
+};
 
 use crate::record::{
     Action, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, OperationNumber, Record,
@@ -108,8 +110,7 @@ impl Monitor {
         for earlier in messages.rev().take(ORDER_CHECK_COUNT) {
             if !device.displayed_messages.contains(&earlier.number)
                 && earlier.created_at >= device.pruned_before
-                && find_message(client, record, earlier.number)?.is_none()
-                && !shows_gap(client, record, earlier.conversation)?
+                && is_silently_missing(client, record, earlier.number)?
             {
                 reorderings.push(Reordering { device: self.device, earlier: earlier.number, later });
             }
@@ -133,6 +134,12 @@ fn find_message(client: &Client, record: &Record, number: OperationNumber) -> Re
     }
 }
 
+/// Whether the device shows neither the message `number` nor a gap for it.
+pub fn is_silently_missing(client: &Client, record: &Record, number: OperationNumber) -> Result<bool> {
+    Ok(find_message(client, record, number)?.is_none()
+        && !shows_gap(client, record, record.operations[number].conversation)?)
+}
+
 fn shows_gap(client: &Client, record: &Record, conversation: ConversationNumber) -> Result<bool> {
     match client.get_conversation(record.conversations[conversation].id) {
         Ok(conversation) if conversation.has_gap => Ok(true),
@@ -153,7 +160,7 @@ pub fn observe_device(client: &Client, record: &Record, device: DeviceNumber, st
     for conversation in client.list_conversations()? {
         // Otherwise it stands for a conversation that may not exist.
         if let Some(number) = record.find_conversation(conversation.id) {
-            views.insert(number, read_view(client, record, &conversation)?);
+            views.insert(number, read_view(client, record, conversation.id)?);
         }
     }
     let state = &record.devices[device];
@@ -169,9 +176,11 @@ pub fn observe_device(client: &Client, record: &Record, device: DeviceNumber, st
     })
 }
 
-pub fn read_view(client: &Client, record: &Record, conversation: &Conversation) -> Result<View> {
-    let &Conversation { id, has_gap, has_private_gap, digest, .. } = conversation;
-    let parse_value = |bytes: &[u8]| parse_text(bytes).expect("a device shows only the users' texts");
+pub fn read_view(client: &Client, record: &Record, id: ConversationId) -> Result<View> {
+    let messages = client.read_messages(id, Direction::Forward, None, 1 << 20)?;
+    // Reading a damaged message opens a gap.
+    let Conversation { direct_peer, has_gap, has_private_gap, digest, .. } = client.get_conversation(id)?;
+    let parse_value = |bytes: &[u8]| parse_text(bytes).expect("a device shows a text that no user wrote");
     let read_state = |scope| Ok(client.get_state(id, scope, STATE_KEY)?.map(|value| parse_value(&value))) as Result<_>;
     let describe_message = |message: Message| DisplayedMessage {
         number: record.message_numbers[&message.id],
@@ -179,19 +188,20 @@ pub fn read_view(client: &Client, record: &Record, conversation: &Conversation) 
         is_unread: message.is_unread,
     };
     Ok(View {
-        is_direct: conversation.direct_peer.is_some(),
+        is_direct: direct_peer.is_some(),
         has_gap,
         has_private_gap,
         digest,
         members: client.list_members(id)?.iter().map(|it| (record.find_account(it.account_id), it.is_admin)).collect(),
-        messages: client
-            .read_messages(id, Direction::Forward, None, 1 << 20)?
-            .into_iter()
-            .map(describe_message)
-            .collect(),
+        messages: messages.into_iter().map(describe_message).collect(),
         conversation_state: read_state(StateScope::Conversation)?,
         account_state: read_state(StateScope::Account)?,
     })
+}
+
+/// Returns the offset and the operation of each text in `bytes`.
+pub fn find_texts(bytes: &[u8]) -> impl Iterator<Item = (usize, OperationNumber)> {
+    memchr::memmem::find_iter(bytes, TEXT_PREFIX).filter_map(|offset| Some((offset, parse_text(&bytes[offset..])?)))
 }
 
 /// Returns the operations whose texts are anywhere in the files of `directory`.
@@ -199,8 +209,7 @@ pub fn find_stored_texts(directory: &Path) -> std::io::Result<BTreeSet<Operation
     let mut operations = BTreeSet::new();
     for entry in std::fs::read_dir(directory)? {
         let bytes = std::fs::read(entry?.path())?;
-        operations
-            .extend(memchr::memmem::find_iter(&bytes, TEXT_PREFIX).filter_map(|index| parse_text(&bytes[index..])));
+        operations.extend(find_texts(&bytes).map(|(_, number)| number));
     }
     Ok(operations)
 }

@@ -55,6 +55,8 @@ pub struct Device {
     pub pruned_before: Time,
     /// The messages that it has displayed since its last restore.
     pub displayed_messages: BTreeSet<OperationNumber>,
+    /// The messages of which it has had a damaged copy.
+    pub damaged_messages: BTreeSet<OperationNumber>,
     /// The groups whose held operations its user has released.
     pub released_groups: BTreeSet<ConversationNumber>,
     /// The operations whose texts were in its files at its end.

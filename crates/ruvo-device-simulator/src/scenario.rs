@@ -33,10 +33,12 @@ pub enum Feature {
     Clock,
     /// A group has more than 32 members.
     LargeGroup,
+    /// A bit of a stored text flips.
+    Damage,
 }
 
 /// The probability that a seed has each feature. A seed with few reaches states that a uniform mix rarely does.
-const FEATURE_PROBABILITIES: [(Feature, f64); 13] = [
+const FEATURE_PROBABILITIES: [(Feature, f64); 14] = [
     (Feature::Membership, 0.7),
     (Feature::Block, 0.3),
     (Feature::Prune, 0.25),
@@ -50,6 +52,7 @@ const FEATURE_PROBABILITIES: [(Feature, f64); 13] = [
     (Feature::Outage, 0.15),
     (Feature::Clock, 0.3),
     (Feature::LargeGroup, 0.01),
+    (Feature::Damage, 0.15),
 ];
 
 /// The fixed parameters of one seed.

@@ -55,10 +55,12 @@ enum Activity {
     ToggleNodes,
     SetClock,
     SkipTime,
+    SendDuringOutage,
+    Damage,
 }
 
 /// Each activity's usual weight, and the feature that it needs.
-const ACTIVITIES: [(Activity, u32, Option<Feature>); 29] = [
+const ACTIVITIES: [(Activity, u32, Option<Feature>); 31] = [
     (Activity::OpenDirect, 4, None),
     (Activity::CreateGroup, 2, None),
     (Activity::Send, 36, None),
@@ -86,6 +88,8 @@ const ACTIVITIES: [(Activity, u32, Option<Feature>); 29] = [
     (Activity::BackUpRelay, 2, Some(Feature::RelayRestore)),
     (Activity::RestoreRelay, 2, Some(Feature::RelayRestore)),
     (Activity::ToggleNodes, 4, Some(Feature::Outage)),
+    (Activity::SendDuringOutage, 4, Some(Feature::Outage)),
+    (Activity::Damage, 3, Some(Feature::Damage)),
     (Activity::SetClock, 3, Some(Feature::Clock)),
     (Activity::SkipTime, 1, Some(Feature::Clock)),
 ];
@@ -209,6 +213,8 @@ impl Users {
             Activity::BackUpRelay => self.back_up_relay(),
             Activity::RestoreRelay => self.restore_relay(),
             Activity::ToggleNodes => self.toggle_nodes(),
+            Activity::SendDuringOutage => self.send_during_outage(device),
+            Activity::Damage => self.damage_text(device),
             Activity::SetClock => self.set_clock(device),
             Activity::SkipTime => {
                 let hour_count = self.choose(&[2, 25, 8 * 24, 100 * 24]);

@@ -2,7 +2,7 @@
 
 use super::membership::{Status, Window};
 use super::{Findings, Oracle};
-use crate::record::{AccountNumber, Action, ConversationNumber, Observation, Operation};
+use crate::record::{AccountNumber, Action, ConversationNumber, NEVER, Observation, Operation};
 
 impl Oracle<'_> {
     pub(super) fn check_gaps(&self, observation: &Observation, findings: &mut Findings) {
@@ -72,9 +72,10 @@ impl Oracle<'_> {
         self.record.list_operations(conversation).any(|operation| {
             let is_missing = match operation.action {
                 Action::Send => {
-                    operation.failed_at == crate::record::NEVER
+                    operation.failed_at == NEVER
                         && observation.find_message(operation).is_none()
-                        && !observation.earlier_messages.contains(&operation.number)
+                        && (!observation.earlier_messages.contains(&operation.number)
+                            || self.record.devices[observation.device].damaged_messages.contains(&operation.number))
                 }
                 // An edit is erased with its message.
                 Action::Edit { message, .. } if self.is_pruned_anywhere(&self.record.operations[message]) => true,

@@ -200,7 +200,7 @@ impl Users {
         let weigh = |it: &ruvo_client::Conversation| if it.direct_peer.is_some() { 1 } else { 3 };
         let conversation = conversations.choose_weighted(&mut self.random, weigh).ok()?;
         let number = record.borrow().find_conversation(conversation.id)?;
-        let view = self.call(device, |client| monitor::read_view(client, &record.borrow(), conversation)).ok()?;
+        let view = self.call(device, |client| monitor::read_view(client, &record.borrow(), conversation.id)).ok()?;
         let action = choose_action(self, account, &view)?;
         let view_time = if view.has_gap { Time::ZERO } else { record.borrow().devices[device].synced_at };
         self.submit_action(device, number, action, view_time)
@@ -291,7 +291,7 @@ impl Users {
         })
     }
 
-    fn get_account_id(&self, account: AccountNumber) -> AccountId {
+    pub(super) fn get_account_id(&self, account: AccountNumber) -> AccountId {
         self.record.borrow().account_ids[account]
     }
 }

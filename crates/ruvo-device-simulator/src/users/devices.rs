@@ -11,7 +11,7 @@ use ruvo_client::{Client, DeviceId, Error, Result};
 
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor::{self, Monitor};
-use crate::record::{AccountNumber, Device, DeviceNumber, NEVER, Stage};
+use crate::record::{AccountNumber, Action, Device, DeviceNumber, NEVER, Stage};
 use crate::system::{self, Time};
 use crate::world;
 
@@ -212,6 +212,23 @@ impl Users {
         let state = &mut record.devices[device];
         (state.was_restored, state.synced_at, state.pruned_before) = (true, Time::ZERO, pruned_before);
         state.displayed_messages.clear();
+    }
+
+    /// Flips a bit in the stored text of an acknowledged message. The device notices that when it next reads the text.
+    pub(super) fn damage_text(&mut self, device: DeviceNumber) {
+        self.close_device(device);
+        let path = self.get_directory(device).join("contents");
+        let mut bytes = fs::read(&path).expect("a store has a file of contents");
+        let mut texts: Vec<_> = monitor::find_texts(&bytes).collect();
+        texts.retain(|&(_, number)| {
+            let operation = &self.record.borrow().operations[number];
+            operation.action == Action::Send && operation.has_succeeded() && operation.settled_at != NEVER
+        });
+        let Some(&(offset, number)) = texts.choose(&mut self.random) else { return };
+        self.log_action(device, format_args!("has a flipped bit in #{number}"));
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).expect("a store can be written");
+        self.record.borrow_mut().devices[device].damaged_messages.insert(number);
     }
 
     pub(super) fn set_clock(&mut self, device: DeviceNumber) {

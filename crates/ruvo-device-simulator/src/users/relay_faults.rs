@@ -1,13 +1,16 @@
 //! What the relay's operator does: outages, backups and restores.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
 use ruvo_protocol::NodeId;
 
-use super::Users;
-use crate::system;
-use crate::world::{self, Backup};
+use super::{CALL_TIMEOUT, Users};
+use crate::monitor;
+use crate::record::{Action, DeviceNumber};
+use crate::system::{self, Time};
+use crate::world::{self, Backup, Relay};
 
 const CHECKPOINT_DURATION: Duration = Duration::from_millis(300);
 /// Longer than any frame or job is in flight.
@@ -23,6 +26,35 @@ impl Users {
         }
         let first_index = self.random.random_range(0..self.scenario.node_count);
         stop_nodes([first_index, (first_index + 1) % self.scenario.node_count]);
+    }
+
+    /// Checks that a message between two accounts does not wait for the shards of others.
+    pub(super) fn send_during_outage(&mut self, sender: DeviceNumber) {
+        let peer = self.choose_other_account(sender);
+        let Some(&recipient) = self.list_account_devices(peer).first() else { return };
+        let account_ids = [self.get_account(sender), peer].map(|account| self.get_account_id(account));
+        let is_applicable =
+            |relay: &Relay| !relay.is_fully_running() && account_ids.iter().all(|id| relay.can_serve_account(*id));
+        if !world::access(|world| is_applicable(&world.relay)) {
+            return;
+        }
+        for device in [sender, recipient] {
+            // A login shows whether the device can use the relay at all.
+            if self.call(device, |client| client.list_blocked_accounts(CALL_TIMEOUT)).is_err() {
+                return;
+            }
+            self.connect_device(device);
+        }
+        let Some(conversation) = self.open_conversation_with(sender, peer) else { return };
+        let Some(receipt) = self.submit_action(sender, conversation, Action::Send, Time::ZERO) else { return };
+        world::run_for(CALL_TIMEOUT);
+        let record = Rc::clone(&self.record);
+        let number = record.borrow().message_numbers[&receipt.operation_id];
+        if let Ok(true) = self.call(recipient, |client| monitor::is_silently_missing(client, &record.borrow(), number))
+        {
+            let description = format_args!("#{number} waits for an unavailable shard of another account");
+            record.borrow_mut().report_violation("delayed_by_outage", recipient, description);
+        }
     }
 
     pub(super) fn back_up_relay(&mut self) {

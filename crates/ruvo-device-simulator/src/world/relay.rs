@@ -9,7 +9,7 @@ use rand::RngExt;
 use ruvo_controller::{ClusterMap, NodeInfo, Policy};
 use ruvo_node::{ConnectionId, Effect, JobResult, Node, NodeConfig, NodeOptions};
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
-use ruvo_protocol::{ClientConfig, ClusterId, NodeId, Now, ShardId};
+use ruvo_protocol::{AccountId, ClientConfig, ClusterId, NodeId, Now, ShardId};
 use ruvo_storage::{SimulatedDisk, Storage, StorageError, StorageOptions};
 
 use super::network::Network;
@@ -94,6 +94,13 @@ impl Relay {
 
     pub fn is_fully_running(&self) -> bool {
         self.list_running_nodes().len() == self.hosts.len()
+    }
+
+    /// Whether a majority of the replicas of the account's shard runs.
+    pub fn can_serve_account(&self, account_id: AccountId) -> bool {
+        let (replicas, running_nodes) =
+            (&self.cluster_map.find_shard(account_id.shard_hash()).replicas, self.list_running_nodes());
+        replicas.iter().filter(|node_id| running_nodes.contains(node_id)).count() * 2 > replicas.len()
     }
 
     /// Starts each node that is stopped.
