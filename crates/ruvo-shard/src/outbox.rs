@@ -112,6 +112,10 @@ impl Outbox {
         self.operations.len()
     }
 
+    pub(crate) fn list_operations(&self) -> impl Iterator<Item = &PendingOperation> {
+        self.operations.values()
+    }
+
     /// The position of the operation that has waited longest.
     pub fn oldest_position(&self) -> Option<u64> {
         self.operations.keys().next().copied()

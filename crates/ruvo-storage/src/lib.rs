@@ -24,6 +24,7 @@
 
 mod aligned_buffer;
 mod background;
+mod damaged_disk;
 mod disk_state;
 mod error;
 mod file_system;
@@ -38,6 +39,7 @@ mod storage;
 mod store;
 mod wal;
 
+pub use damaged_disk::DamagedDisk;
 pub use error::StorageError;
 pub use file_system::{DiskSpace, read_disk_space};
 pub use job::{Job, JobQueue};

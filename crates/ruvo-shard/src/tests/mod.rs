@@ -6,6 +6,7 @@ mod clocks;
 mod forwarding;
 mod mailboxes;
 mod peeks;
+mod repairs;
 mod requests;
 mod rollbacks;
 mod splits;

@@ -34,7 +34,7 @@ impl<E: ?Sized> CountedStore<E> {
 
 impl CountedStore {
     /// Returns the number of commits in `engine`, and the number of WAL records at the time of the last one.
-    pub fn read_counts(engine: &dyn Store) -> Result<WriteCounts> {
+    pub fn read_counts(engine: &dyn StoreView) -> Result<WriteCounts> {
         let mut markers = Vec::new();
         engine.scan(MARKER_PREFIX, MARKER_END, &mut |key, value| {
             markers.push((decode_count(&key[MARKER_PREFIX.len()..]), decode_count(&value)));

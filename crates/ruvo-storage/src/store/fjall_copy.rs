@@ -1,5 +1,6 @@
 //! Reads a store without changing it. fjall has no read-only mode, so it opens a copy that shares the tables.
 
+use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -9,7 +10,8 @@ use fjall::{Database, KeyspaceCreateOptions};
 use tempfile::TempDir;
 
 use super::fjall::{FjallSnapshot, KEYSPACE_NAME, convert_error, open_database};
-use super::fjall_files::{copy_journal, parse_journal_id};
+use super::fjall_files::{find_used_length, parse_journal_id};
+use super::fjall_journal::select_valid_batches;
 use super::{ScanVisitor, StoreView};
 use crate::error::{Result, StorageError};
 use crate::options::StorageOptions;
@@ -25,7 +27,7 @@ pub(crate) struct FjallCopy {
 }
 
 impl FjallCopy {
-    /// Opens the store at `store_path`, if it exists. The copy in `scratch_directory` is as large as the journals.
+    /// Opens the store at `store_path`, if it exists. The copy in `scratch_directory` has the journals' valid batches.
     pub fn open(
         store_path: &Path,
         scratch_directory: &Path,
@@ -68,7 +70,10 @@ fn copy_files(store_path: &Path, copy_path: &Path) -> io::Result<()> {
         {
             std::os::unix::fs::symlink(source, target)?;
         } else if parse_journal_id(source).is_some() {
-            copy_journal(&fs::File::open(source)?, &fs::File::create(target)?)?;
+            let (journal, mut contents) = (fs::File::open(source)?, Vec::new());
+            (&journal).take(find_used_length(&journal)?).read_to_end(&mut contents)?;
+            let mut copy = fs::File::create(target)?;
+            select_valid_batches(&contents).into_iter().try_for_each(|batches| copy.write_all(batches))?;
         } else {
             fs::write(target, fs::read(source)?)?;
         }

@@ -69,21 +69,20 @@ pub(super) fn persist_files(store_path: &Path) -> io::Result<()> {
     let Some(path) = find_last_journal(store_path)? else { return Ok(()) };
     let journal = fs::File::options().read(true).write(true).open(path)?;
     // If the file system loses a page again, the eviction turns its batch, which was never confirmed, into a torn one.
-    match copy_journal(&journal, &journal) {
+    match rewrite_journal(&journal) {
         Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
         // A write within the file needs space only for a hole that a power loss left. A node must start on a full disk.
         _ => sync_and_evict(&journal),
     }
 }
 
-/// Writes the contents of `source` at the same offsets of `target`, without the zeros that fjall preallocates.
-pub(super) fn copy_journal(source: &fs::File, target: &fs::File) -> io::Result<()> {
-    let length = find_used_length(source)?;
+fn rewrite_journal(journal: &fs::File) -> io::Result<()> {
+    let length = find_used_length(journal)?;
     let mut buffer = vec![0; STEP_BYTES];
     for offset in (0..length).step_by(STEP_BYTES) {
         let bytes = &mut buffer[..STEP_BYTES.min((length - offset) as usize)];
-        source.read_exact_at(bytes, offset)?;
-        target.write_all_at(bytes, offset)?;
+        journal.read_exact_at(bytes, offset)?;
+        journal.write_all_at(bytes, offset)?;
     }
     Ok(())
 }
@@ -98,7 +97,7 @@ fn find_last_journal(store_path: &Path) -> io::Result<Option<PathBuf>> {
 }
 
 /// A batch's trailer ends with a nonzero byte, and only preallocated zeros follow the last one.
-fn find_used_length(journal: &fs::File) -> io::Result<u64> {
+pub(super) fn find_used_length(journal: &fs::File) -> io::Result<u64> {
     let (mut buffer, zeros) = (vec![0; STEP_BYTES], vec![0; STEP_BYTES]);
     let mut end = journal.metadata()?.len();
     while end > 0 {

@@ -9,6 +9,7 @@ mod counted;
 mod fjall;
 mod fjall_copy;
 mod fjall_files;
+mod fjall_journal;
 mod memory;
 mod value_header;
 mod value_log;

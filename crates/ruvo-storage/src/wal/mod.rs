@@ -12,8 +12,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use self::record::Header;
-pub(crate) use self::recovery::RecoveredLog;
 use self::recovery::UsedSegment;
+pub(crate) use self::recovery::{RecoveredLog, visit_valid_records};
 use self::segments::SegmentPool;
 pub(crate) use self::segments::parse_segment_name;
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};

@@ -5,10 +5,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::WalPosition;
 use super::record::{ALIGNMENT_BYTES, HEADER_BYTES, Header};
 use super::segments::{Segment, parse_segment_name};
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
+use crate::damaged_disk::check_damage;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, File};
 use crate::metadata::{Manifest, WriteCounts};
@@ -126,15 +129,9 @@ impl RecoveredLog {
     fn check_no_later_record(&self, segment: &Segment, start_offset: u64, salt: u64) -> Result<()> {
         let length = segment.length.saturating_sub(start_offset) as usize;
         let bytes = segment.file.read_at(start_offset, length)?.unwrap_or_default();
-        for (index, candidate) in bytes.windows(HEADER_BYTES).enumerate().step_by(ALIGNMENT_BYTES) {
-            let position = WalPosition { segment: segment.sequence, offset: start_offset + index as u64 };
-            if let Some(header) = Header::decode(candidate, salt, position)
-                && header.counts.wal_record_count > self.counts.wal_record_count + 1
-            {
-                return Err(self.create_gap_error(header, position));
-            }
-        }
-        Ok(())
+        let later_record = find_headers(&bytes, salt, WalPosition { segment: segment.sequence, offset: start_offset })
+            .find(|(_, header)| header.counts.wal_record_count > self.counts.wal_record_count + 1);
+        later_record.map_or(Ok(()), |(position, header)| Err(self.create_gap_error(header, position)))
     }
 
     fn create_gap_error(&self, header: Header, position: WalPosition) -> StorageError {
@@ -144,6 +141,35 @@ impl RecoveredLog {
             header.counts.wal_record_count,
         ))
     }
+}
+
+/// Visits the valid records in order, and searches for the next header after damage.
+pub(crate) fn visit_valid_records(
+    directory: &dyn Directory,
+    manifest: &Manifest,
+    mut visit: impl FnMut(WalPosition, Bytes) -> Result<()>,
+) -> Result<()> {
+    for name in directory.list_names()? {
+        let Some(segment) = parse_segment_name(&name) else { continue };
+        let Some(file) = directory.open_file_for_reading(&name)? else { continue };
+        let bytes = file.read_at(0, file.read_length()? as usize).or_else(|error| check_damage(error).map(|_| None))?;
+        for (position, header) in
+            find_headers(&bytes.unwrap_or_default(), manifest.wal_salt, WalPosition { segment, offset: 0 })
+        {
+            if let Some(payload) = header.read_payload(&*file, position.offset, 0..header.payload_length)? {
+                visit(position, payload)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns every valid header in `bytes`, which start at `start`.
+fn find_headers(bytes: &[u8], salt: u64, start: WalPosition) -> impl Iterator<Item = (WalPosition, Header)> {
+    bytes.windows(HEADER_BYTES).enumerate().step_by(ALIGNMENT_BYTES).filter_map(move |(index, candidate)| {
+        let position = WalPosition { offset: start.offset + index as u64, ..start };
+        Some((position, Header::decode(candidate, salt, position)?))
+    })
 }
 
 /// Returns the header at `position` if its whole record is valid.

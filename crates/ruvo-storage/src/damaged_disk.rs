@@ -1,0 +1,131 @@
+//! Reads what is still readable in a data or quarantine directory, without changing it.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, OsDirectory};
+use crate::metadata::Manifest;
+use crate::options::StorageOptions;
+use crate::storage::STORE_NAME;
+use crate::store::{CountedStore, FjallCopy, StoreView, create_read_only_view};
+use crate::wal::{WalPosition, visit_valid_records};
+
+/// The search for the end of a damaged block considers this prefix of a key. Longer keys may be skipped with it.
+const SEARCHED_KEY_BYTES: usize = 64;
+
+/// The files of a disk that may fail any check.
+pub struct DamagedDisk {
+    directory: Arc<dyn Directory>,
+    store: Arc<dyn StoreView>,
+    has_all_commits: bool,
+}
+
+impl DamagedDisk {
+    /// Opens `directory`. It copies the store's journals to `scratch_directory`, without their damaged batches.
+    pub fn open(directory: &Path, scratch_directory: &Path) -> Result<Self> {
+        let store_path = directory.join(STORE_NAME);
+        let engine = FjallCopy::open(&store_path, scratch_directory, &StorageOptions::default())?;
+        let engine = engine.ok_or_else(|| StorageError::io("open", store_path, std::io::ErrorKind::NotFound))?;
+        let directory = Arc::new(OsDirectory { path: directory.to_owned(), uses_direct_io: false, _lock: None });
+        let has_all_commits = CountedStore::read_counts(&*engine).is_ok();
+        Ok(Self { store: create_read_only_view(engine, directory.clone()), directory, has_all_commits })
+    }
+
+    /// The store, whose reads fail where it is damaged.
+    pub fn store(&self) -> &dyn StoreView {
+        &*self.store
+    }
+
+    /// Visits the readable pairs in `start..end` in ascending order. Returns whether they are all that the store had
+    /// after one of its commits.
+    pub fn scan_readable(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        mut visit: impl FnMut(&[u8], Bytes) -> Result<()>,
+    ) -> Result<bool> {
+        let mut is_complete = self.has_all_commits;
+        let mut next_start = Some(start.to_vec());
+        while let Some(mut start) = next_start.take() {
+            let mut visit_result = Ok(());
+            let scan_result = self.store.scan(&start.clone(), end, &mut |key, value| {
+                start = [key, &[0]].concat();
+                visit_result = visit(key, value);
+                if visit_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+            visit_result?;
+            if let Err(error) = scan_result {
+                tracing::warn!(error = %check_damage(error)?, "skipping unreadable keys");
+                is_complete = false;
+                next_start = match self.find_first_key(&start, end)? {
+                    // Only the value is damaged.
+                    KeyProbe::Found(key) => Some([&key[..], &[0]].concat()),
+                    KeyProbe::End => None,
+                    KeyProbe::Damaged => self.find_end_of_damage(&start, end)?,
+                };
+            }
+        }
+        Ok(is_complete)
+    }
+
+    /// Visits the valid WAL records in order, also those after a damaged one. Without a valid manifest there are none.
+    pub fn visit_wal_records(&self, visit: impl FnMut(WalPosition, Bytes) -> Result<()>) -> Result<()> {
+        match Manifest::read(&*self.directory) {
+            Ok(Some(manifest)) => visit_valid_records(&*self.directory, &manifest, visit),
+            Ok(None) => Ok(()),
+            Err(error) => check_damage(error).map(drop),
+        }
+    }
+
+    fn find_first_key(&self, start: &[u8], end: &[u8]) -> Result<KeyProbe> {
+        let mut probe = KeyProbe::End;
+        let result = self.store.scan_keys(start, end, &mut |key| {
+            probe = KeyProbe::Found(key.to_vec());
+            ControlFlow::Break(())
+        });
+        result.map(|()| probe).or_else(|error| check_damage(error).map(|_| KeyProbe::Damaged))
+    }
+
+    /// Returns the lowest key after `damaged_key` at which a scan can start. It sets the key's bits from the lowest on
+    /// until one can, and then clears those that are unnecessary.
+    fn find_end_of_damage(&self, damaged_key: &[u8], end: &[u8]) -> Result<Option<Vec<u8>>> {
+        let mut key = damaged_key.to_vec();
+        key.resize(SEARCHED_KEY_BYTES, 0);
+        let is_readable = |key: &[u8]| Ok(key > damaged_key && self.find_first_key(key, end)? != KeyProbe::Damaged);
+        let bits =
+            Vec::from_iter((0..SEARCHED_KEY_BYTES).rev().flat_map(|index| (0..8).map(move |bit| (index, 1 << bit))));
+        for (bit_count, &(index, mask)) in bits.iter().enumerate() {
+            key[index] |= mask;
+            if is_readable(&key)? {
+                for &(index, mask) in bits[..bit_count].iter().rev() {
+                    key[index] &= !mask;
+                    key[index] |= if is_readable(&key)? { 0 } else { mask };
+                }
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[derive(PartialEq)]
+enum KeyProbe {
+    Found(Vec<u8>),
+    End,
+    Damaged,
+}
+
+/// Returns `error` as a value if it is a failed checksum or an unreadable sector.
+pub(crate) fn check_damage(error: StorageError) -> Result<StorageError> {
+    match &error {
+        StorageError::Corrupt { .. } => Ok(error),
+        StorageError::Io { cause, .. } if cause.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {
+            Ok(error)
+        }
+        _ => Err(error),
+    }
+}

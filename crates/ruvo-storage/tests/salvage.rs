@@ -1,0 +1,89 @@
+//! What can be read from damaged real files.
+#![cfg(test)]
+
+mod claim;
+
+use std::fs;
+use std::path::Path;
+
+use ruvo_storage::{DamagedDisk, Storage, StorageOptions, WriteBatch};
+
+use crate::claim::CLAIM;
+
+const COMMIT_COUNT: u32 = 40;
+const KEYS_PER_COMMIT: u32 = 100;
+const KEY_COUNT: u32 = COMMIT_COUNT * KEYS_PER_COMMIT;
+
+fn build_value(number: u32, length: usize) -> Vec<u8> {
+    format!("value {number:08} ").bytes().cycle().take(length).collect()
+}
+
+/// Flips a bit in each copy of the key 2,050's value in the files whose path contains `path_part`.
+fn damage_files(directory: &Path, path_part: &str) -> usize {
+    let (pattern, mut damaged_count) = (build_value(2_050, 15), 0);
+    for entry in walkdir::WalkDir::new(directory).into_iter().map(Result::unwrap) {
+        if entry.file_type().is_file()
+            && entry.path().strip_prefix(directory).unwrap().to_str().unwrap().contains(path_part)
+        {
+            let mut contents = fs::read(entry.path()).unwrap();
+            if let Some(offset) = contents.windows(pattern.len()).position(|window| window == pattern) {
+                contents[offset] ^= 1;
+                fs::write(entry.path(), contents).unwrap();
+                damaged_count += 1;
+            }
+        }
+    }
+    damaged_count
+}
+
+/// Returns whether the store was complete, the number of keys that it lost, and the number of lost WAL records.
+fn salvage_after_damage(memtable_bytes: u64, value_length: usize, path_part: &str) -> (bool, u32, u32) {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let data_directory = directory.path().join("data");
+    let options = StorageOptions { memtable_bytes, wal_reserve_bytes: 0, ..StorageOptions::default() };
+    let storage = Storage::open(&data_directory, &directory.path().join("run"), &options, CLAIM).unwrap();
+    for first_number in (0..KEY_COUNT).step_by(KEYS_PER_COMMIT as usize) {
+        let mut batch = WriteBatch::new();
+        for number in first_number..first_number + KEYS_PER_COMMIT {
+            batch.put(number.to_be_bytes(), build_value(number, value_length));
+        }
+        storage.store.commit(batch).unwrap();
+        storage.wal.append(&[build_value(first_number + 50, 100)]).unwrap();
+    }
+    drop(storage);
+    assert!(damage_files(&data_directory, path_part) > 0);
+
+    let disk = DamagedDisk::open(&data_directory, directory.path()).unwrap();
+    let (mut numbers, mut record_count) = (Vec::new(), 0);
+    let is_complete = disk.scan_readable(&[], &[0xff], |key, value| {
+        let number = u32::from_be_bytes(key.try_into().unwrap());
+        assert!(value == build_value(number, value_length) && numbers.last() < Some(&number), "key {number}");
+        numbers.push(number);
+        Ok(())
+    });
+    disk.visit_wal_records(|_, _| {
+        record_count += 1;
+        Ok(())
+    })
+    .unwrap();
+    (is_complete.unwrap(), KEY_COUNT - numbers.len() as u32, COMMIT_COUNT - record_count)
+}
+
+#[test]
+fn damaged_value_or_wal_record_loses_only_itself() {
+    assert_eq!(salvage_after_damage(8 << 20, 1_000, "values-"), (false, 1, 0));
+    assert_eq!(salvage_after_damage(8 << 20, 1_000, "wal-"), (true, 0, 1));
+}
+
+#[test]
+fn damaged_journal_loses_only_one_commit_and_only_if_no_table_has_it() {
+    assert_eq!(salvage_after_damage(8 << 20, 400, ".jnl"), (false, KEYS_PER_COMMIT, 0));
+    assert_eq!(salvage_after_damage(16 << 10, 400, ".jnl"), (true, 0, 0));
+}
+
+#[test]
+fn damaged_table_loses_only_one_block() {
+    let (is_complete, lost_key_count, _) = salvage_after_damage(16 << 10, 400, "tables");
+    // A block of 16 KiB has about 40 of these values.
+    assert!(!is_complete && (1..=45).contains(&lost_key_count), "{lost_key_count} keys were lost");
+}
