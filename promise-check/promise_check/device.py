@@ -36,6 +36,7 @@ class Store:
     incarnation: int = field(default_factory=generate_id)
     replaced_incarnation: int = 0
     epoch: int | None = None
+    position: relay.HistoryPosition | None = None
     cursor: relay.Cursor | None = None
     # The ID of the send with sequence N is at index N. Index 0 has the predecessor of the first send.
     send_ids: list[int] = field(default_factory=lambda: [0])
@@ -48,7 +49,7 @@ class Store:
     def start_incarnation(self, replaced_incarnation: int) -> None:
         """Abandons the incomplete sends, whose outcome only the checker can know."""
         self.incarnation, self.replaced_incarnation = generate_id(), replaced_incarnation
-        self.send_ids, self.incomplete_sends = [0], {}
+        self.send_ids, self.incomplete_sends, self.position = [0], {}, None
 
     @property
     def confirmed_sequence(self) -> int:
@@ -170,6 +171,7 @@ class Device:
             signature=self.signing_key.sign(build_login_text(self.connector.cluster_id, challenge.nonce, self.address)),
             incarnation=self.store.incarnation,
             replaced_incarnation=self.store.replaced_incarnation,
+            position=self.store.position,
             # A nonzero count keeps the connection on a follower.
             redirect_count=max(0, self.attempt_count - self.rng.randrange(2)),
             sign_up=self.store.sign_up,
@@ -203,6 +205,7 @@ class Session:
         # A long timeout keeps the session on a paused node until that node resumes.
         self._silence_timeout_s = self._rng.choice([2, 2, 8])
         self._unstored_sequence = 0
+        self._unstored_position: relay.HistoryPosition | None = None
         self._unstored_bytes = 0
         self._transmitted_sequence = 0
         self._accepted_sequence = 0
@@ -264,7 +267,9 @@ class Session:
         """Advances the durable cursor, and acknowledges."""
         if self.is_logged_in and self._unstored_bytes:
             cluster_id, sequence = self._device.connector.cluster_id, self._unstored_sequence
-            self._store.cursor = relay.Cursor(cluster_id=cluster_id, epoch=self._store.epoch, sequence=sequence)
+            self._store.cursor = relay.Cursor(
+                cluster_id=cluster_id, epoch=self._store.epoch, sequence=sequence, position=self._unstored_position
+            )
             ack = relay.Ack(sequence=sequence, credit_bytes=self._unstored_bytes)
             self.connection.send_message(relay.ClientMessage(ack=ack))
             self._unstored_bytes = 0
@@ -306,7 +311,8 @@ class Session:
         has_new_epoch = store.epoch not in (None, welcome.epoch)
         store.epoch, store.replaced_incarnation, store.sign_up = welcome.epoch, 0, None
         self._device.attempt_count, self._device.next_addresses = 0, []
-        if has_new_epoch:
+        store.position = welcome.position if welcome.HasField("position") else None
+        if has_new_epoch or welcome.is_rolled_back or welcome.send_state.accepted_sequence < store.confirmed_sequence:
             self._device.start_incarnation(store.incarnation)
             self.close()
             return
@@ -337,6 +343,9 @@ class Session:
     def _handle_deliver(self, deliver: relay.Deliver) -> None:
         self._device.envelope_count += len(deliver.envelopes)
         self._unstored_sequence = deliver.first_sequence + len(deliver.envelopes) - 1
+        self._unstored_position = deliver.position if deliver.HasField("position") else None
+        if self._store.position is not None and not deliver.position.branch_id:
+            deliver.position.branch_id = self._store.position.branch_id
         self._unstored_bytes += sum(map(compute_credit_cost, deliver.envelopes))
         if self._unstored_bytes >= self._credit_bytes:
             self.store_envelopes()
