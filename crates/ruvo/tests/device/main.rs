@@ -26,6 +26,8 @@ mod merging;
 mod outbox;
 mod privacy;
 mod push;
+mod relay_clocks;
+mod relay_rollbacks;
 mod restores;
 mod sdk_device;
 mod sync;

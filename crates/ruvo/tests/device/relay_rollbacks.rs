@@ -1,0 +1,62 @@
+//! Machines that reboot with old disks, which replication cannot tell from a power loss.
+
+use ruvo_cluster::LocalNode;
+
+use crate::fixture::TestCluster;
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, wait_for_trim};
+
+fn save_disks(cluster: &TestCluster) {
+    cluster.apply_to_nodes(LocalNode::stop).unwrap();
+    cluster.apply_to_nodes(LocalNode::save_disk_copy).unwrap();
+    cluster.start_stopped_nodes();
+}
+
+fn roll_back_disks(cluster: &TestCluster) {
+    cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
+    cluster.apply_to_nodes(LocalNode::restore_disk_copy).unwrap();
+    cluster.start_stopped_nodes();
+}
+
+#[test]
+fn a_reused_sequence_is_not_skipped_and_the_earlier_sender_continues() {
+    let cluster = TestCluster::start();
+    let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let (conversation_id, other_id) = (friend.open_conversation(&laptop), colleague.open_conversation(&laptop));
+    run_sync_rounds(&[&laptop, &friend, &colleague]);
+    cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
+    cluster.start_stopped_nodes();
+    assert!(!laptop.sync_once().resync_required, "a power loss requires no resync");
+
+    save_disks(&cluster);
+    friend.send(conversation_id, "received");
+    laptop.sync_once();
+    friend.send(conversation_id, "lost by the relay");
+    roll_back_disks(&cluster);
+    let texts = ["one", "two", "three"];
+    texts.iter().for_each(|text| _ = colleague.send(other_id, text));
+
+    assert!(laptop.sync_once().resync_required);
+    assert_eq!(laptop.read_texts(other_id), texts);
+    friend.send(conversation_id, "after the rollback");
+    run_sync_rounds(&[&laptop, &friend, &colleague]);
+    assert_converged(&[&laptop, &friend], conversation_id, &["received", "lost by the relay", "after the rollback"]);
+}
+
+#[test]
+fn a_device_whose_incarnation_was_lost_is_not_superseded() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    run_sync_rounds(&[&laptop, &friend]);
+    let restored_laptop = laptop.copy(&cluster);
+    friend.send(conversation_id, "first");
+    laptop.sync_once();
+    wait_for_trim(&cluster, &laptop);
+    save_disks(&cluster);
+    assert!(restored_laptop.sync_once().resync_required, "it starts an incarnation");
+
+    roll_back_disks(&cluster);
+    restored_laptop.send(conversation_id, "second");
+    friend.sync_once();
+    assert!(friend.read_texts(conversation_id).contains(&"second".to_owned()));
+}
