@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_shard::format::{LogEntry, command, shard_request};
+use ruvo_shard::format::{Command, LogEntry, command, shard_request};
 
 use crate::node::Node;
 use crate::peer_wire::{DiskLevel, peer_message};
@@ -62,6 +62,7 @@ impl Node {
             ),
             _ => true,
         });
-        (!entry.commands.is_empty()).then(|| entry.encode_to_vec().into())
+        let has_effect = |command: &Command| !matches!(command.kind, Some(command::Kind::RequireFeatureVersion(_)));
+        entry.commands.iter().any(has_effect).then(|| entry.encode_to_vec().into())
     }
 }

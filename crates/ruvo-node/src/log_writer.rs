@@ -13,10 +13,15 @@ use ruvo_shard::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
 use crate::node::Node;
 use crate::retention::{MIN_TIME_ENTRY_INTERVAL, convert_to_ms};
 
+/// A leader whose wall clock moves this far between two ticks may have been resumed from a snapshot of its machine.
+const MAX_CLOCK_STEP_MS: u64 = 2_000;
+
 /// The volatile state of one replica.
 pub struct LogWriter {
     /// The last term in which this replica proposed a branch, and that branch's ID.
     own_branch: Option<(u64, u64)>,
+    /// When the leader last checked whether it needs a branch.
+    checked_wall_time_ms: u64,
     /// A reading of the shard's clock, and an instant that is not before it was taken.
     clock_origin: Option<(u64, Instant)>,
     /// The own branch whose readings all derive from `clock_origin`.
@@ -30,6 +35,7 @@ impl LogWriter {
     pub fn new(now: Instant) -> Self {
         Self {
             own_branch: None,
+            checked_wall_time_ms: 0,
             clock_origin: None,
             clock_branch_id: None,
             logged_retention: None,
@@ -73,13 +79,18 @@ impl Node {
         // A shard's branch proves the feature version to a node with an old map.
         let uses_branches =
             self.cluster_map.feature_version >= BRANCH_FEATURE_VERSION || replica.shard.history_position().is_some();
-        if uses_branches && replica.log_writer.own_branch.is_none_or(|(term, _)| term != replica.term) {
-            let branch_id = self.rng.random_range(1..=u64::MAX);
+        let (writer, wall_time_ms) = (&mut replica.log_writer, self.now.wall_time_ms);
+        if std::mem::replace(&mut writer.checked_wall_time_ms, wall_time_ms).abs_diff(wall_time_ms) > MAX_CLOCK_STEP_MS
+        {
+            writer.own_branch = None;
+        }
+        if uses_branches && writer.own_branch.is_none_or(|(term, _)| term != replica.term) {
+            // A resumed snapshot repeats its random numbers.
+            let branch_id = (self.rng.random::<u64>() ^ wall_time_ms).max(1);
             let kinds =
                 [command::Kind::RequireFeatureVersion(BRANCH_FEATURE_VERSION), command::Kind::StartBranch(branch_id)];
             self.replication.propose(shard_id, encode_entry(kinds))?;
-            (replica.log_writer.own_branch, replica.log_writer.logged_retention) =
-                (Some((replica.term, branch_id)), None);
+            (writer.own_branch, writer.logged_retention) = (Some((replica.term, branch_id)), None);
         }
         Ok(())
     }

@@ -60,3 +60,16 @@ fn a_device_whose_incarnation_was_lost_is_not_superseded() {
     friend.sync_once();
     assert!(friend.read_texts(conversation_id).contains(&"second".to_owned()));
 }
+
+#[test]
+fn a_recipient_without_proof_gets_the_lost_message_from_its_sender() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    run_sync_rounds(&[&laptop, &friend]);
+    save_disks(&cluster);
+    friend.send(conversation_id, "lost by the relay");
+    roll_back_disks(&cluster);
+    run_sync_rounds(&[&laptop, &friend]);
+    assert_converged(&[&laptop, &friend], conversation_id, &["lost by the relay"]);
+}
