@@ -50,7 +50,6 @@ pub fn build_config(node_id: NodeId, node_count: u32) -> NodeConfig {
         checkpoint_delay: Duration::from_millis(100),
         max_checkpoint_interval: Duration::from_millis(500),
         page_bytes: 64,
-        first_start_delay: Duration::ZERO,
         ..NodeOptions::default()
     };
     NodeConfig { node_id, cluster_map, options }

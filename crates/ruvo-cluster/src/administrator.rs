@@ -9,7 +9,9 @@ use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
 use ruvo_node::{AccountStatus, ShardStatus, TraceEntry};
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
 use ruvo_protocol::{AccountId, NodeId, Now, ShardId, TokenError};
-use ruvo_relay::admin::{AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, RelayStatus};
+use ruvo_relay::admin::{
+    AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, DiscardedHistory, RelayStatus,
+};
 use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml_file};
 use ruvo_replication::RecoveryPlan;
 
@@ -85,10 +87,7 @@ impl Administrator {
     /// Asks the nodes that share a shard with `node_ids` for their state, or all nodes if that is `None`.
     pub fn survey_cluster(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
         let cluster_map = self.fetch_cluster_map();
-        if let Some(node_id) = node_ids.into_iter().flatten().find(|&&node_id| !cluster_map.has_member(node_id)) {
-            let (expectation, value) = ("a member of the cluster".to_owned(), node_id.to_string());
-            return Err(ClusterError::InvalidSetting { name: "the node", expectation, value });
-        }
+        check_members(&cluster_map, node_ids.into_iter().flatten())?;
         let neighbor_ids = node_ids.map(|node_ids| list_neighbors(&cluster_map, node_ids));
         let nodes =
             select_nodes(&cluster_map, |node_id| neighbor_ids.as_ref().is_none_or(|ids| ids.contains(&node_id)));
@@ -145,11 +144,18 @@ impl Administrator {
     /// Makes the waiting replicas of `shard_id` resume without the unreachable ones, and returns their plans.
     ///
     /// Acknowledged operations may be lost, so the shard starts a new epoch. With `dry_run`, nothing changes.
-    pub fn recover_shard(&self, shard_id: ShardId, dry_run: bool) -> Result<Vec<(NodeId, RecoveryPlan)>> {
+    /// Unless `node_ids` is empty, it names the replicas instead of the map.
+    pub fn recover_shard(
+        &self,
+        shard_id: ShardId,
+        node_ids: &[NodeId],
+        dry_run: bool,
+    ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
+        let nodes = if node_ids.is_empty() { self.select_replicas(shard_id)? } else { self.select_members(node_ids)? };
         let recover =
             |node: &AdminNode| self.client.recover_shard(node, shard_id, dry_run).map(|plan| (node.node_id, plan));
         let (mut plans, mut reasons) = (Vec::new(), Vec::new());
-        for result in query_nodes(&self.select_replicas(shard_id)?, recover) {
+        for result in query_nodes(&nodes, recover) {
             match result {
                 Ok(plan) => plans.push(plan),
                 Err(error) => reasons.push(error.to_string()),
@@ -159,6 +165,11 @@ impl Administrator {
             return Err(ClusterError::RecoveryRefused { shard_id, reasons: reasons.join("; ") });
         }
         Ok(plans)
+    }
+
+    /// Makes each of `node_ids` give up the data that conflicts with that of other nodes, and rejoin them.
+    pub fn discard_history(&self, node_ids: &[NodeId]) -> Result<NodeResults<DiscardedHistory>> {
+        Ok(query_nodes(&self.select_members(node_ids)?, |node| (node.node_id, self.client.discard_history(node))))
     }
 
     /// Returns `token_count` sign-up tokens that expire after `lifetime`. Each creates one account unless `reusable`.
@@ -217,6 +228,12 @@ impl Administrator {
         self.cluster_map.lock().expect("no holder of the lock panics").clone()
     }
 
+    fn select_members(&self, node_ids: &[NodeId]) -> Result<Vec<AdminNode>> {
+        let cluster_map = self.fetch_cluster_map();
+        check_members(&cluster_map, node_ids)?;
+        Ok(select_nodes(&cluster_map, |node_id| node_ids.contains(&node_id)))
+    }
+
     fn select_replicas(&self, shard_id: ShardId) -> Result<Vec<AdminNode>> {
         let cluster_map = self.fetch_cluster_map();
         let group = cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
@@ -226,6 +243,12 @@ impl Administrator {
 
 pub(crate) fn select_nodes(cluster_map: &ClusterMap, is_selected: impl Fn(NodeId) -> bool) -> Vec<AdminNode> {
     cluster_map.list_members().filter(|node| is_selected(node.node_id)).map(AdminNode::from).collect()
+}
+
+fn check_members<'a>(cluster_map: &ClusterMap, node_ids: impl IntoIterator<Item = &'a NodeId>) -> Result<()> {
+    let Some(node_id) = node_ids.into_iter().find(|&&node_id| !cluster_map.has_member(node_id)) else { return Ok(()) };
+    let (expectation, value) = ("a member of the cluster".to_owned(), node_id.to_string());
+    Err(ClusterError::InvalidSetting { name: "the node", expectation, value })
 }
 
 fn require_path<'a>(path: &'a Option<PathBuf>, key: &'static str) -> Result<&'a Path> {

@@ -141,7 +141,7 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
     let storage = config.open_storage(cluster_map.cluster_id)?;
     let result = ruvo_replication::restore_backup(&storage, inputs);
     let shards = result.map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })?;
-    ruvo_node::write_map(&*storage.store, &cluster_map.build_delta(0))?;
+    ruvo_node::write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
     Ok(shards)
 }
 

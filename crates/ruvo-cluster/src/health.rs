@@ -1,6 +1,7 @@
 //! Judges a cluster by its map and its nodes' statuses: whether it is healthy, and whether some nodes may be stopped.
 
 mod leaders;
+mod recovery;
 #[cfg(test)]
 mod tests;
 
@@ -10,7 +11,7 @@ use itertools::Itertools;
 use ruvo_controller::{ClusterMap, NodeInfo, ShardInfo};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::RelayStatus;
-use ruvo_replication::{RecoveryObstacle, ReplicaCondition, ReplicaStatus};
+use ruvo_replication::{ReplicaCondition, ReplicaStatus};
 use serde::Serialize;
 
 use self::leaders::describe_leader_conflict;
@@ -213,17 +214,8 @@ impl ClusterSurvey {
                                its nodes were started before `ruvo relay --bootstrap`";
             return Some(description.to_owned());
         }
-        if let Some(obstacle) = replicas.iter().find_map(|&(_, replica)| replica?.recovery_obstacle) {
-            return Some(match obstacle {
-                RecoveryObstacle::UnconfirmedMap => {
-                    "it is new or may have lost data, and waits for the controller to confirm its range".to_owned()
-                }
-                RecoveryObstacle::LostSplit { child } => format!(
-                    "every copy is from before shard {child} split off. Restore a later backup, or run `ruvo admin \
-                     recover-shard {}`, which returns the whole former range to that copy",
-                    shard.shard_id
-                ),
-            });
+        if let Some(reason) = replicas.iter().find_map(|&(_, replica)| replica?.recovery_wait_reason) {
+            return Some(self.describe_recovery_wait(shard, reason));
         }
         let waits = replicas.iter().filter_map(|&(node_id, replica)| Some((node_id, replica?.waiting_for?)));
         Some(match waits.min() {
@@ -266,7 +258,7 @@ impl ClusterSurvey {
             (expires_soon, "the certificate expires within 14 days"),
         ];
         let problem = problems.into_iter().find(|&(applies, _)| applies).map(|(_, description)| description.to_owned());
-        status.describe_unreadiness().or(problem)
+        self.describe_conflict(status).or_else(|| status.describe_unreadiness()).or(problem)
     }
 }
 

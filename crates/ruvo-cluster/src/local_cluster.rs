@@ -39,8 +39,6 @@ pub struct ClusterOptions {
     pub node_count: usize,
     /// The settings of a new cluster, which persist. Its `nodes` and `runtime_directory` are replaced.
     pub spec: ClusterSpec,
-    /// Replaces `node.first_start_delay` of `spec`. It is initially zero, since no local node is bootstrapped twice.
-    pub first_start_delay: Duration,
     /// The CPUs of each node, by node index. A node without an entry may use all.
     pub node_cpus: Vec<Vec<usize>>,
     /// Whether nodes outlive this process. Otherwise they are killed when the cluster is dropped or the process ends.
@@ -56,7 +54,6 @@ impl ClusterOptions {
             program: program.into(),
             node_count: REPLICA_COUNT,
             spec: ClusterSpec { reusable_token_lifetime: Some(TOKEN_LIFETIME), ..ClusterSpec::default() },
-            first_start_delay: Duration::ZERO,
             node_cpus: Vec::new(),
             is_detached: false,
             has_partition_proxies: false,
@@ -282,7 +279,6 @@ fn build_local_spec(directory: &Path, options: &ClusterOptions) -> Result<Cluste
     Ok(ClusterSpec {
         runtime_directory: get_user_directory().join(format!("cluster-{:016x}", rand::random::<u64>())),
         nodes: describe_nodes(directory, 0..options.node_count)?,
-        node: ruvo_relay::NodeOptions { first_start_delay: options.first_start_delay, ..options.spec.node.clone() },
         ..options.spec.clone()
     })
 }

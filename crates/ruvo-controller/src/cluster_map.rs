@@ -31,6 +31,10 @@ pub struct ClusterMap {
     pub token_public_key: [u8; 32],
     /// 0 at bootstrap. It increases with every change.
     pub version: u64,
+    /// Drawn by the first controller, and 0 before that or in a cluster of an earlier release. Maps with different IDs
+    /// descend from different runs of `--bootstrap`, so their versions are unrelated.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bootstrap_id: u64,
     /// Every node understands this [`FEATURE_VERSION`], so any node may use it.
     pub feature_version: u32,
     /// The controller's latest leader, to which nodes report.
@@ -101,6 +105,9 @@ pub struct ShardInfo {
     /// That configuration, in the format of `ruvo-replication`. It is empty until the shard first changes.
     #[serde(default, skip_serializing_if = "is_default", with = "hex")]
     pub configuration: Vec<u8>,
+    /// Whether a leader has reported the first configuration, so that bootstrapped replicas cannot be the first ones.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_started: bool,
     /// During a move, the voters that the shard should have, in order of preference for leadership.
     #[serde(default, skip_serializing_if = "is_default")]
     pub target: Option<Vec<NodeId>>,
@@ -116,7 +123,7 @@ pub struct ShardInfo {
     /// Until the shard exists: the only `configuration_version` at which the shard that owns its range may create it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub parent_version: Option<u64>,
-    /// Earlier IDs of this row, whose splits did not happen or were lost. Any replicas of them are destroyed.
+    /// Earlier IDs of this row, whose splits did not happen or were lost. Any replicas of them are superseded.
     #[serde(default, skip_serializing_if = "is_default")]
     pub retired_ids: Vec<ShardId>,
     /// The version of the map in which this row last changed.
@@ -162,6 +169,7 @@ impl ClusterMap {
             retention,
             token_public_key,
             version: 0,
+            bootstrap_id: 0,
             feature_version: FEATURE_VERSION,
             controller_leader: None,
             controller_term: 0,
@@ -201,6 +209,11 @@ impl ClusterMap {
             }
         }
         Ok(())
+    }
+
+    /// Returns `bootstrap_id`, unless this is the first map, which all bootstraps share.
+    pub fn find_bootstrap_id(&self) -> Option<u64> {
+        (self.version > 0).then_some(self.bootstrap_id)
     }
 
     /// Whether the controller's group had `epoch` when it last changed the map.
@@ -293,6 +306,7 @@ impl ShardInfo {
             replicas,
             configuration_version: 1,
             configuration: Vec::new(),
+            has_started: false,
             target: None,
             cancelled_nodes: Vec::new(),
             target_version: 0,

@@ -34,8 +34,9 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Takes over as the leader `node_id`. `epoch` is that of the controller's Raft group.
-    pub fn new(node_id: NodeId, map: ClusterMap, epoch: u64, now: Now) -> Self {
+    /// Takes over as the leader `node_id`. `epoch` is that of the controller's Raft group. In a map of version 0,
+    /// `random_value` selects the `bootstrap_id`.
+    pub fn new(node_id: NodeId, map: ClusterMap, epoch: u64, random_value: u64, now: Now) -> Self {
         let mut controller = Self {
             polled_version: map.version,
             liveness: Liveness::default(),
@@ -46,6 +47,7 @@ impl Controller {
             map,
         };
         let mut delta = MapDelta { controller_epoch: epoch & EPOCH_MASK, ..MapDelta::start(&controller.map) };
+        delta.bootstrap_id.get_or_insert(random_value & EPOCH_MASK | 1);
         if !controller.map.has_controller_epoch(epoch) {
             // The group lost entries, and some nodes may have them. Every row gets a version above those.
             delta.version = delta.version.max(now.wall_time_ms);

@@ -13,6 +13,8 @@ use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, Policy, ShardInfo};
 pub struct MapDelta {
     pub base_version: u64,
     pub version: u64,
+    /// `None` from a map of version 0, and from an earlier release.
+    pub bootstrap_id: Option<u64>,
     pub feature_version: u32,
     /// `None` with feature version 1.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "humantime_serde")]
@@ -32,6 +34,7 @@ impl ClusterMap {
         MapDelta {
             base_version,
             version: self.version,
+            bootstrap_id: self.find_bootstrap_id(),
             feature_version: self.feature_version,
             retention: (self.feature_version >= BRANCH_FEATURE_VERSION).then_some(self.retention),
             controller_leader: self.controller_leader,
@@ -43,8 +46,11 @@ impl ClusterMap {
         }
     }
 
-    /// Applies `delta` and returns true, unless the map already has it or lacks its base.
+    /// Applies `delta` and returns true, unless the map already has it, lacks its base or is from another bootstrap.
     pub fn apply_delta(&mut self, delta: MapDelta) -> bool {
+        if self.is_from_other_bootstrap(&delta) {
+            return false;
+        }
         // The map may come from a file of the same version, in which the retention was edited.
         if (delta.base_version..=delta.version).contains(&self.version) {
             self.retention = delta.retention.unwrap_or(self.retention);
@@ -53,6 +59,7 @@ impl ClusterMap {
             return false;
         }
         self.version = delta.version;
+        self.bootstrap_id = delta.bootstrap_id.unwrap_or(self.bootstrap_id);
         // Not even a restored controller lowers it: the shards may have used it.
         self.feature_version = self.feature_version.max(delta.feature_version);
         self.controller_leader = delta.controller_leader;
@@ -62,6 +69,11 @@ impl ClusterMap {
         delta.nodes.into_iter().for_each(|node| self.put_node(node));
         delta.groups.into_iter().for_each(|group| self.put_group(group));
         true
+    }
+
+    /// Whether `delta` descends from another run of `--bootstrap` than this map.
+    pub fn is_from_other_bootstrap(&self, delta: &MapDelta) -> bool {
+        self.find_bootstrap_id().zip(delta.bootstrap_id).is_some_and(|(own_id, other_id)| own_id != other_id)
     }
 
     pub(crate) fn put_node(&mut self, node: NodeInfo) {

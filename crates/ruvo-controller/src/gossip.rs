@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::NodeId;
 
-use crate::{ClusterMap, Message, NodeState, Outbox};
+use crate::{ClusterMap, Message, Outbox};
 
 const CHILD_COUNT: u32 = 8;
 const SUBSCRIBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -69,19 +69,15 @@ impl MapGossip {
         self.contact_adopted_nodes(map, outbox);
     }
 
-    /// Tells the version to the top nodes and to the children of removed nodes that should subscribe to this one, until
-    /// they do. Their upstream may be a removed node that still runs, and answers them with its last map.
+    /// Tells the version to the nodes that should subscribe to this one and may not know it, until they do: dead nodes,
+    /// the top nodes and the children of removed nodes. Every node that they know may be gone, or have an old map.
     fn contact_adopted_nodes(&self, map: &ClusterMap, outbox: &mut Outbox) {
-        let removed_nodes = map.nodes.iter().filter(|node| node.state == NodeState::Removed);
-        let first_child_ids = removed_nodes.filter_map(|node| node.node_id.0.checked_add(1)?.checked_mul(CHILD_COUNT));
-        for node_id in
-            first_child_ids.chain([0]).flat_map(|first_id| first_id..=first_id + (CHILD_COUNT - 1)).map(NodeId)
-        {
-            if map.find_node(node_id).is_some_and(|node| node.state != NodeState::Removed && !node.is_dead)
-                && !self.neighbors.contains_key(&node_id)
-                && list_upstream_candidates(map, node_id).first() == Some(&self.node_id)
+        let is_orphan = |node_id| find_parent(&node_id).is_none_or(|parent_id| !map.has_member(parent_id));
+        for node in map.list_members().filter(|node| node.is_dead || is_orphan(node.node_id)) {
+            if !self.neighbors.contains_key(&node.node_id)
+                && list_upstream_candidates(map, node.node_id).first() == Some(&self.node_id)
             {
-                outbox.push((node_id, Message::Version { version: map.version }));
+                outbox.push((node.node_id, Message::Version { version: map.version }));
             }
         }
     }
@@ -99,7 +95,7 @@ impl MapGossip {
         let (version, is_changed) = match message {
             Message::Subscribe { version } | Message::Version { version } => (version, false),
             Message::Delta(delta) => (delta.version, map.apply_delta(delta)),
-            Message::Report { .. } | Message::ReportReceived { .. } | Message::Probe => return false,
+            _ => return false,
         };
         if version < map.version {
             outbox.push((source, Message::Delta(map.build_delta(version))));
@@ -125,12 +121,15 @@ impl MapGossip {
     }
 }
 
+fn find_parent(child_id: &NodeId) -> Option<NodeId> {
+    (child_id.0 / CHILD_COUNT).checked_sub(1).map(NodeId)
+}
+
 /// Returns the ancestors of `node_id`, nearest first, and then the controller's replicas.
 ///
 /// The tree follows the node IDs, so it is the same in every version of the map. Its top nodes have no parent.
 fn list_upstream_candidates(map: &ClusterMap, node_id: NodeId) -> Vec<NodeId> {
-    let get_parent = |child: &NodeId| (child.0 / CHILD_COUNT).checked_sub(1).map(NodeId);
-    let ancestors = std::iter::successors(get_parent(&node_id), get_parent);
+    let ancestors = std::iter::successors(find_parent(&node_id), find_parent);
     // A replica of the controller gets the map from its log. Subscribing to another one covers its removal.
     let mut controller_nodes: Vec<_> = map.controller.list_nodes().collect();
     let rotation = node_id.0 as usize % controller_nodes.len();

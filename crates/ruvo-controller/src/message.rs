@@ -34,6 +34,19 @@ pub enum Message {
     },
     /// The controller's leader wants a report, as a sign of life.
     Probe,
+    /// To the controller's leader, which answers after a quorum has confirmed that its map is the latest.
+    ReadMap {
+        nonce: u64,
+    },
+    /// To any node, which answers at once with the version of its own map.
+    QueryVersion {
+        nonce: u64,
+    },
+    /// Answers `ReadMap` or `QueryVersion`.
+    VersionAnswer {
+        nonce: u64,
+        version: u64,
+    },
 }
 
 /// Encodes a [`Message`] or a [`MapDelta`]. They are rare, so they share the JSON of the admin API.

@@ -4,7 +4,12 @@ use crate::{CONTROLLER_SHARD_ID, ClusterMap, ConfigurationReport, MapDelta, Shar
 
 /// Adds to `delta` what follows from `report`, if it is newer than the row `group`.
 pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport, delta: &mut MapDelta) {
-    let Some(updated_group) = update_row(map, group, &report.configuration) else { return };
+    let Some(updated_group) = update_row(map, group, &report.configuration) else {
+        if group.configuration.is_empty() && group.parent_version.is_none() && !group.has_started {
+            delta.add_group(ShardInfo { has_started: true, ..group.clone() });
+        }
+        return;
+    };
     if group.shard_id != CONTROLLER_SHARD_ID {
         for (child_id, configuration) in &report.children {
             let row = map.find_shard(configuration.first_hash);

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::RateLimits;
 use crate::Routing;
-use crate::control::MAP_RECOVERY_DELAY;
 
 /// Everything that a node needs to know at start.
 #[derive(Clone, Debug)]
@@ -49,10 +48,9 @@ pub struct NodeOptions {
     /// A node that shuts down redirects 1,000 devices per second, or more if that would take longer than this.
     #[serde(with = "humantime_serde")]
     pub max_drain_duration: Duration,
-    /// How long the controller of a new cluster waits for a later map. Other nodes have one if the controller's nodes
-    /// were bootstrapped a second time, and shards that have since split or moved must not start from the first map.
-    #[serde(with = "humantime_serde")]
-    pub first_start_delay: Duration,
+    /// Files of release 0.1.0 have it. A new cluster now waits for the answers of its nodes instead.
+    #[serde(skip_serializing)]
+    pub first_start_delay: IgnoredSetting,
     /// How the node reaches those with which it shares no shard.
     pub routing: Routing,
     /// How long messages to those nodes wait for others to share their packet. Off by default: with the grid, 20 ms
@@ -73,6 +71,16 @@ pub struct NodeOptions {
     pub replication: ruvo_replication::Options,
 }
 
+/// A setting that a file may still have. Its value has no effect.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct IgnoredSetting;
+
+impl<'de> Deserialize<'de> for IgnoredSetting {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        serde::de::IgnoredAny::deserialize(deserializer).map(|_| Self)
+    }
+}
+
 impl Default for NodeOptions {
     fn default() -> Self {
         Self {
@@ -85,7 +93,7 @@ impl Default for NodeOptions {
             send_burst_count: 4_096,
             min_free_disk_bytes: 2 << 30,
             max_drain_duration: Duration::from_secs(30),
-            first_start_delay: MAP_RECOVERY_DELAY,
+            first_start_delay: IgnoredSetting,
             routing: Routing::Auto,
             peer_batch_delay: Duration::ZERO,
             trace_capacity: 1 << 18,

@@ -1,15 +1,17 @@
 //! The node's part in the control plane: the controller's Raft group, reports to its leader, and gossip of the map.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message as _;
+use rand::RngExt;
 use ruvo_controller::{
     CONTROLLER_SHARD_ID, Command, CommandError, ConfigurationReport, Controller, MapGossip, Message, NodeReport,
     Outbox, Reporter, ShardReport, decode_json, encode_json,
 };
 use ruvo_protocol::{FEATURE_VERSION, HashRange, NodeId, Now, ShardId};
-use ruvo_replication::{Configuration, Event};
+use ruvo_replication::{Configuration, Event, Replication};
 use ruvo_storage::StorageError;
 
 use crate::map_store::decode_stored_delta;
@@ -19,8 +21,9 @@ use crate::peer_wire::{DiskLevel, peer_message};
 const CONTROL_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that has been silent for this long is reported, and the controller probes it.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// After the controller's group has lost data, its leader waits this long for a newer map from other nodes.
-pub(crate) const MAP_RECOVERY_DELAY: Duration = Duration::from_secs(5);
+/// After the controller's group has lost data, its leader waits this long for a newer map from other nodes. That only
+/// saves work: the shards report their configurations again.
+const MAP_RECOVERY_DELAY: Duration = Duration::from_secs(5);
 /// The key of the map in the state of the controller's group.
 const CHECKPOINT_KEY: &[u8] = b"map";
 
@@ -28,10 +31,11 @@ const CHECKPOINT_KEY: &[u8] = b"map";
 pub struct Control {
     gossip: MapGossip,
     pub reporter: Reporter,
-    outbox: Outbox,
+    pub outbox: Outbox,
     /// `None` unless the node has a replica of the controller's group.
     pub replica: Option<ControllerReplica>,
     next_run_at: Instant,
+    last_read_id: u64,
     /// The size of the node's store.
     stored_bytes: u64,
 }
@@ -40,6 +44,8 @@ pub struct Control {
 pub struct ControllerReplica {
     pub epoch: u64,
     role: Role,
+    /// The source and the nonce of each [`Message::ReadMap`] that waits for a read index, by its request ID.
+    map_reads: BTreeMap<u64, (NodeId, u64)>,
     pub is_checkpoint_required: bool,
     is_writing_checkpoint: bool,
 }
@@ -49,6 +55,7 @@ enum Role {
     /// It has yet to apply the entries of earlier terms.
     Elected {
         term: u64,
+        read_id: u64,
     },
     Starting {
         term: u64,
@@ -68,6 +75,7 @@ impl Control {
             outbox: Outbox::new(),
             replica: None,
             next_run_at: now,
+            last_read_id: 0,
             stored_bytes: 0,
         }
     }
@@ -92,7 +100,7 @@ impl ControllerReplica {
     fn get_term(&self) -> Option<u64> {
         match self.role {
             Role::Follower => None,
-            Role::Elected { term } | Role::Starting { term, .. } | Role::Leader { term, .. } => Some(term),
+            Role::Elected { term, .. } | Role::Starting { term, .. } | Role::Leader { term, .. } => Some(term),
         }
     }
 }
@@ -124,11 +132,42 @@ impl Node {
                 control.reporter.handle_receipt(sequence, map_version);
                 self.needs_reconciliation |= !was_confirmed;
             }
-            Ok(Message::Probe) => control.reporter.handle_probe(now),
+            Ok(Message::Probe) => {
+                control.reporter.handle_probe(now);
+                // The report would otherwise go to an earlier leader.
+                if self.cluster_map.controller_leader != Some(source) {
+                    self.announce_map_version(source);
+                }
+            }
+            Ok(Message::ReadMap { nonce }) => {
+                if let Some(replica) = control.replica.as_mut().filter(|it| matches!(it.role, Role::Leader { .. })) {
+                    replica
+                        .map_reads
+                        .insert(request_read(&mut control.last_read_id, &mut self.replication), (source, nonce));
+                }
+            }
+            Ok(Message::QueryVersion { nonce }) => {
+                control.outbox.push((source, Message::VersionAnswer { nonce, version: self.cluster_map.version }));
+            }
+            Ok(Message::VersionAnswer { nonce, version }) => {
+                self.confirmations.handle_answer(source, nonce, version);
+                self.needs_reconciliation = true;
+                if version > self.cluster_map.version {
+                    self.announce_map_version(source);
+                }
+            }
             Ok(message) => {
                 control.gossip.handle_message(source, message, &mut self.cluster_map, now, &mut control.outbox);
             }
             Err(error) => tracing::warn!(%source, %error, "ignoring a malformed message about the cluster map"),
+        }
+    }
+
+    /// Handles only what can give this node a map that lists `source`.
+    pub(crate) fn handle_gossip_of_unlisted_node(&mut self, source: NodeId, message: &[u8]) {
+        match decode_json(message) {
+            Ok(Message::Delta(delta)) => _ = self.cluster_map.apply_delta(delta),
+            _ => self.announce_map_version(source),
         }
     }
 
@@ -146,9 +185,14 @@ impl Node {
             if let Some(value) = state.get(CHECKPOINT_KEY)? {
                 self.cluster_map.apply_delta(decode_stored_delta(&value)?);
             }
-            let (epoch, role) = (*epoch, Role::Follower);
-            self.control.replica =
-                Some(ControllerReplica { epoch, role, is_checkpoint_required: false, is_writing_checkpoint: false });
+            let (epoch, role, map_reads) = (*epoch, Role::Follower, BTreeMap::new());
+            self.control.replica = Some(ControllerReplica {
+                epoch,
+                role,
+                map_reads,
+                is_checkpoint_required: false,
+                is_writing_checkpoint: false,
+            });
             self.replication.set_commit_notification(CONTROLLER_SHARD_ID, true);
         }
         let replica = self.control.replica.as_mut().expect("StateLoaded is the first event of a replica");
@@ -159,20 +203,23 @@ impl Node {
                 let status = self.replication.replica_status(CONTROLLER_SHARD_ID);
                 if !status.is_leader {
                     replica.role = Role::Follower;
+                    replica.map_reads.clear();
                 } else if replica.get_term() != Some(status.term) {
-                    replica.role = Role::Elected { term: status.term };
-                    self.replication.request_read_index(CONTROLLER_SHARD_ID, status.term);
+                    let read_id = request_read(&mut self.control.last_read_id, &mut self.replication);
+                    replica.role = Role::Elected { term: status.term, read_id };
                 }
             }
-            Event::ReadIndexReached { request_id: term, .. } if replica.get_term() == Some(term) => {
-                let delay = if !self.cluster_map.has_controller_epoch(replica.epoch) {
-                    MAP_RECOVERY_DELAY
-                } else if self.cluster_map.version == 0 {
-                    self.options.first_start_delay
-                } else {
-                    Duration::ZERO
-                };
-                replica.role = Role::Starting { term, start_at: self.now.instant + delay };
+            Event::ReadIndexReached { request_id, .. } => {
+                let has_epoch = self.cluster_map.has_controller_epoch(replica.epoch);
+                if let Role::Elected { term, read_id } = replica.role
+                    && read_id == request_id
+                {
+                    let delay = if has_epoch { Duration::ZERO } else { MAP_RECOVERY_DELAY };
+                    replica.role = Role::Starting { term, start_at: self.now.instant + delay };
+                } else if let Some((node_id, nonce)) = replica.map_reads.remove(&request_id).filter(|_| has_epoch) {
+                    let answer = Message::VersionAnswer { nonce, version: self.cluster_map.version };
+                    self.control.outbox.push((node_id, answer));
+                }
             }
             Event::CheckpointRequired { .. } => replica.is_checkpoint_required = true,
             Event::CheckpointCompleted { .. } => replica.is_writing_checkpoint = false,
@@ -195,6 +242,8 @@ impl Node {
         if let Some(controller) = replica.as_mut().and_then(ControllerReplica::get_controller) {
             controller.handle_timeout(now, outbox);
         }
+        self.needs_reconciliation |= self.replication.list_confirmation_requests().next().is_some();
+        self.send_conflict_notices();
         self.propose_splits();
         self.store_map();
     }
@@ -218,7 +267,8 @@ impl Node {
             && self.replication.begin_checkpoint(CONTROLLER_SHARD_ID).index() == self.replication.replica_status(CONTROLLER_SHARD_ID).last_index
         {
             tracing::info!(term, "this node leads the controller");
-            let controller = Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, self.now);
+            let controller =
+                Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, self.rng.random(), self.now);
             replica.role = Role::Leader { term, controller: Box::new(controller) };
         }
         if let Role::Leader { term, ref mut controller } = replica.role {
@@ -227,8 +277,8 @@ impl Node {
                 .is_none_or(|delta| self.replication.propose(CONTROLLER_SHARD_ID, encode_json(&delta).into()).is_ok());
             if !is_proposed || controller.get_version() < self.cluster_map.version {
                 // Earlier proposals may still commit, so the next controller starts after them.
-                replica.role = Role::Elected { term };
-                self.replication.request_read_index(CONTROLLER_SHARD_ID, term);
+                let read_id = request_read(&mut self.control.last_read_id, &mut self.replication);
+                replica.role = Role::Elected { term, read_id };
             }
         }
         if replica.is_checkpoint_required && !replica.is_writing_checkpoint {
@@ -272,6 +322,13 @@ impl Node {
             is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,
         }
     }
+}
+
+/// Requests a read index of the controller's group, and returns its request ID.
+fn request_read(last_read_id: &mut u64, replication: &mut Replication) -> u64 {
+    *last_read_id += 1;
+    replication.request_read_index(CONTROLLER_SHARD_ID, *last_read_id);
+    *last_read_id
 }
 
 fn build_shard_report(

@@ -77,6 +77,9 @@ impl Node {
             let message = format!("protocol_version is {}, expected {PROTOCOL_VERSION}", login.protocol_version);
             return Err(Error::new(ErrorCode::UnsupportedVersion, message));
         }
+        if self.conflicts.is_stopped() {
+            return Err(Error::new(ErrorCode::Unavailable, "this node's data conflicts with that of other nodes"));
+        }
         if login.incarnation == 0 && login.device_index != 0 && !login.is_peek_only {
             return Err(Error::new(ErrorCode::Malformed, "incarnation must not be 0"));
         }

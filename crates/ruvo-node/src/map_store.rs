@@ -7,12 +7,14 @@ use ruvo_controller::{ClusterMap, MapDelta, decode_json, encode_json};
 use ruvo_storage::{Job, JobQueue, StorageError, Store, WriteBatch};
 
 use crate::effect::{Effect, JobOutput, JobResult};
-use crate::node::Node;
+use crate::node::{Node, NodeError};
 
 /// The key of the changes since bootstrap. The keys of replication start with other bytes.
 const MAP_KEY: &[u8] = b"map";
 /// Exists once the controller has confirmed the map, until the disk loses data or may have in a reboot.
 const CONFIRMED_KEY: &[u8] = b"map-confirmed";
+/// Exists from an operator's `restore` until the controller has confirmed the map.
+const RESTORED_KEY: &[u8] = b"map-restored";
 /// Each write has the whole map, so a large map is written less often.
 const WRITE_INTERVAL_PER_SHARD: Duration = Duration::from_millis(2);
 
@@ -21,25 +23,32 @@ pub struct MapStore {
     stored_version: u64,
     /// Whether the map names every replica that the node should have. A wiped node may have a very old one.
     pub is_confirmed: bool,
+    /// Whether an operator has restored the disk from a backup, and the controller has not been heard since.
+    pub is_restored: bool,
     next_write_at: Instant,
 }
 
 impl MapStore {
     /// Applies the stored changes to `cluster_map`, unless it is newer.
-    pub fn open(store: Arc<dyn Store>, cluster_map: &mut ClusterMap, now: Instant) -> Result<Self, StorageError> {
+    pub fn open(store: Arc<dyn Store>, cluster_map: &mut ClusterMap, now: Instant) -> Result<Self, NodeError> {
         let delta = store.get(MAP_KEY)?.map(|value| decode_stored_delta(&value)).transpose()?;
         let stored_version = delta.as_ref().map_or(0, |delta| delta.version);
+        if delta.as_ref().is_some_and(|delta| cluster_map.is_from_other_bootstrap(delta)) {
+            return Err(NodeError::OtherBootstrap);
+        }
         delta.map(|delta| cluster_map.apply_delta(delta));
-        Ok(Self { is_confirmed: store.get(CONFIRMED_KEY)?.is_some(), store, stored_version, next_write_at: now })
+        let (is_confirmed, is_restored) = (store.get(CONFIRMED_KEY)?.is_some(), store.get(RESTORED_KEY)?.is_some());
+        Ok(Self { is_confirmed, is_restored, store, stored_version, next_write_at: now })
     }
 }
 
 impl Node {
     pub(crate) fn store_map(&mut self) {
-        let MapStore { store, stored_version, is_confirmed, next_write_at } = &mut self.map_store;
+        let MapStore { store, stored_version, is_confirmed, is_restored, next_write_at } = &mut self.map_store;
         let is_newly_confirmed = !*is_confirmed && self.control.reporter.is_map_confirmed(&self.cluster_map);
         if is_newly_confirmed || (*stored_version < self.cluster_map.version && *next_write_at <= self.now.instant) {
             *is_confirmed |= is_newly_confirmed;
+            *is_restored &= !is_newly_confirmed;
             *stored_version = self.cluster_map.version;
             *next_write_at = self.now.instant + WRITE_INTERVAL_PER_SHARD * self.cluster_map.shards.len() as u32;
             let (store, delta) = (Arc::clone(store), self.cluster_map.build_delta(0));
@@ -52,8 +61,16 @@ impl Node {
     }
 }
 
-/// Stores `delta`, which has all changes since bootstrap, as the map of the node that owns `store`.
-pub fn write_map(store: &dyn Store, delta: &MapDelta) -> Result<(), StorageError> {
+/// Stores `delta`, which has all changes since bootstrap, as the map of a node whose `store` an operator has restored
+/// from a backup. That permits the node's replica of the controller to resume from the backup.
+pub fn write_restored_map(store: &dyn Store, delta: &MapDelta) -> Result<(), StorageError> {
+    write_map(store, delta)?;
+    let mut batch = WriteBatch::new();
+    batch.put(RESTORED_KEY, Vec::new());
+    store.commit(batch)
+}
+
+fn write_map(store: &dyn Store, delta: &MapDelta) -> Result<(), StorageError> {
     let mut batch = WriteBatch::new();
     batch.put(MAP_KEY, encode_json(delta));
     store.commit(batch)
@@ -62,6 +79,7 @@ pub fn write_map(store: &dyn Store, delta: &MapDelta) -> Result<(), StorageError
 pub fn set_map_confirmed(store: &dyn Store, is_confirmed: bool) -> Result<(), StorageError> {
     let mut batch = WriteBatch::new();
     if is_confirmed {
+        batch.delete(RESTORED_KEY);
         batch.put(CONFIRMED_KEY, Vec::new())
     } else {
         batch.delete(CONFIRMED_KEY)

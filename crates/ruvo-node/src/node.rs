@@ -15,6 +15,8 @@ use ruvo_storage::{DiskCondition, Storage, StorageError};
 use crate::catch_up::CatchUpQueue;
 use crate::cluster_clock::ClusterClock;
 use crate::config::{NodeConfig, NodeOptions};
+use crate::confirmations::Confirmations;
+use crate::conflicts::Conflicts;
 use crate::connection::Connections;
 use crate::control::Control;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
@@ -59,6 +61,8 @@ pub struct Node {
 
     pub(crate) control: Control,
     pub(crate) map_store: MapStore,
+    pub(crate) confirmations: Confirmations,
+    pub(crate) conflicts: Conflicts,
     /// The version of the map on which the node has acted.
     pub(crate) reconciled_version: Option<u64>,
     pub(crate) needs_reconciliation: bool,
@@ -115,6 +119,13 @@ pub enum NodeError {
     LaterFeatureVersion { feature_version: u32 },
     #[error("the cluster already exists, since its map has version {version}; start this node without --bootstrap")]
     ExistingCluster { version: u64 },
+    #[error(
+        "the data directory and the cluster map's file are from different bootstraps of the cluster; restore the \
+         node's earlier file, or move the data directory away"
+    )]
+    OtherBootstrap,
+    #[error("an operator has discarded the data of this node, which conflicted with that of other nodes")]
+    HistoryDiscarded,
     #[error(transparent)]
     Replication(#[from] OpenError),
     #[error(transparent)]
@@ -145,8 +156,8 @@ impl Node {
         }
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (cluster_id, replication_options) = (cluster_map.cluster_id, options.replication.clone());
-        let mut replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
-        replication.set_map_confirmed(false);
+        let conflicts = Conflicts::new(storage.clone(), now.instant);
+        let replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
         let map_store = MapStore::open(store, &mut cluster_map, now.instant)?;
         check_cluster_map(&cluster_map, node_id)?;
         let mut node = Self {
@@ -161,6 +172,8 @@ impl Node {
             next_tick_at: now.instant,
             control: Control::new(node_id, now.instant, rng.random()),
             map_store,
+            confirmations: Confirmations::default(),
+            conflicts,
             reconciled_version: None,
             needs_reconciliation: true,
             handovers: Vec::new(),
@@ -313,6 +326,7 @@ impl Node {
 
     fn begin_flush(&mut self, now: Now) -> Result<(), NodeError> {
         self.now = now;
+        self.conflicts.check_discard(now.instant)?;
         self.failure.take().map_or_else(|| check_feature_version(&self.cluster_map), |error| Err(error.into()))
     }
 

@@ -29,6 +29,8 @@ const DELIVER_POSITION_TAG: u32 = 3;
 
 pub struct Output {
     node_id: NodeId,
+    /// That of the node's map or, until it has one, of the first peer with one. Every peer frame has it.
+    pub bootstrap_id: Option<u64>,
     pub effects: VecDeque<Effect>,
     /// Messages from this node to itself.
     pub local_messages: VecDeque<peer_message::Kind>,
@@ -54,7 +56,16 @@ struct PeerFrameBuffer {
 impl Output {
     pub fn new(node_id: NodeId) -> Self {
         let (effects, local_messages, peer_frames, batch_deadline, device_frame, envelopes) = Default::default();
-        Self { node_id, effects, local_messages, peer_frames, batch_deadline, device_frame, envelopes }
+        Self {
+            node_id,
+            bootstrap_id: None,
+            effects,
+            local_messages,
+            peer_frames,
+            batch_deadline,
+            device_frame,
+            envelopes,
+        }
     }
 
     /// Sends a message on the link to `node_id`, at the end of this round.
@@ -71,6 +82,7 @@ impl Output {
         let buffer = self.peer_frames.entry(node_id).or_default();
         buffer.encoded_bytes += encoding::message::encoded_len(MESSAGES_TAG, &message);
         buffer.frame.messages.push(message);
+        buffer.frame.bootstrap_id = self.bootstrap_id;
         buffer.is_urgent |= deadline.is_none();
         self.batch_deadline = self.batch_deadline.or(deadline);
         if buffer.encoded_bytes >= FRAME_BYTES {

@@ -6,7 +6,7 @@ use ruvo_protocol::{NodeId, Now};
 
 use crate::node::Node;
 use crate::peer_wire::peer_message::Kind;
-use crate::peer_wire::{DiskLevel, LeaderHint, PeerFrame, Submit};
+use crate::peer_wire::{DiskLevel, LeaderHint, PeerFrame, Probe, Submit};
 use crate::read_checks::ReadWaiter;
 use crate::router::RouteKey;
 use crate::routing::is_routed;
@@ -21,7 +21,7 @@ impl Node {
         let is_replication_peer = self.replication.list_peers().any(|peer| peer == node_id);
         self.send_clock_reading(node_id);
         self.exchange_retention(node_id, is_replication_peer);
-        if is_replication_peer {
+        if is_replication_peer || self.cluster_map.find_node(node_id).is_none() {
             self.announce_map_version(node_id);
         }
     }
@@ -44,19 +44,23 @@ impl Node {
     /// Handles a frame from the authenticated peer `node_id`. A malformed one is logged and ignored.
     pub fn handle_peer_frame(&mut self, node_id: NodeId, frame: Bytes, now: Now) {
         self.now = now;
-        if !self.cluster_map.has_member(node_id) {
-            return tracing::warn!(%node_id, "ignoring a frame from a node that is not in the cluster map");
+        let is_member = self.cluster_map.has_member(node_id);
+        if !is_member && self.cluster_map.find_node(node_id).is_some() {
+            return tracing::warn!(%node_id, "ignoring a frame from a node that was removed");
         }
-        match PeerFrame::decode(frame) {
-            Ok(frame) => {
-                for kind in frame.messages.into_iter().filter_map(|message| message.kind) {
-                    match is_routed(&kind) {
-                        true => self.handle_routed_message(node_id, node_id, kind),
-                        false => self.handle_peer_message(node_id, kind),
-                    }
-                }
+        let frame = match PeerFrame::decode(frame) {
+            Ok(frame) if self.check_bootstrap_id(node_id, &frame) => frame,
+            Ok(_) => return,
+            Err(error) => return tracing::warn!(%node_id, %error, "ignoring a malformed peer frame"),
+        };
+        for kind in frame.messages.into_iter().filter_map(|message| message.kind) {
+            match kind {
+                // The sender joined after this node's map, so it has a newer one.
+                Kind::Control(message) if !is_member => self.handle_gossip_of_unlisted_node(node_id, &message),
+                _ if !is_member => {}
+                _ if is_routed(&kind) => self.handle_routed_message(node_id, node_id, kind),
+                _ => self.handle_peer_message(node_id, kind),
             }
-            Err(error) => tracing::warn!(%node_id, %error, "ignoring a malformed peer frame"),
         }
     }
 
@@ -82,6 +86,8 @@ impl Node {
             Kind::Relayed(relayed) => self.handle_relayed(source, relayed),
             Kind::Unreachable(unreachable) => self.handle_unreachable(source, NodeId(unreachable.node_id)),
             Kind::Probe(_) => {}
+            // The answer shows that this node is not, or no longer, from another bootstrap.
+            Kind::BootstrapConflict(_) => self.output.send_to_peer(source, Kind::Probe(Probe {})),
             Kind::ClockReading(reading) => self.cluster_clock.record_reading(source, reading, self.now),
             Kind::Retention(retention) => self.handle_retention(source, retention),
             Kind::DiskLevel(level) => self.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),

@@ -14,19 +14,20 @@ impl Node {
         if self.reconciled_version != Some(self.cluster_map.version) {
             self.reconciled_version = Some(self.cluster_map.version);
             self.needs_reconciliation = true;
+            self.output.bootstrap_id = self.cluster_map.find_bootstrap_id().or(self.output.bootstrap_id);
             self.publish_map();
             self.update_routing();
             self.output.effects.push_back(Effect::UpdatePeers);
         }
         if std::mem::take(&mut self.needs_reconciliation) {
             self.reconcile_replicas();
+            self.advance_confirmations();
         }
     }
 
     fn reconcile_replicas(&mut self) {
         let local_ids: Vec<ShardId> = self.replication.list_shards().collect();
-        // With an old map, wiped nodes could revive a shard that has moved away from them. The controller's group cannot
-        // wait for itself, but its leader waits for a newer map.
+        // An old map would make a wiped node create replicas that have moved away. The controller cannot wait for itself.
         let is_map_confirmed = self.control.reporter.is_map_confirmed(&self.cluster_map);
         for group in self.cluster_map.list_groups() {
             for retired_id in group.retired_ids.iter().filter(|id| local_ids.contains(id)) {
@@ -47,7 +48,6 @@ impl Node {
                 self.replication.set_target_members(group.shard_id, group.target_version, voters);
             }
         }
-        self.replication.set_map_confirmed(is_map_confirmed);
     }
 }
 

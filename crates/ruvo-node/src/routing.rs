@@ -131,5 +131,6 @@ pub fn is_routed(kind: &Kind) -> bool {
             | Kind::Relayed(_)
             | Kind::Unreachable(_)
             | Kind::Probe(_)
+            | Kind::BootstrapConflict(_)
     )
 }

@@ -5,6 +5,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, HashRange, 
 use ruvo_replication::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
+use crate::BootstrapConflict;
 use crate::control::SILENCE_TIMEOUT;
 use crate::node::{Node, NodeError};
 use crate::peer_wire::DiskLevel;
@@ -18,6 +19,12 @@ pub struct NodeStatus {
     pub ready: bool,
     /// The version of its cluster map.
     pub map_version: u64,
+    /// Identifies the run of `--bootstrap` from which its cluster descends, once it knows that.
+    pub bootstrap_id: Option<u64>,
+    /// The nodes from another bootstrap of the cluster that it has met.
+    pub bootstrap_conflict: Option<BootstrapConflict>,
+    /// A node without whose answer its bootstrapped or restored replica of the controller does not start.
+    pub awaited_node: Option<NodeId>,
     /// The shards that the node leads, without the controller.
     pub leader_count: usize,
     /// Device connections, logged in or not.
@@ -169,8 +176,11 @@ impl Node {
         };
         NodeStatus {
             node_id: self.node_id,
-            ready: is_complete && shards.iter().all(is_ready),
+            ready: is_complete && !self.conflicts.is_stopped() && shards.iter().all(is_ready),
             map_version: self.cluster_map.version,
+            bootstrap_id: self.output.bootstrap_id,
+            bootstrap_conflict: self.conflicts.describe(),
+            awaited_node: self.confirmations.find_awaited_node(&self.cluster_map),
             leader_count: self.replicas.values().filter(|replica| replica.is_leader).count(),
             connection_count: self.connections.by_id.len(),
             is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,

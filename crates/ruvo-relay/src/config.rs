@@ -178,7 +178,6 @@ impl RelayConfig {
         check_range("transport.max_buffered_bytes", transport.max_buffered_bytes, MIN_BUFFERED_BYTES..=1 << 40)?;
         check_range("node.max_connection_count", node.max_connection_count, 1..=1 << 32)?;
         check_range("node.max_drain_duration", node.max_drain_duration, millis(0)..=seconds(3_600))?;
-        check_range("node.first_start_delay", node.first_start_delay, millis(0)..=seconds(3_600))?;
         check_range("node.checkpoint_bytes", node.checkpoint_bytes, 4 << 10..=1 << 40)?;
         check_range("node.checkpoint_delay", node.checkpoint_delay, millis(0)..=seconds(60))?;
         check_range("node.max_checkpoint_interval", node.max_checkpoint_interval, millis(10)..=seconds(86_400))?;

@@ -17,7 +17,9 @@ use crate::disk_watchdog::DiskWatchdog;
 use crate::jobs::JobRunner;
 use crate::push::submit_wake_up;
 use crate::reloadable::Reloadable;
-use crate::transport::{DeviceCommand, DeviceEvent, PeerEvent, Transport, TransportEvents, list_peer_addresses};
+use crate::transport::{
+    DeviceCommand, DeviceEvent, PeerEvent, Transport, TransportEvents, list_peer_addresses, list_refused_nodes,
+};
 
 /// The time that a node has to hand over its leaderships after SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -181,6 +183,7 @@ impl EventLoop {
             AdminRequest::RecoverShard { shard_id, dry_run } => serde_json::to_value(
                 self.node.force_recovery(shard_id, dry_run, now).map_err(|error| error.to_string())?,
             ),
+            AdminRequest::DiscardHistory => serde_json::to_value(self.node.discard_conflicting_history()),
             AdminRequest::RequestCheckpoint { shard_id } => {
                 self.find_shard_status(shard_id)?;
                 self.node.request_checkpoint(shard_id);
@@ -234,7 +237,11 @@ impl EventLoop {
                 Effect::UpdatePeers => {
                     let cluster_map = self.node.cluster_map();
                     let addresses = list_peer_addresses(self.node_id, cluster_map, &self.peer_address_overrides);
-                    peers.update_peers(addresses, &self.node.list_replication_peers());
+                    peers.update_peers(
+                        addresses,
+                        list_refused_nodes(self.node_id, cluster_map),
+                        &self.node.list_replication_peers(),
+                    );
                     devices.ingress.iter().for_each(|ingress| ingress.update_addresses(cluster_map));
                 }
                 Effect::WakeDevice(wake_up) => self.push.iter().for_each(|push| submit_wake_up(push, &wake_up)),

@@ -27,7 +27,7 @@ pub use config::{
     ConfigError, ListenAddresses, LoadBalancerOptions, LogFormat, LogOptions, RelayConfig, TlsFiles, TransportOptions,
     read_toml_file,
 };
-pub use ruvo_node::{NodeOptions, RateLimits};
+pub use ruvo_node::{NodeError, NodeOptions, RateLimits};
 pub use ruvo_push::PushConfig;
 pub use startup::{RelayError, bootstrap_node, check_config, run_relay};
 pub use tls_config::TlsConfigError;

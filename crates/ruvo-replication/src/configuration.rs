@@ -39,6 +39,9 @@ pub struct Configuration {
     /// The splits of this shard, without those of its children, from the first to the last.
     #[prost(message, repeated, tag = "9")]
     splits: Vec<Split>,
+    /// The index of the entry that introduced this version, or 0 if there is none or its leader did not record it.
+    #[prost(uint64, tag = "10")]
+    entry_index: u64,
 }
 
 /// A [`HashRange`] in Protobuf.
@@ -149,6 +152,14 @@ impl Configuration {
     /// Whether this is the configuration of the bootstrap, which no leader has changed.
     pub(crate) fn is_initial(&self) -> bool {
         self.version == 1
+    }
+
+    pub(crate) fn entry_index(&self) -> Option<u64> {
+        (self.entry_index > 0).then_some(self.entry_index)
+    }
+
+    pub(crate) fn set_entry_index(&mut self, index: u64) {
+        self.entry_index = index;
     }
 
     pub(crate) fn is_joint(&self) -> bool {

@@ -26,8 +26,8 @@ pub(crate) struct Context {
     /// When each leader that has deferred messages sends them, unless its quorum answers first.
     pub quorum_deadlines: BTreeMap<ShardId, Instant>,
     pub is_shutting_down: bool,
-    /// Whether the replicas have observed every split that the controller knew when this process started.
-    pub is_map_confirmed: bool,
+    /// A leader has just proved that this disk lacks an entry that it acknowledged.
+    pub is_disk_behind: bool,
     pub peers: Peers,
     pub wal_writer: WalWriter,
     pub garbage: GarbageCollector,

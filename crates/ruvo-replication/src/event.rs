@@ -4,12 +4,12 @@ use bytes::Bytes;
 use ruvo_protocol::{HashRange, NodeId, ShardId};
 use ruvo_storage::{Job, WalPosition};
 
-use crate::StateReader;
 use crate::context::NewReplica;
 use crate::message::SnapshotChunk;
 use crate::record::ReplicaRecord;
 use crate::replica::EntryReader;
 use crate::state::StateId;
+use crate::{LogPosition, StateReader};
 
 /// Something that the node must do or know. The events of one shard are in the order in which they take effect.
 #[derive(Debug)]
@@ -95,5 +95,6 @@ pub(crate) enum ReplicaCompletion {
     SplitWritten { parent: ReplicaRecord, child: Option<Box<NewReplica>> },
     ChunkRead { node: NodeId, term: u64, chunk: SnapshotChunk },
     ChunkWritten { state_id: StateId },
+    StatePreserved(Option<LogPosition>),
     SnapshotInstalled { record: ReplicaRecord, children: Vec<NewReplica> },
 }

@@ -36,4 +36,6 @@ pub use position::{LogPosition, is_recovered_epoch};
 pub use record::CheckpointPosition;
 pub use replication::Replication;
 pub use state::{CheckpointBuilder, StateReader, StateWriter};
-pub use status::{Counters, RecoveryObstacle, RecoveryPlan, ReplicaCondition, ReplicaStatus};
+pub use status::{
+    Confirmation, ConfirmationRequest, Counters, RecoveryPlan, RecoveryWaitReason, ReplicaCondition, ReplicaStatus,
+};

@@ -25,7 +25,10 @@ pub(crate) struct ShardMessage {
     #[prost(uint64, tag = "2")]
     pub term: u64,
     /// `None` if a later release added the kind of message.
-    #[prost(oneof = "Body", tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24")]
+    #[prost(
+        oneof = "Body",
+        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26"
+    )]
     pub body: Option<Body>,
 }
 
@@ -85,6 +88,12 @@ pub(crate) enum Body {
     /// From the child of a split, which has dropped the messages that came before it existed.
     #[prost(message, tag = "24")]
     ChildOpened(()),
+    /// Answers the `RecoveryRequest` with this nonce, for a shard that has no replica on the node.
+    #[prost(fixed64, tag = "25")]
+    Vacancy(u64),
+    /// The sender has stopped, because this committed configuration is not in its history.
+    #[prost(message, boxed, tag = "26")]
+    Conflict(Box<Configuration>),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -279,6 +288,8 @@ impl Body {
                 | Self::ConfigurationRequest(())
                 | Self::CommittedConfiguration(_)
                 | Self::ChildOpened(())
+                | Self::Vacancy(_)
+                | Self::Conflict(_)
         )
     }
 }

@@ -8,8 +8,8 @@ const GENERATION_SHIFT: u32 = 32;
 /// A clock that is far ahead must leave room for later generations.
 const MAX_CLOCK_GENERATION: u64 = 0xF000_0000;
 
-/// The start of 2026, in seconds since 1970. Counting from it keeps a term of generation 0 at 4 bytes until 2034.
-const FIRST_TERM_ORIGIN_SECONDS: u64 = 1_767_225_600;
+/// A first term is below this, which keeps the terms of generation 0 at 4 bytes.
+const MAX_FIRST_TERM: u64 = 1 << 27;
 
 /// The epochs of generation 0 are below this, and all others are not.
 const MIN_RECOVERED_EPOCH: u64 = 1 << 63;
@@ -54,10 +54,9 @@ pub(crate) fn start_generation(term: u64, wall_time_ms: u64, random: &mut impl R
     generation << GENERATION_SHIFT | random.random_range(0..1 << (GENERATION_SHIFT - 1))
 }
 
-/// Returns the term in which a bootstrapped shard starts. If all of its replicas were bootstrapped a second time, the
-/// wall clock keeps it above the earlier terms of generation 0, so a disk that returns with those wins no election.
-pub(crate) fn compute_first_term(wall_time_ms: u64) -> u64 {
-    (wall_time_ms / 1000).saturating_sub(FIRST_TERM_ORIGIN_SECONDS).min(1 << (GENERATION_SHIFT - 1))
+/// Returns the term of a bootstrapped replica. It is random, so that two bootstraps share no log position.
+pub(crate) fn draw_first_term(random: &mut impl RngExt) -> u64 {
+    random.random_range(BOOTSTRAP_POSITION.term + 1..MAX_FIRST_TERM)
 }
 
 /// Returns a random epoch for the generation of `term`.

@@ -46,20 +46,44 @@ pub struct ReplicaStatus {
     /// A node without whose answer its recovery cannot proceed.
     pub waiting_for: Option<NodeId>,
     /// Why its recovery does not proceed although every voter has answered.
-    pub recovery_obstacle: Option<RecoveryObstacle>,
+    #[serde(alias = "recovery_obstacle")]
+    pub recovery_wait_reason: Option<RecoveryWaitReason>,
 }
 
 /// Why a recovery that may lose data waits. A forced recovery overrides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum RecoveryObstacle {
-    /// The controller may know of a split or a move that no replica remembers.
+pub enum RecoveryWaitReason {
+    /// It needs a [`Confirmation`]: the controller may know of a split or a move that no replica remembers.
     UnconfirmedMap,
     /// Every log ends before a split, so the recovery would discard the child and its descendants.
     LostSplit {
         /// The child of the first such split.
         child: ShardId,
     },
+    /// A majority of the controller's replicas has lost its disks, so nothing shows that they are still its voters.
+    LostController,
+    /// Other nodes have continued the shard without the entries of this replica.
+    Conflict,
+}
+
+/// Identifies one wait of one replica for a [`Confirmation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConfirmationRequest {
+    /// The replica's shard.
+    pub shard: ShardId,
+    pub(crate) nonce: u64,
+}
+
+/// What the controller knew of a shard at some time after a [`ConfirmationRequest`]. It permits a new epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Confirmation {
+    /// Every node that has, or may have been given, a replica.
+    pub nodes: Vec<NodeId>,
+    /// Whether the shard has had a leader.
+    pub has_started: bool,
+    /// The next shard in the order of hashes that exists, and its first hash.
+    pub next_shard: Option<(ShardId, u64)>,
 }
 
 /// What a forced recovery does. It always starts a new epoch.

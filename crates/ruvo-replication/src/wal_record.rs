@@ -58,6 +58,12 @@ pub(crate) struct Fences {
     /// The fence of the last recovery from [`ReplicaCondition::Bootstrapped`], or 0.
     #[prost(uint64, tag = "3")]
     pub bootstrap_term: u64,
+    /// Another group has continued the replica's log, so only an operator ends its recovery.
+    #[prost(bool, tag = "4")]
+    pub has_conflict: bool,
+    /// The replica has resumed with a majority of rebooted disks, which may all have been old.
+    #[prost(bool, tag = "5")]
+    pub has_unverified_majority: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -86,7 +86,7 @@ impl Operator {
                 let Some(process) = &cluster.hosts[node_id.0 as usize].process else { continue };
                 let shards = process.node.status().shards;
                 let Some(status) = shards.iter().find(|status| status.shard_id == group.shard_id) else { continue };
-                if status.replica.recovery_obstacle.is_some()
+                if status.replica.recovery_wait_reason.is_some()
                     || status.replica.last_index == 0 && status.replica.waiting_for.is_none()
                 {
                     requests.push((group.shard_id, node_id));

@@ -265,10 +265,7 @@ impl Scenario {
 
     /// Draws limits so small that checkpoints, snapshots, evictions and refusals occur within seconds.
     pub fn draw_node_config(&self, node_id: NodeId, random: &mut Random) -> NodeConfig {
-        let mut default_options = NodeOptions::default();
-        if !self.severity.may_lose_data() {
-            default_options.first_start_delay = Duration::ZERO;
-        }
+        let default_options = NodeOptions::default();
         if self.has_default_limits {
             return NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options: default_options };
         }

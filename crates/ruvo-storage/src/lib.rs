@@ -23,6 +23,7 @@
 //! ```
 
 mod aligned_buffer;
+mod auxiliary_file;
 mod background;
 mod damaged_disk;
 mod disk_state;

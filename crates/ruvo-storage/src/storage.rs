@@ -102,6 +102,16 @@ impl Storage {
         self.state.record_failure(error);
     }
 
+    /// Durably creates the file `name` in the data directory, with the output of `write`. It blocks. Only an operator
+    /// reads or deletes the file, and a reset of the disk leaves it.
+    pub fn write_auxiliary_file<E: From<StorageError> + From<std::io::Error>>(
+        &self,
+        name: &str,
+        write: impl FnOnce(&mut dyn std::io::Write) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        crate::auxiliary_file::write_file(&*self.state.data_directory, name, write)
+    }
+
     pub(crate) fn open_disk(disk: &dyn Disk, options: &StorageOptions) -> Result<Self> {
         let counter = SyncCounter::read(&*disk.runtime_directory())?;
         let (condition, contents) = match verify_contents(disk) {

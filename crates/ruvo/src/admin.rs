@@ -3,6 +3,7 @@
 mod credentials;
 mod health;
 mod membership;
+mod recovery;
 mod trace;
 
 use std::path::{Path, PathBuf};
@@ -93,14 +94,23 @@ enum AdminCommand {
         #[arg(long)]
         relay_config: PathBuf,
     },
-    /// Resume a shard that waits for a dead node. Acknowledged operations may be lost, and its devices resync.
+    /// Resume a shard that waits for a dead node or an operator. Acknowledged operations may be lost, and its devices resync.
     RecoverShard {
         /// The shard's ID, or `controller`.
         #[arg(value_parser = parse_shard_id)]
         shard: ShardId,
+        /// The nodes whose replicas resume, if a conflict has left them outside the cluster map.
+        #[arg(long, num_args = 1.., value_name = "NODE_ID")]
+        nodes: Vec<u32>,
         /// Only show what would happen.
         #[arg(long)]
         dry_run: bool,
+    },
+    /// Resolve a conflict that `status` names: these nodes move their conflicting data aside, and rejoin the others.
+    DiscardHistory {
+        /// The nodes whose history is given up.
+        #[arg(required = true, value_name = "NODE_ID")]
+        nodes: Vec<u32>,
     },
     #[command(flatten)]
     Credentials(credentials::CredentialCommand),
@@ -130,7 +140,10 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
                 format!("Restored {} shards; start the node", shards.len())
             })
         }
-        AdminCommand::RecoverShard { shard, dry_run } => recover_shard(&open_administrator()?, shard, dry_run, output),
+        AdminCommand::RecoverShard { shard, nodes, dry_run } => {
+            recovery::recover_shard(&open_administrator()?, shard, &nodes, dry_run, output)
+        }
+        AdminCommand::DiscardHistory { nodes } => recovery::discard_history(&open_administrator()?, &nodes, output),
         AdminCommand::Credentials(command) => credentials::run_command(command, &open_administrator()?, output),
     }
 }
@@ -192,23 +205,6 @@ fn print_mailboxes(administrator: &Administrator, account_id: AccountId, output:
             format!("{device:<34}{cells}")
         }));
         lines.join("\n")
-    })
-}
-
-fn recover_shard(
-    administrator: &Administrator,
-    shard_id: ShardId,
-    dry_run: bool,
-    output: Output,
-) -> Result<(), Failure> {
-    let (node_ids, plans): (Vec<_>, Vec<_>) = administrator.recover_shard(shard_id, dry_run)?.into_iter().unzip();
-    output.print_result(&json!({ "dry_run": dry_run, "nodes": node_ids, "plans": plans }), || {
-        let verb = if dry_run { "would resume" } else { "resumes" };
-        let lines = node_ids.iter().zip(&plans).map(|(node_id, plan)| {
-            let (source, index, abandoned_nodes) = (plan.source, plan.last_position.index, json!(plan.abandoned_nodes));
-            format!("Node {node_id} {verb} from index {index} of node {source}, without nodes {abandoned_nodes}.\n")
-        });
-        lines.collect::<String>() + "Later entries are lost, and the shard's devices resync."
     })
 }
 

@@ -1,11 +1,12 @@
 //! `ruvo relay`: one node in the foreground.
 
 use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 
 use anyhow::anyhow;
-use ruvo_relay::{LogFormat, LogOptions, RelayConfig};
+use ruvo_relay::{LogFormat, LogOptions, NodeError, RelayConfig, RelayError};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -33,6 +34,10 @@ pub fn run_command(arguments: &RelayArguments, output: Output) -> Result<ExitCod
         ruvo_relay::bootstrap_node(&config).map(|()| "bootstrapped")
     } else {
         let result = ruvo_relay::run_relay(&config).map(|()| "stopped");
+        if let Err(RelayError::Node(error @ NodeError::HistoryDiscarded)) = &result {
+            tracing::warn!(%error, "restarting");
+            return Err(restart_process().context("cannot restart; start the node again").into());
+        }
         if let (Err(error), LogFormat::Json) = (&result, config.log.format) {
             tracing::error!(error = ruvo_relay::format_error_chain(error), "the node stopped");
         }
@@ -41,6 +46,12 @@ pub fn run_command(arguments: &RelayArguments, output: Output) -> Result<ExitCod
     let node_id = config.node_id;
     output.print_result(&json!({"node_id": node_id, "state": state}), || format!("node {node_id} is {state}"))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Replaces this process with a new run of the same command. It returns only if that fails.
+fn restart_process() -> anyhow::Error {
+    let execute = |path| Command::new(path).args(std::env::args_os().skip(1)).exec();
+    std::env::current_exe().map_or_else(|error| error, execute).into()
 }
 
 /// The variable RUVO_LOG overrides `options.filter`.

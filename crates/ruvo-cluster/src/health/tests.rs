@@ -47,6 +47,9 @@ fn build_status(node_id: NodeId) -> RelayStatus {
         disk_stall: None,
         certificate: CertificateStatus { expires_at_s: u64::MAX, ..CertificateStatus::default() },
         node: NodeStatus {
+            bootstrap_id: None,
+            bootstrap_conflict: None,
+            awaited_node: None,
             node_id,
             ready: true,
             map_version: 0,
@@ -80,7 +83,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
             applied_index: index,
             checkpoint_index: 0,
             waiting_for: None,
-            recovery_obstacle: None,
+            recovery_wait_reason: None,
         },
         voters: shard.replicas.clone(),
         range: None,

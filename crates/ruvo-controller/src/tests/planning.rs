@@ -55,7 +55,8 @@ fn new_cluster_is_separated_and_needs_no_change() {
         [(3, 3, 1), (6, 3, 1), (5, 1, 1), (6, 2, 1), (30, 5, 1), (90, 3, 10), (12, 1, 3)]
     {
         let mut model = Model::new(build_map(node_count, zone_count, nodes_per_machine));
-        let initial_shards = model.map.shards.clone();
+        let mut initial_shards = model.map.shards.clone();
+        initial_shards.iter_mut().for_each(|shard| (shard.has_started, shard.version) = (true, 2));
         model.run_until_settled();
         model.assert_separated(zone_count.min(3) as usize);
         assert_eq!(model.map.shards, initial_shards, "{node_count} nodes in {zone_count} zones");
@@ -272,7 +273,7 @@ fn controller_that_lost_entries_overrides_them() {
     let restored_map = model.map.clone();
     model.set_state(0, NodeState::Draining).unwrap();
     let now = Now { instant: model.now, wall_time_ms: 1_000_000 };
-    let delta = Controller::new(NodeId(1), restored_map, u64::MAX, now).poll_delta().unwrap();
+    let delta = Controller::new(NodeId(1), restored_map, u64::MAX, 0, now).poll_delta().unwrap();
     assert!(model.map.apply_delta(delta));
     assert_eq!(model.map.nodes[0].state, NodeState::Active);
 }

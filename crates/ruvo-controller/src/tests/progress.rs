@@ -36,6 +36,7 @@ fn report_parent(map: &mut ClusterMap, version: u64, last_hash: u64, children: V
 #[test]
 fn report_from_before_the_split_changes_nothing() {
     let (mut map, last_hash) = plan_split();
+    map.shards[0].has_started = true;
     let expected_shards = map.shards.clone();
     report_parent(&mut map, 1, last_hash, Vec::new());
     assert_eq!(map.shards, expected_shards);

@@ -160,7 +160,8 @@ impl Relay {
             let storage = open_disk(&host.disk, node_id);
             let inputs = self.cluster_map.list_node_groups(node_id).map(|group| Ok(&backup[&group.shard_id][..]));
             ruvo_replication::restore_backup(&storage, inputs).expect("the backup is valid");
-            ruvo_node::write_map(&*storage.store, &self.cluster_map.build_delta(0)).expect("the disk is writable");
+            ruvo_node::write_restored_map(&*storage.store, &self.cluster_map.build_delta(0))
+                .expect("the disk is writable");
         }
     }
 

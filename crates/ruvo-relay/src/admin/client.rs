@@ -148,6 +148,11 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::RecoverShard { shard_id, dry_run })
     }
 
+    /// Makes `node` give up the data that conflicts with that of other nodes.
+    pub fn discard_history(&self, node: &AdminNode) -> Result<super::DiscardedHistory, AdminError> {
+        self.send_request(node, &AdminRequest::DiscardHistory)
+    }
+
     /// Asks `node` to write a checkpoint of `shard_id` soon.
     pub fn request_checkpoint(&self, node: &AdminNode, shard_id: ShardId) -> Result<(), AdminError> {
         self.send_request(node, &AdminRequest::RequestCheckpoint { shard_id })

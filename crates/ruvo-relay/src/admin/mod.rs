@@ -10,7 +10,7 @@ mod tests;
 use std::io::{self, BufRead, Read, Write};
 
 use ruvo_controller::Command;
-pub use ruvo_node::{EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent};
+pub use ruvo_node::{DiscardedHistory, EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent};
 use ruvo_protocol::{AccountId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,8 @@ pub enum AdminRequest {
     TraceSends { trace_id: u64 },
     /// Answered with a [`ruvo_replication::RecoveryPlan`].
     RecoverShard { shard_id: ShardId, dry_run: bool },
+    /// Answered with a [`DiscardedHistory`].
+    DiscardHistory,
     /// Answered with null, before the checkpoint is written.
     RequestCheckpoint { shard_id: ShardId },
     /// Answered with null, and then with the shard's last checkpoint as a backup stream.

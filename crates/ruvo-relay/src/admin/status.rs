@@ -78,6 +78,9 @@ impl RelayStatus {
         if let Some(fault) = self.describe_disk_fault() {
             return Some(fault.to_owned());
         }
+        if self.node.bootstrap_conflict.as_ref().is_some_and(|conflict| conflict.is_stopped) {
+            return Some("stopped by nodes from another bootstrap; see `ruvo admin status`".to_owned());
+        }
         let unavailable_shards: Vec<_> = self.node.shards.iter().filter(|shard| !shard.is_available()).collect();
         let Some(&shard) = unavailable_shards.first() else {
             return (!self.node.ready).then(|| {
@@ -93,10 +96,10 @@ impl RelayStatus {
 fn describe_unavailable_replica(ShardStatus { replica, .. }: &ShardStatus) -> String {
     match (replica.waiting_for, replica.condition) {
         (Some(node_id), _) => format!("waits for node {node_id}"),
-        (_, ReplicaCondition::Bootstrapped) if replica.recovery_obstacle.is_some() => {
+        (_, ReplicaCondition::Bootstrapped) if replica.recovery_wait_reason.is_some() => {
             "waits for the controller to confirm its range".to_owned()
         }
-        _ if replica.recovery_obstacle.is_some() => "waits to recover lost data; see `ruvo admin status`".to_owned(),
+        _ if replica.recovery_wait_reason.is_some() => "waits to recover lost data; see `ruvo admin status`".to_owned(),
         _ if replica.is_receiving_snapshot => "is being copied from its leader".to_owned(),
         _ if replica.leader.is_none() => "has no leader".to_owned(),
         (_, ReplicaCondition::Recovering) => "is catching up after a reboot".to_owned(),

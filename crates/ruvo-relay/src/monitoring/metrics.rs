@@ -140,7 +140,7 @@ fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus], is_di
     });
     register("shard_quorum", "The replicas that the shard needs", &|shard| shard.voters.len() as i64 / 2 + 1);
     register("shard_waiting", "1 if its recovery waits for another node or an operator", &|shard| {
-        (shard.replica.waiting_for.is_some() || shard.replica.recovery_obstacle.is_some()).into()
+        (shard.replica.waiting_for.is_some() || shard.replica.recovery_wait_reason.is_some()).into()
     });
     register("shard_unapplied_entries", "Committed log entries that it has not applied", &|shard| {
         shard.replica.commit_index.saturating_sub(shard.replica.applied_index) as i64

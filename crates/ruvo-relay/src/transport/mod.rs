@@ -27,7 +27,7 @@ use self::peer::Peers;
 pub use self::peer::{PeerEvent, PeerEvents};
 use self::poller::find_earliest;
 pub use self::poller::{Poller, WakingSender};
-pub use self::settings::{TransportSettings, list_peer_addresses};
+pub use self::settings::{TransportSettings, list_peer_addresses, list_refused_nodes};
 
 /// Device sockets have the tokens below these.
 const DEVICE_LISTENER_TOKEN: Token = Token(MAX_SOCKET_COUNT);

@@ -1,10 +1,10 @@
 //! The transport's settings, derived from the configuration, the cluster map and the machine's resources.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use ruvo_controller::{ClusterMap, NodeInfo};
+use ruvo_controller::{ClusterMap, NodeInfo, NodeState};
 use ruvo_protocol::NodeId;
 
 use super::counters::SharedCounters;
@@ -60,6 +60,7 @@ impl TransportSettings {
             node_id: config.node_id,
             server_name: config.server_name.clone(),
             addresses: list_peer_addresses(config.node_id, cluster_map, &config.peer_address_overrides),
+            refused_nodes: list_refused_nodes(config.node_id, cluster_map),
             server_config: tls.mutual_server_config.clone(),
             client_config: tls.client_config.clone(),
             verifier: tls.peer_verifier.clone(),
@@ -84,6 +85,12 @@ pub fn list_peer_addresses(
 ) -> BTreeMap<NodeId, String> {
     let peers = cluster_map.list_members().filter(|node| node.node_id != node_id);
     peers.map(|node| (node.node_id, overrides.get(&node.node_id).unwrap_or(&node.peer_address).clone())).collect()
+}
+
+/// Returns `node_id` itself and the removed nodes.
+pub fn list_refused_nodes(node_id: NodeId, cluster_map: &ClusterMap) -> BTreeSet<NodeId> {
+    let removed_nodes = cluster_map.nodes.iter().filter(|node| node.state == NodeState::Removed);
+    removed_nodes.map(|node| node.node_id).chain([node_id]).collect()
 }
 
 /// Returns one I/O thread for every two cores of the node's share of the machine. Threads add capacity only if they

@@ -167,7 +167,7 @@ impl Replica {
     }
 
     /// Ends the leader's lease on this replica. Its next message renews it.
-    fn forget_leader(&mut self, context: &mut Context) {
+    pub(super) fn forget_leader(&mut self, context: &mut Context) {
         self.raft.leader_id = raft::INVALID_ID;
         self.collect_raft_output(context);
     }

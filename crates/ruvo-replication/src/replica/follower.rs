@@ -28,7 +28,7 @@ impl Replica {
                 return;
             }
             // Raft would assume that the leader has every committed entry, which is false after an epoch change.
-            let committed = self.log().get_position(self.commit_index());
+            let committed = self.committed_position();
             if previous.index <= committed.index && previous != committed {
                 return self.report_committed_position(context);
             }
@@ -46,7 +46,11 @@ impl Replica {
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeId, term: u64, heartbeat: Heartbeat, context: &mut Context) {
         if term >= self.raft.term {
-            if heartbeat.commit_index > self.log().last_index() || !self.follow_leader(from, term, context) {
+            // A heartbeat commits only the entries that this replica has acknowledged in that term.
+            if heartbeat.commit_index > self.log().last_index() {
+                context.is_disk_behind = true;
+                return;
+            } else if !self.follow_leader(from, term, context) {
                 return;
             }
             self.replicated_index = heartbeat.replicated_index;
@@ -70,8 +74,7 @@ impl Replica {
     /// Asks the leader to continue after the last committed entry, or to send a snapshot if it lacks that entry.
     pub(super) fn report_committed_position(&mut self, context: &mut Context) {
         if let Some(leader) = self.leader() {
-            let position = self.log().get_position(self.commit_index());
-            self.send_when_durable(leader, Body::AlreadyCommitted(position), context);
+            self.send_when_durable(leader, Body::AlreadyCommitted(self.committed_position()), context);
         }
     }
 

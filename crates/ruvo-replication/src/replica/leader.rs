@@ -127,6 +127,9 @@ impl Replica {
         if !self.is_leader() {
             return;
         }
+        if self.has_lost_configuration() {
+            return self.handle_lost_entries(context);
+        }
         tracing::debug!(shard = %self.shard, term = self.raft.term, "this replica is the leader");
         context.counters.won_election_count += 1;
         self.leadership = Some(Leadership::default());
@@ -349,7 +352,11 @@ impl Replica {
         (self.log().base().index + 1..=self.log().last_evicted_index()).contains(&progress.next_idx)
     }
 
-    pub(super) fn append_control_entry(&mut self, control: Control, context: &mut Context) {
+    pub(super) fn append_control_entry(&mut self, mut control: Control, context: &mut Context) {
+        let last_index = self.log().last_index();
+        if control.configuration.version() > self.find_configuration(last_index).version() {
+            control.configuration.set_entry_index(last_index + 1);
+        }
         self.append_entry(LogEntry { control: Some(Box::new(control)), ..LogEntry::default() }, context);
     }
 

@@ -9,9 +9,11 @@ use ruvo_protocol::NodeId;
 
 use super::Replica;
 use super::raft_adapter::set_raft_members;
+use super::removal::Removal;
 use crate::configuration::Target;
 use crate::context::Context;
 use crate::message::{Body, Control};
+use crate::position::extract_generation;
 use crate::record::ReplicaRecord;
 use crate::{Configuration, Event, is_recovered_epoch};
 
@@ -26,8 +28,9 @@ pub(super) struct Membership {
     /// The newest configuration with this member that the node or a peer knew to be committed. A log that lacks it
     /// wins an election only after a loss, and then the shard continues with the members that it last had.
     observed: Option<Arc<Configuration>>,
-    /// A newer committed configuration without this member.
-    removal: Option<Configuration>,
+    pub removal: Option<Removal>,
+    /// The version of the latest removal that an operator has overridden by a forced recovery, or 0.
+    pub overridden_version: u64,
     target: Target,
     /// The last configuration that a flush found committed in the log.
     committed: Arc<Configuration>,
@@ -43,6 +46,7 @@ impl Membership {
             checkpointed: Arc::clone(&configuration),
             observed: record.observed_configuration.clone().map(Arc::new),
             removal: None,
+            overridden_version: 0,
             target: Target::default(),
             committed: configuration,
             reported_version: None,
@@ -72,15 +76,15 @@ impl Replica {
 
     /// Handles a `configuration` that was committed at some time. It ignores an invalid one.
     pub fn observe_configuration(&mut self, configuration: &Configuration, context: &mut Context) {
-        let removal_version = self.membership.removal.as_ref().map_or(0, Configuration::version);
+        let Membership { removal, overridden_version, .. } = &self.membership;
+        let removal_version = removal.as_ref().map_or(*overridden_version, |removal| removal.configuration.version());
         if configuration.version() <= self.newest_committed_configuration().version().max(removal_version)
             || !(configuration.is_valid() || *configuration == Configuration::new_retired())
         {
             return;
         }
         if !configuration.has_member(self.node_id()) {
-            self.membership.removal = Some(configuration.clone());
-            context.removable_shards.insert(self.shard);
+            self.record_removal(configuration.clone(), context);
         } else if !self.is_leader() || configuration.version() > self.membership.active.version() {
             if self.is_leader() {
                 // It was deposed, or its history replaced a lost one without a recovery and may overlap another shard.
@@ -90,17 +94,12 @@ impl Replica {
             (self.membership.observed, self.membership.removal) = (Some(Arc::new(configuration.clone())), None);
             self.update_active_configuration(context);
             self.collect_raft_output(context);
+            if std::mem::take(&mut self.recovery.fences.has_conflict) {
+                // The other history has added this node again, so its leader now gets the proof of the conflict.
+                self.require_write(context);
+            }
             self.restart_survey(context);
         }
-    }
-
-    /// Returns the committed configuration that has removed this replica, unless the replica knows a later one.
-    pub fn find_removal(&self) -> Option<&Configuration> {
-        // An uncommitted configuration with the same version lost against it.
-        self.membership.removal.as_ref().filter(|removal| {
-            removal.version() >= self.membership.active.version()
-                && removal.version() > self.newest_committed_configuration().version()
-        })
     }
 
     /// Returns the configuration as of `index`, which must not precede the checkpoint.
@@ -133,6 +132,13 @@ impl Replica {
         set_raft_members(&mut self.raft, &self.membership.active);
     }
 
+    /// Whether the log lacks a committed configuration, although no recovery has started an epoch since.
+    pub(super) fn has_lost_configuration(&self) -> bool {
+        let logged = self.find_configuration(self.log().last_index());
+        !Arc::ptr_eq(&self.membership.active, logged)
+            && extract_generation(logged.version()) == extract_generation(self.raft.term)
+    }
+
     /// Makes a new leader log an epoch if its generation has none, and the members if its log has older ones.
     pub(super) fn append_recovery_entry(&mut self, epoch: u64, context: &mut Context) {
         let (active, logged) = (&self.membership.active, self.find_configuration(self.log().last_index()));
@@ -152,6 +158,7 @@ impl Replica {
             && self.raft.lead_transferee.is_none()
             && self.raft.commit_to_current_term()
             && self.is_configuration_committed()
+            && self.find_removal().is_none()
     }
 
     /// Whether the log has the active configuration in a committed entry, or in the checkpoint.

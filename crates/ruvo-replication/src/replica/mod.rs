@@ -7,12 +7,15 @@ mod follower;
 mod leader;
 mod membership;
 mod persistence;
+mod preservation;
 mod raft_adapter;
 mod read_index;
 mod recovery;
+mod removal;
 mod snapshot_receiver;
 mod snapshot_sender;
 mod split;
+mod survey;
 
 use std::collections::VecDeque;
 
@@ -20,7 +23,7 @@ use bytes::Bytes;
 use raft::eraftpb::HardState;
 use raft::{Raft, StateRole};
 use ruvo_protocol::{HashRange, NodeId, ShardId};
-use ruvo_storage::{JobQueue, Storage, StorageError, WriteBatch};
+use ruvo_storage::{JobQueue, Storage, StorageError};
 
 pub(crate) use self::apply::EntryReader;
 use self::election::ElectionTimer;
@@ -28,20 +31,21 @@ pub(crate) use self::election::LEASE_TICKS;
 use self::leader::Leadership;
 use self::membership::Membership;
 use self::persistence::Persistence;
+use self::preservation::Preservation;
 use self::raft_adapter::{create_raft, to_node_id};
 use self::read_index::ReadQueue;
 use self::recovery::Recovery;
 use self::snapshot_receiver::SnapshotReceiver;
 use crate::configuration::Split;
-use crate::context::{Context, ShardClaim};
+use crate::context::Context;
 use crate::event::{Completion, ReplicaCompletion};
 use crate::log::Log;
 use crate::message::{Body, ShardMessage};
 use crate::position::extract_generation;
-use crate::record::{Checkpoint, ReplicaRecord};
+use crate::record::Checkpoint;
 use crate::startup::StoredReplica;
 use crate::state::StateRegion;
-use crate::{Event, ReplicaCondition, ReplicaStatus};
+use crate::{Event, LogPosition, ReplicaCondition, ReplicaStatus};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -78,6 +82,7 @@ pub(crate) struct Replica {
     reported_can_lead: (u64, bool),
     reads: ReadQueue,
     recovery: Recovery,
+    preservation: Preservation,
     snapshot_receiver: SnapshotReceiver,
     /// The term and the leader after the last step of raft-rs.
     observed_leader: (u64, u64),
@@ -120,6 +125,7 @@ impl Replica {
             reported_can_lead: (0, false),
             reads: ReadQueue::default(),
             recovery: Recovery::new(hard_state.condition(), hard_state.fences),
+            preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             observed_leader: (term, raft::INVALID_ID),
             reported_status: None,
@@ -128,6 +134,7 @@ impl Replica {
         if hard_state_record.is_none() {
             replica.schedule_write(context);
         }
+        replica.draw_term_if_bootstrapped(context);
         replica.start_recovery_if_needed(context);
         replica
     }
@@ -138,28 +145,6 @@ impl Replica {
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
         self.list_other_members().for_each(|node| self.send_now(node, Body::ChildOpened(()), context));
-    }
-
-    /// Returns whether the replica has been removed, and can be destroyed now. Otherwise a later tick tries again.
-    pub fn prepare_removal(&mut self) -> bool {
-        let Some(removal) = self.find_removal().cloned() else { return false };
-        !self.snapshot_receiver.is_installing() && self.apply_splits_before(&removal)
-    }
-
-    /// Replaces the record with a tombstone, and deletes the state. Call [`Self::prepare_removal`] first.
-    pub fn destroy(mut self, context: &mut Context) {
-        let removal = self.find_removal().expect("the replica has been removed").clone();
-        tracing::info!(shard = %self.shard, version = removal.version(), "destroying a removed replica");
-        let children = self.claim_skipped_children(&removal, context);
-        let mut batch = WriteBatch::new();
-        ReplicaRecord::new_tombstone(removal.clone()).write(self.shard, &mut batch);
-        // Deletions and WAL releases use the same queue, so they follow the tombstone.
-        context.commit_records(batch, children);
-        context.claims.insert(self.shard, ShardClaim::Removed(removal));
-        context.garbage.add_region(self.region());
-        context.wal_writer.remove_dirty_shard(self.shard);
-        context.budgets.cached_bytes -= self.accounted_cache_bytes;
-        self.cancel_incoming_snapshot(context);
     }
 
     /// Whether the replica has neither a state nor an entry.
@@ -184,7 +169,7 @@ impl Replica {
             applied_index: self.applied.position.index,
             checkpoint_index: self.checkpoint.position.index,
             waiting_for: self.find_awaited_node(),
-            recovery_obstacle: self.get_recovery_obstacle(),
+            recovery_wait_reason: self.find_recovery_wait_reason(),
         }
     }
 
@@ -197,7 +182,12 @@ impl Replica {
             Body::ConfigurationRequest(()) => self.send_configuration(from, context),
             Body::Invitation(configuration) | Body::CommittedConfiguration(configuration) => {
                 self.observe_configuration(&configuration, context);
+                if self.leader() == Some(from) {
+                    self.handle_leader_configuration(&configuration, context);
+                }
             }
+            Body::Vacancy(nonce) => self.handle_vacancy(from, nonce, context),
+            Body::Conflict(configuration) => self.handle_conflict(from, &configuration, context),
             // The survey asks only the members that this replica knows of, and they may all have been replaced.
             Body::Heartbeat(_) | Body::VoteRequest(_) if self.recovery.is_isolated() && !is_member => {
                 self.send_now(from, Body::ConfigurationRequest(()), context);
@@ -265,6 +255,7 @@ impl Replica {
             ReplicaCompletion::SplitWritten { parent, child } => self.handle_written_split(parent, child, context),
             ReplicaCompletion::ChunkRead { node, term, chunk } => self.handle_read_chunk(node, term, chunk, context),
             ReplicaCompletion::ChunkWritten { state_id } => self.handle_written_chunk(state_id, context),
+            ReplicaCompletion::StatePreserved(position) => self.handle_preserved_state(position),
             ReplicaCompletion::SnapshotInstalled { record, children } => {
                 context.new_replicas.extend(children);
                 self.handle_installed_snapshot(record, context);
@@ -281,10 +272,11 @@ impl Replica {
         self.tick_recovery(context);
         self.tick_reads(context);
         self.tick_snapshot_receiver(context);
+        self.tick_commit_write(context);
         self.compact_log(context);
-        if self.find_removal().is_some() {
-            context.removable_shards.insert(self.shard);
-        }
+        self.preservation.tick();
+        self.announce_conflict(context);
+        self.check_removal(context);
     }
 
     /// Does the work that a round of inputs batches. Returns false if committed entries exceeded the apply budget.
@@ -310,6 +302,10 @@ impl Replica {
 
     fn commit_index(&self) -> u64 {
         self.raft.raft_log.committed
+    }
+
+    fn committed_position(&self) -> LogPosition {
+        self.log().get_position(self.commit_index())
     }
 
     fn is_leader(&self) -> bool {

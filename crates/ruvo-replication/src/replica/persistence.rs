@@ -20,11 +20,18 @@ const MAX_HELD_MESSAGES: usize = 256;
 /// transfer that outlasts the limits would start again forever.
 const REBUILD_RETENTION_FACTOR: usize = 8;
 
+/// A commit index that no entry has carried to the WAL for this long is written by itself. After a restart it is the only
+/// proof that the last entries were committed, in case the other replicas lose them.
+const COMMIT_WRITE_DELAY_TICKS: u32 = 5;
+
 pub(super) struct Persistence {
     /// The term and the vote that the WAL has or will get.
     recorded_vote: (u64, u64),
     /// The entries up to this index are in an append that has started.
     written_index: u64,
+    /// The commit index in the last append that has started, and the ticks for which it has been outdated.
+    written_commit_index: u64,
+    outdated_commit_ticks: u32,
     /// Whether the next append includes this replica.
     is_dirty: bool,
     /// The append that makes every change so far durable.
@@ -48,6 +55,8 @@ impl Persistence {
         Self {
             recorded_vote: (hard_state.term, hard_state.vote),
             written_index: last_index,
+            written_commit_index: hard_state.commit_index,
+            outdated_commit_ticks: 0,
             is_dirty: false,
             required_sequence: 0,
             held_messages: VecDeque::new(),
@@ -71,6 +80,7 @@ impl Replica {
         });
         let entries = entries.collect();
         (self.persistence.written_index, self.persistence.is_dirty) = (log.last_index(), false);
+        (self.persistence.written_commit_index, self.persistence.outdated_commit_ticks) = (self.commit_index(), 0);
         ReplicaUpdate {
             shard: self.shard.0,
             state_id: self.checkpoint.state_id,
@@ -142,11 +152,20 @@ impl Replica {
         self.schedule_write(context);
     }
 
-    /// Writes the term and the vote if they have changed. The commit index is only written along with other changes.
+    /// Writes the term and the vote if they have changed.
     pub(super) fn record_hard_state(&mut self, context: &mut Context) {
         let vote = (self.raft.term, self.raft.vote);
         if std::mem::replace(&mut self.persistence.recorded_vote, vote) != vote {
             self.require_write(context);
+        }
+    }
+
+    pub(super) fn tick_commit_write(&mut self, context: &mut Context) {
+        if self.commit_index() > self.persistence.written_commit_index {
+            self.persistence.outdated_commit_ticks += 1;
+            if self.persistence.outdated_commit_ticks >= COMMIT_WRITE_DELAY_TICKS {
+                self.schedule_write(context);
+            }
         }
     }
 
@@ -212,7 +231,13 @@ impl Replica {
         if needs_rewrite {
             self.schedule_write(context);
         }
-        if needs_checkpoint && !std::mem::replace(&mut self.is_checkpoint_requested, true) {
+        if needs_checkpoint {
+            self.request_checkpoint(context);
+        }
+    }
+
+    pub(super) fn request_checkpoint(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_checkpoint_requested, true) {
             context.emit(Event::CheckpointRequired { shard: self.shard });
         }
     }

@@ -148,7 +148,10 @@ impl Replica {
         }
         let (shard, applied_index) = (self.shard, self.applied.position.index);
         while let Some((_, reads)) = self.reads.confirmed.pop_front_if(|(index, _)| *index <= applied_index) {
-            self.reads.is_state_verified |= reads.verifies_state;
+            if reads.verifies_state {
+                self.reads.is_state_verified = true;
+                self.check_removal(context);
+            }
             for request_id in reads.request_ids {
                 context.emit(Event::ReadIndexReached { shard, request_id });
             }

@@ -7,19 +7,22 @@
 //! 4. Once its durable log reaches the target, it is intact.
 //!
 //! If a whole quorum may have forgotten an entry, the fence starts a new generation, whose leader starts a new epoch.
+//! That needs a [`Confirmation`] or an operator.
 //! `docs/replication.md` has the decision table and the safety argument.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use rand::RngExt;
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::NodeId;
 
 use super::Replica;
+use super::survey::{Decision, Report, Survey, SurveyResult};
 use crate::context::Context;
 use crate::message::{Body, RecoveryResponse};
-use crate::position::{BOOTSTRAP_POSITION, compute_first_term, start_generation};
+use crate::position::{BOOTSTRAP_POSITION, draw_first_term, start_generation};
 use crate::wal_record::Fences;
-use crate::{Configuration, ForceRecoveryError, LogPosition, RecoveryObstacle, RecoveryPlan, ReplicaCondition};
+use crate::{
+    Configuration, Confirmation, ConfirmationRequest, ForceRecoveryError, LogPosition, RecoveryPlan,
+    RecoveryWaitReason, ReplicaCondition,
+};
 
 /// After this long without a leader, the replica asks again: the disk that held its target may be gone.
 const SURVEY_INTERVAL_TICKS: u32 = 20;
@@ -32,42 +35,22 @@ pub(super) struct Recovery {
     leaderless_ticks: u32,
     /// Whether a report has shown this bootstrapped replica that the shard has had a leader.
     has_seen_entries: bool,
+    /// The term in which this replica led without a committed entry. After a restart, the next leader gets that proof.
+    loss_term: Option<u64>,
     pub fences: Fences,
-}
-
-/// One round of questions to the other replicas.
-struct Survey {
-    nonce: u64,
-    /// The newest committed configuration. The survey starts again with a newer one, whose added voters may have
-    /// answered before they had the log.
-    configuration: Configuration,
-    reports: BTreeMap<NodeId, Report>,
-    obstacle: Option<RecoveryObstacle>,
-}
-
-/// The state of one replica, at some time after the survey started.
-#[derive(Clone)]
-struct Report {
-    term: u64,
-    condition: ReplicaCondition,
-    last_position: LogPosition,
-    target: Option<LogPosition>,
-    active_configuration: Configuration,
-}
-
-/// The part of a survey that counts.
-struct SurveyResult {
-    /// The committed configuration, and every later one in a report.
-    configurations: Vec<Configuration>,
-    /// The present and next voters of those configurations.
-    voters: BTreeSet<NodeId>,
-    /// From this replica and from those of `voters` that have answered.
-    reports: BTreeMap<NodeId, Report>,
 }
 
 impl Recovery {
     pub fn new(condition: ReplicaCondition, fences: Fences) -> Self {
-        Self { condition, target: None, survey: None, leaderless_ticks: 0, has_seen_entries: false, fences }
+        Self {
+            condition,
+            target: None,
+            survey: None,
+            leaderless_ticks: 0,
+            has_seen_entries: false,
+            loss_term: None,
+            fences,
+        }
     }
 
     /// Returns the condition in which the child of the split at `position` starts.
@@ -84,6 +67,10 @@ impl Recovery {
         self.condition == ReplicaCondition::Intact
     }
 
+    pub fn has_conflict(&self) -> bool {
+        self.fences.has_conflict
+    }
+
     /// Whether the replica must ignore everything but surveys.
     pub fn is_isolated(&self) -> bool {
         !self.is_intact() && self.target.is_none()
@@ -91,40 +78,6 @@ impl Recovery {
 
     pub fn permits_vote(&self, candidate_position: LogPosition) -> bool {
         self.target.is_none_or(|target| candidate_position >= target)
-    }
-}
-
-impl Report {
-    /// Whether the log that ends at `best_position` has every committed entry that this replica acknowledged.
-    fn is_covered_by(&self, best_position: LogPosition) -> bool {
-        self.condition == ReplicaCondition::Intact || self.target.is_some_and(|target| target <= best_position)
-    }
-}
-
-impl SurveyResult {
-    fn list_missing_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.voters.iter().copied().filter(|node| !self.reports.contains_key(node))
-    }
-
-    /// Whether the nodes whose reports satisfy `is_included` are a quorum in every configuration.
-    fn has_quorums(&self, is_included: impl Fn(&Report) -> bool) -> bool {
-        let is_included = |node| self.reports.get(&node).is_some_and(&is_included);
-        self.configurations.iter().all(|configuration| configuration.is_quorum(is_included))
-    }
-
-    /// Whether the nodes whose reports satisfy `is_included` could have committed entries without any other.
-    fn could_commit_alone(&self, is_included: impl Fn(&Report) -> bool) -> bool {
-        let is_included = |node| self.reports.get(&node).is_some_and(&is_included);
-        self.configurations.iter().any(|configuration| configuration.could_commit_alone(is_included))
-    }
-
-    /// Returns the most up-to-date log of a replica that can campaign. No commit has counted any other.
-    fn find_best_log(&self) -> Option<(NodeId, LogPosition)> {
-        let committed = &self.configurations[0];
-        let candidates = self.reports.iter().filter(|&(&node, Report { active_configuration: active, .. })| {
-            if active.version() > committed.version() { active } else { committed }.has_voter(node)
-        });
-        candidates.map(|(&node, report)| (node, report.last_position)).max_by_key(|&(_, position)| position)
     }
 }
 
@@ -141,23 +94,59 @@ impl Replica {
         let abandoned_nodes = result.list_missing_nodes().collect();
         if !dry_run {
             tracing::warn!(%shard, ?abandoned_nodes, "forcing a recovery");
-            self.adopt_fence(&result, last_position, true, context);
+            let highest_term = result.find_highest_term();
+            self.override_conflicting_removal();
+            self.adopt_fence(highest_term, last_position, true, context);
         }
         Ok(RecoveryPlan { shard, source, last_position, abandoned_nodes })
     }
 
+    pub fn find_confirmation_request(&self) -> Option<ConfirmationRequest> {
+        let survey = self.recovery.survey.as_ref()?;
+        matches!(survey.wait_reason?, RecoveryWaitReason::UnconfirmedMap | RecoveryWaitReason::LostController)
+            .then_some(ConfirmationRequest { shard: self.shard, nonce: survey.nonce })
+    }
+
+    /// Asks every node again: their earlier answers may describe a shard that has started or moved since.
+    pub fn confirm_recovery(
+        &mut self,
+        request: ConfirmationRequest,
+        confirmation: Confirmation,
+        context: &mut Context,
+    ) {
+        if self.find_confirmation_request() == Some(request) {
+            self.start_survey(Some(confirmation), context);
+        }
+    }
+
+    /// Makes a running replica leave Raft, and recover as if it had been opened in `condition`.
+    pub fn start_recovery(&mut self, condition: ReplicaCondition, context: &mut Context) {
+        (self.recovery.condition, self.recovery.target) = (self.recovery.condition.max(condition), None);
+        self.reads.verify_state();
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.collect_raft_output(context);
+        self.require_write(context);
+        self.start_recovery_if_needed(context);
+    }
+
+    /// Handles a leader's proof that its log lacks an entry which was committed in its generation.
+    pub(super) fn handle_lost_entries(&mut self, context: &mut Context) {
+        tracing::error!(shard = %self.shard, "a majority has lost committed entries, so the shard needs a new epoch");
+        self.recovery.loss_term = Some(self.raft.term);
+        self.start_recovery(ReplicaCondition::Recovering, context);
+    }
+
+    /// Gives a bootstrapped replica a random term. The shard's first fence is above those of all of its replicas.
+    pub(super) fn draw_term_if_bootstrapped(&mut self, context: &mut Context) {
+        if self.recovery.condition == ReplicaCondition::Bootstrapped && self.raft.term == BOOTSTRAP_POSITION.term {
+            self.raft.become_follower(draw_first_term(&mut context.random), raft::INVALID_ID);
+            self.collect_raft_output(context);
+        }
+    }
+
     pub(super) fn start_recovery_if_needed(&mut self, context: &mut Context) {
         if !self.recovery.is_intact() {
-            let configuration = Configuration::clone(self.newest_committed_configuration());
-            self.recovery.leaderless_ticks = 0;
-            self.recovery.survey = Some(Survey {
-                nonce: context.random.random(),
-                configuration,
-                reports: BTreeMap::new(),
-                obstacle: None,
-            });
-            self.send_recovery_requests(context);
-            self.evaluate_survey(context);
+            self.start_survey(None, context);
         }
     }
 
@@ -174,6 +163,7 @@ impl Replica {
             return;
         }
         self.recovery.leaderless_ticks = self.recovery.leaderless_ticks.saturating_add(1);
+        self.recovery.survey.iter_mut().for_each(Survey::tick);
         if self.recovery.leaderless_ticks >= SURVEY_INTERVAL_TICKS && self.recovery.survey.is_none() {
             self.start_recovery_if_needed(context);
         } else {
@@ -184,7 +174,7 @@ impl Replica {
     /// Asks every voter, including those that have answered: a later report is as safe and more accurate.
     pub(super) fn send_recovery_requests(&self, context: &mut Context) {
         let (Some(survey), Some(result)) = (&self.recovery.survey, self.collect_reports()) else { return };
-        for node in result.voters.into_iter().filter(|&node| node != self.node_id()) {
+        for node in result.list_surveyed_nodes().filter(|&node| node != self.node_id()) {
             // The only log that is left may be older than the configuration, and must campaign in it.
             self.send_configuration(node, context);
             self.send_now(node, Body::RecoveryRequest(survey.nonce), context);
@@ -220,6 +210,13 @@ impl Replica {
         }
     }
 
+    pub(super) fn handle_vacancy(&mut self, from: NodeId, nonce: u64, context: &mut Context) {
+        if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
+            survey.vacant_nodes.insert(from);
+            self.evaluate_survey(context);
+        }
+    }
+
     pub(super) fn finish_recovery_if_caught_up(&mut self, context: &mut Context) {
         let Some(target) = self.recovery.target else { return };
         if self.log().get_position(self.raft.raft_log.persisted) >= target {
@@ -247,6 +244,9 @@ impl Replica {
             } else if was_pre_candidate {
                 self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
             }
+        } else if self.raft.state == raft::StateRole::PreCandidate {
+            // The sender ignored candidates until now.
+            self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
     }
 
@@ -254,83 +254,59 @@ impl Replica {
         self.collect_reports()?.list_missing_nodes().next()
     }
 
-    pub(super) fn get_recovery_obstacle(&self) -> Option<RecoveryObstacle> {
-        self.recovery.survey.as_ref()?.obstacle
+    pub(super) fn find_recovery_wait_reason(&self) -> Option<RecoveryWaitReason> {
+        let conflict = self.recovery.has_conflict().then_some(RecoveryWaitReason::Conflict);
+        conflict.or_else(|| self.recovery.survey.as_ref()?.wait_reason)
     }
 
-    pub fn evaluate_survey(&mut self, context: &mut Context) {
-        let Some(result) = self.collect_reports().filter(|_| self.find_removal().is_none()) else { return };
-        let Some((_, best_position)) = result.find_best_log() else { return };
-        let is_covered = |report: &Report| report.is_covered_by(best_position);
-        let is_voter = result.voters.contains(&self.node_id());
-        let is_complete = if is_voter {
-            result.list_missing_nodes().next().is_none()
-        } else {
-            // No candidate can count a learner's promises, so it need not wait for the dead voter that it replaces.
-            result.configurations[0].has_member(self.node_id()) && result.has_quorums(is_covered)
-        };
-        if !is_complete {
-            return;
-        }
-        if best_position == LogPosition::default() {
-            // Only an operator may start a shard from nothing: the disks may just not be mounted.
-            if self.recovery.leaderless_ticks == SURVEY_INTERVAL_TICKS {
+    fn start_survey(&mut self, confirmation: Option<Confirmation>, context: &mut Context) {
+        let configuration = Configuration::clone(self.newest_committed_configuration());
+        self.recovery.leaderless_ticks = 0;
+        self.recovery.survey = Some(Survey::new(context.random.random(), configuration, confirmation));
+        self.send_recovery_requests(context);
+        self.evaluate_survey(context);
+    }
+
+    fn evaluate_survey(&mut self, context: &mut Context) {
+        let is_member = self.find_removal().is_none() && !self.recovery.has_conflict();
+        let Some(result) = self.collect_reports().filter(|_| is_member) else { return };
+        match result.decide(self.recovery.loss_term) {
+            Decision::AwaitAnswers => self.set_wait_reason(None),
+            Decision::AwaitData if self.recovery.leaderless_ticks == SURVEY_INTERVAL_TICKS => {
                 tracing::error!(shard = %self.shard, "every replica is empty: restore a backup or force a recovery");
             }
-            return;
-        }
-        if is_covered(&result.reports[&self.node_id()]) {
-            self.recovery.survey = None;
-            return;
-        }
-        let configuration = &result.configurations[0];
-        let has_bootstrapped_majority = self.recovery.condition == ReplicaCondition::Bootstrapped
-            && result
-                .could_commit_alone(|report| report.condition == ReplicaCondition::Bootstrapped && !is_covered(report));
-        // No entry or split is committed without one of that majority, so they were bootstrapped a second time.
-        if has_bootstrapped_majority && (best_position > BOOTSTRAP_POSITION || !configuration.is_initial()) {
-            // The first time, their reports may precede that election.
-            if std::mem::replace(&mut self.recovery.has_seen_entries, true) {
-                self.recovery.condition = ReplicaCondition::Lost;
+            Decision::AwaitData => {}
+            Decision::Wait(reason) => self.set_wait_reason(Some(reason)),
+            Decision::KeepTarget => self.recovery.survey = None,
+            Decision::RepeatedBootstrap => {
+                // The first time, the reports may precede the shard's first election.
+                if std::mem::replace(&mut self.recovery.has_seen_entries, true) {
+                    self.recovery.condition = ReplicaCondition::Lost;
+                }
+                self.restart_survey(context);
             }
-            return self.restart_survey(context);
-        }
-        let may_have_lost_entries = is_voter
-            && result.could_commit_alone(|report| !is_covered(report))
-            && result.reports.values().any(|report| !is_covered(report) && report.condition == ReplicaCondition::Lost);
-        // A state from before a split has the child's range too, and would replace a child that may have lost nothing.
-        // A bootstrapped shard may have split or moved, too.
-        let needs_map = (may_have_lost_entries || has_bootstrapped_majority) && configuration.range().is_some();
-        let obstacle = match configuration.splits().iter().find(|split| is_voter && best_position < split.position) {
-            Some(split) => RecoveryObstacle::LostSplit { child: ShardId(split.child) },
-            None if needs_map && !context.is_map_confirmed => RecoveryObstacle::UnconfirmedMap,
-            None => return self.adopt_fence(&result, best_position, may_have_lost_entries, context),
-        };
-        let is_new =
-            self.recovery.survey.as_mut().is_some_and(|survey| survey.obstacle.replace(obstacle) != Some(obstacle));
-        // Every shard of a new cluster waits for the map.
-        if is_new && (may_have_lost_entries || obstacle != RecoveryObstacle::UnconfirmedMap) {
-            tracing::warn!(shard = %self.shard, ?obstacle, "the recovery waits");
+            Decision::CatchUp { target, starts_generation } => {
+                let highest_term = result.find_highest_term();
+                self.recovery.fences.has_unverified_majority |= result.has_unverified_majority();
+                self.adopt_fence(highest_term, target, starts_generation, context);
+            }
         }
     }
 
-    fn adopt_fence(
-        &mut self,
-        result: &SurveyResult,
-        target: LogPosition,
-        starts_generation: bool,
-        context: &mut Context,
-    ) {
-        let highest_term = result.reports.values().map(|report| report.term).fold(0, u64::max);
-        // A configuration's version has the generation that wrote it, which every surviving disk may have forgotten.
+    fn set_wait_reason(&mut self, reason: Option<RecoveryWaitReason>) {
+        let Some(survey) = &mut self.recovery.survey else { return };
+        let is_new = std::mem::replace(&mut survey.wait_reason, reason) != reason;
+        // Every shard of a new cluster waits for its confirmation.
+        if let Some(reason) = reason.filter(|_| is_new && self.recovery.condition != ReplicaCondition::Bootstrapped) {
+            tracing::warn!(shard = %self.shard, ?reason, "the recovery waits");
+        }
+    }
+
+    fn adopt_fence(&mut self, highest_term: u64, target: LogPosition, starts_generation: bool, context: &mut Context) {
         let fence_term = if starts_generation {
-            start_generation(
-                highest_term.max(result.configurations[0].version()),
-                context.wall_time_ms,
-                &mut context.random,
-            )
-        } else if highest_term == BOOTSTRAP_POSITION.term {
-            compute_first_term(context.wall_time_ms).max(highest_term + 1)
+            // A configuration's version has the generation that wrote it, which every surviving disk may have forgotten.
+            let version = self.newest_committed_configuration().version().max(self.membership.overridden_version);
+            start_generation(highest_term.max(version), context.wall_time_ms, &mut context.random)
         } else {
             highest_term + 1
         };
@@ -338,7 +314,7 @@ impl Replica {
         let target = if starts_empty { LogPosition { term: fence_term, index: 1 } } else { target };
         tracing::info!(shard = %self.shard, ?target, fence_term, starts_generation, "the replica catches up");
         let Recovery { condition, mut fences, .. } = self.recovery;
-        fences.recovery_term = fence_term;
+        (fences.recovery_term, fences.has_conflict) = (fence_term, false);
         match condition {
             ReplicaCondition::Lost => fences.loss_term = fence_term,
             ReplicaCondition::Bootstrapped => fences.bootstrap_term = fence_term,
@@ -357,18 +333,8 @@ impl Replica {
         self.campaign_if_first_candidate(None, context);
     }
 
-    fn collect_reports(&self) -> Option<SurveyResult> {
-        let survey = self.recovery.survey.as_ref()?;
-        let mut reports = survey.reports.clone();
-        reports.insert(self.node_id(), self.build_report());
-        let mut configurations = vec![survey.configuration.clone()];
-        let reported = reports.values().map(|report| &report.active_configuration);
-        configurations.extend(reported.filter(|active| active.version() > survey.configuration.version()).cloned());
-        let voters = BTreeSet::from_iter(configurations.iter().flat_map(|configuration| {
-            configuration.list_members().filter(|&node| configuration.has_present_or_next_voter(node))
-        }));
-        reports.retain(|&node, _| node == self.node_id() || voters.contains(&node));
-        Some(SurveyResult { configurations, voters, reports })
+    fn collect_reports(&self) -> Option<SurveyResult<'_>> {
+        Some(self.recovery.survey.as_ref()?.collect_reports(self.node_id(), self.build_report()))
     }
 
     fn build_report(&self) -> Report {

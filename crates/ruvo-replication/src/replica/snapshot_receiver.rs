@@ -78,6 +78,12 @@ impl Replica {
         }
         self.cancel_incoming_snapshot(context);
         self.reads.verify_state();
+        // Only a recovery permits the loss of committed entries, and even then a file keeps them.
+        let is_replaceable =
+            if self.is_superseded_by(term) { self.preserve_state(context) } else { offer.lost_position.is_none() };
+        if !is_replaceable {
+            return;
+        }
         if context.budgets.incoming_snapshot_count >= context.options.max_incoming_snapshot_count {
             return;
         }
@@ -109,7 +115,7 @@ impl Replica {
         if !self.apply_splits_before(&configuration) {
             return;
         }
-        let committed = self.log().get_position(self.commit_index());
+        let committed = self.committed_position();
         let is_covered = checkpoint.position.index <= committed.index || self.log().contains(checkpoint.position);
         let Some(transfer) = self.snapshot_receiver.transfer.as_mut().filter(|transfer| {
             (transfer.term, transfer.offer.snapshot_id, &transfer.next_key)

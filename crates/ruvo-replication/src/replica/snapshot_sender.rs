@@ -10,6 +10,7 @@ use crate::LogPosition;
 use crate::context::Context;
 use crate::event::ReplicaCompletion;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
+use crate::position::extract_generation;
 use crate::record::ReplicaRecord;
 
 /// A store snapshot retains replaced files, so it is dropped after this long without a request.
@@ -61,6 +62,11 @@ impl Replica {
         // A follower that has matched this log once is consistent with it, so its message is stale.
         if matched_index > 0 && (!is_compacted || position.index < matched_index) {
             return;
+        }
+        // The terms of one history never decrease.
+        let is_missing = !is_compacted || position.term > self.log().base().term;
+        if is_missing && extract_generation(position.term) == extract_generation(self.raft.term) {
+            return self.handle_lost_entries(context);
         }
         let lost_position = (!is_compacted).then_some(position);
         let Some(follower) = self.find_follower(node) else { return };

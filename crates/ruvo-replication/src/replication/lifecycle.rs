@@ -48,21 +48,12 @@ impl Replication {
         self.update_replica(shard, |replica, context| replica.observe_configuration(configuration, context));
     }
 
-    /// Sets whether the replicas have observed the configurations of a recent map; initially true. While it is false, a
-    /// shard with a range starts no epoch, not even its first, since its state may precede a split or a move.
-    pub fn set_map_confirmed(&mut self, is_map_confirmed: bool) {
-        if !std::mem::replace(&mut self.context.is_map_confirmed, is_map_confirmed) && is_map_confirmed {
-            self.update_all_replicas(Replica::evaluate_survey);
-        }
-    }
-
     /// Like [`Self::observe_configuration`], but creates an empty, lost replica if this node is a member without one.
     /// A leader does that for its members, so it is only needed for a shard that cannot elect one. If this node
     /// is not a member, it may have joined since, and creates the replica once a peer names it in a later configuration.
     ///
     /// It creates nothing if the node left the shard later, or has a replica that has yet to split it off. A wiped
-    /// node does not remember that it left, so `configuration` must be recent: if most members of an old one believe
-    /// that they lost their replicas, they start a new epoch from any stale replica that they find.
+    /// node does not remember that it left, but its replica has no authority without a leader or a confirmation.
     pub fn create_replica(&mut self, shard: ShardId, configuration: &Configuration) {
         if !self.replicas.contains_key(&shard) && configuration.is_valid() {
             let version = self.expected_shards.entry(shard).or_default();
@@ -108,6 +99,13 @@ impl Replication {
 
     pub(super) fn handle_message_without_replica(&mut self, shard: ShardId, from: NodeId, term: u64, body: Body) {
         let expected_version = self.expected_shards.get(&shard).copied();
+        if let (Body::RecoveryRequest(nonce), None | Some(ShardClaim::Removed(_))) =
+            (&body, self.context.claims.get(&shard))
+        {
+            self.context
+                .peers
+                .send_message(from, ShardMessage { shard: shard.0, term, body: Some(Body::Vacancy(*nonce)) });
+        }
         let response = match (body, self.context.claims.get(&shard)) {
             (_, Some(ShardClaim::Present)) => return,
             (Body::Invitation(configuration), _) => return self.create_empty_replica(shard, &configuration),
@@ -152,10 +150,12 @@ impl Replication {
         self.update_replica(shard, start);
     }
 
-    /// Destroys one replica that has been removed. No event of any shard may be queued.
+    /// Destroys one replica that has been removed, unless an event of any shard is queued.
     pub(super) fn destroy_removed_replica(&mut self) -> Option<Event> {
-        while let Some(shard) = self.context.removable_shards.pop_first() {
-            if self.update_replica(shard, |replica, _| replica.prepare_removal()) == Some(true) {
+        while self.context.outputs.is_empty()
+            && let Some(shard) = self.context.removable_shards.pop_first()
+        {
+            if self.update_replica(shard, Replica::prepare_removal) == Some(true) {
                 self.replicas.remove(&shard)?.destroy(&mut self.context);
                 self.touched_shards.retain(|&touched_shard| touched_shard != shard);
                 self.context.budgets.replica_count = self.replicas.len();

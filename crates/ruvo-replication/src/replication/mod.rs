@@ -1,6 +1,7 @@
 //! The interface of the crate: routes inputs to replicas, and batches their outputs.
 
 mod lifecycle;
+mod recovery;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -19,8 +20,8 @@ use crate::peers::Peers;
 use crate::replica::{LEASE_TICKS, Replica};
 use crate::wal_writer::WalWriter;
 use crate::{
-    CheckpointBuilder, CheckpointPosition, Configuration, Counters, Event, ForceRecoveryError, JobResult,
-    MAX_ENTRY_BYTES, OpenError, Options, PeerMessageError, ProposeError, RecoveryPlan, ReplicaStatus, startup,
+    CheckpointBuilder, CheckpointPosition, Configuration, Counters, Event, JobResult, MAX_ENTRY_BYTES, OpenError,
+    Options, PeerMessageError, ProposeError, ReplicaStatus, startup,
 };
 
 /// The replicas of one node.
@@ -75,7 +76,7 @@ impl Replication {
             instant: now.instant,
             quorum_deadlines: BTreeMap::new(),
             is_shutting_down: false,
-            is_map_confirmed: true,
+            is_disk_behind: false,
             peers: Peers::default(),
             wal_writer: WalWriter::new(storage.wal.clone()),
             storage,
@@ -130,6 +131,7 @@ impl Replication {
                 self.handle_message_without_replica(shard, from, term, body);
             }
         }
+        self.recover_if_disk_is_behind();
         if !has_append {
             self.context.peers.answer_if_due_soon(from);
         }
@@ -251,20 +253,6 @@ impl Replication {
         self.update_all_replicas(Replica::transfer_leadership_if_needed);
     }
 
-    /// Ends the wait of a recovering replica without the nodes that have not answered, and starts a new epoch.
-    ///
-    /// Committed entries may be lost. Call it on every running replica that waits. `dry_run` only returns the plan.
-    pub fn force_recovery(
-        &mut self,
-        shard: ShardId,
-        dry_run: bool,
-        now: Now,
-    ) -> Result<RecoveryPlan, ForceRecoveryError> {
-        self.context.wall_time_ms = now.wall_time_ms;
-        self.update_replica(shard, |replica, context| replica.force_recovery(dry_run, context))
-            .unwrap_or(Err(ForceRecoveryError::UnknownShard { shard }))
-    }
-
     /// Applies committed entries, sends one message to each peer that has any, and starts at most one WAL append.
     pub fn flush(&mut self, now: Now) {
         let Self { replicas, touched_shards, context, .. } = self;
@@ -322,8 +310,10 @@ impl Replication {
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event> {
         loop {
-            let Some(output) = self.context.outputs.pop_front() else { return self.destroy_removed_replica() };
-            match output {
+            if let Some(event) = self.destroy_removed_replica() {
+                return Some(event);
+            }
+            match self.context.outputs.pop_front()? {
                 Output::Event(event) => return Some(event),
                 Output::Applied(shard, state, event) => {
                     find_replica(&mut self.replicas, shard).polled = state;

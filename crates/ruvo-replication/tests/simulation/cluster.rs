@@ -39,6 +39,8 @@ pub struct Machine {
     pub process: Option<Process>,
     pub paused_until_ms: u64,
     pub max_job_ms: u64,
+    /// Whether its replicas get the confirmations that they request.
+    pub reaches_controller: bool,
     /// Store writes never run, until the next start.
     pub is_store_stalled: bool,
     /// A disk failure has been injected, and has not ended the process yet.
@@ -84,6 +86,7 @@ impl Cluster {
             process: None,
             paused_until_ms: 0,
             max_job_ms: 2,
+            reaches_controller: true,
             is_store_stalled: false,
             will_exit: false,
             deferred_inputs: Vec::new(),
@@ -361,7 +364,10 @@ impl Cluster {
 
     fn flush_node(&mut self, node: usize) {
         let now = self.now();
-        let Some(process) = &mut self.machines[node].process else { return };
+        let Machine { process: Some(process), reaches_controller, .. } = &mut self.machines[node] else { return };
+        if *reaches_controller {
+            self.map.confirm_recoveries(&mut process.replication);
+        }
         process.replication.flush(now);
         let effects = match process.handle_events(&mut self.checker) {
             Ok(effects) => effects,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ruvo_protocol::{HashRange, NodeId, ShardId};
-use ruvo_replication::{Configuration, Replication};
+use ruvo_replication::{Configuration, Confirmation, Replication};
 
 #[derive(Clone, Default)]
 pub struct ShardMap {
@@ -18,6 +18,9 @@ pub struct ShardInfo {
     pub configuration: Configuration,
     pub target_voters: Vec<NodeId>,
     pub target_version: u64,
+    /// The nodes of the targets since the shard last reported that it had met one.
+    joining_nodes: Vec<NodeId>,
+    has_started: bool,
     /// The child and its first hash.
     pub pending_split: Option<(ShardId, u64)>,
 }
@@ -31,12 +34,23 @@ impl ShardInfo {
 impl ShardMap {
     pub fn add_shard(&mut self, shard: ShardId, configuration: Configuration) {
         let target_voters = configuration.list_voters().collect();
-        self.shards.insert(shard, ShardInfo { configuration, target_voters, target_version: 0, pending_split: None });
+        self.shards.insert(
+            shard,
+            ShardInfo {
+                configuration,
+                target_voters,
+                target_version: 0,
+                joining_nodes: Vec::new(),
+                has_started: false,
+                pending_split: None,
+            },
+        );
         self.next_number = self.next_number.max(shard.0 + 1);
     }
 
     pub fn set_target(&mut self, shard: ShardId, voters: Vec<NodeId>) {
         let (target_version, info) = (self.allocate_number().into(), self.shards.get_mut(&shard).unwrap());
+        info.joining_nodes.extend(&voters);
         (info.target_version, info.target_voters) = (target_version, voters);
     }
 
@@ -48,6 +62,9 @@ impl ShardMap {
 
     /// Adopts the newer configurations of one node's replicas.
     pub fn record_reports(&mut self, replication: &Replication) {
+        for shard in replication.list_shards().filter(|&shard| replication.replica_status(shard).is_leader) {
+            self.shards.entry(shard).and_modify(|info| info.has_started = true);
+        }
         let removals = self.shards.keys().filter_map(|&shard| Some((shard, replication.find_removal(shard)?)));
         let replicas = replication.list_shards().map(|shard| (shard, replication.configuration(shard)));
         for (shard, configuration) in Vec::from_iter(replicas.chain(removals)) {
@@ -57,6 +74,9 @@ impl ShardMap {
             }
             let previous = std::mem::replace(&mut info.configuration, configuration.clone());
             info.pending_split = None;
+            if configuration.is_settled() && configuration.target_version() >= info.target_version {
+                info.joining_nodes.clear();
+            }
             if configuration.target_version() > info.target_version {
                 // The shard was taken for an orphan, and its target was forgotten.
                 self.set_target(shard, configuration.list_voters().collect());
@@ -86,6 +106,22 @@ impl ShardMap {
             if let Some((child, first_hash)) = info.pending_split {
                 _ = replication.propose_split(shard, info.configuration.version(), child, first_hash);
             }
+        }
+    }
+
+    /// Answers the replicas' requests for a confirmation. This map must be the latest.
+    pub fn confirm_recoveries(&self, replication: &mut Replication) {
+        for request in Vec::from_iter(replication.list_confirmation_requests()) {
+            let Some(info) = self.shards.get(&request.shard) else { continue };
+            replication.observe_configuration(request.shard, &info.configuration);
+            let first_hashes = self.shards.iter().map(|(&shard, other)| (shard, other.range().first));
+            let later_shards = first_hashes.filter(|&(_, first_hash)| first_hash > info.range().first);
+            let confirmation = Confirmation {
+                nodes: info.configuration.list_members().chain(info.joining_nodes.iter().copied()).collect(),
+                has_started: info.has_started,
+                next_shard: later_shards.min_by_key(|&(_, first_hash)| first_hash),
+            };
+            replication.confirm_recovery(request, confirmation);
         }
     }
 

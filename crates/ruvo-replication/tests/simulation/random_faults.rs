@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_replication::{Options, ReplicaCondition};
+use ruvo_replication::{Options, RecoveryWaitReason, ReplicaCondition};
 use ruvo_storage::DiskImage;
 
 use crate::checker::{History, extract_hash, sum_counts};
@@ -108,6 +108,8 @@ fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
             run.change_shard();
         }
         run.distribute_map();
+        let reaches_controller = run.is_controller_running();
+        run.cluster.machines.iter_mut().for_each(|machine| machine.reaches_controller = reaches_controller);
         run.cluster.run_for(run.random.random_range(0..20));
     }
     run.check_liveness()
@@ -319,7 +321,7 @@ impl Run {
             }
             let shards = cluster.list_local_shards(node);
             let machine = &mut cluster.machines[node];
-            machine.max_job_ms = 2;
+            (machine.max_job_ms, machine.reaches_controller) = (2, true);
             if let Some(process) = &mut machine.process {
                 shards.iter().for_each(|&shard| process.replication.set_apply_paused(shard, false));
             }
@@ -394,7 +396,10 @@ fn force_recovery_if_needed(cluster: &mut Cluster, shard: ShardId) {
     let members = Vec::from_iter(voters.map(|node| node.0 as usize));
     let statuses = Vec::from_iter(members.iter().map(|&node| cluster.get_status(node, shard)));
     if statuses.iter().all(|status| status.is_some_and(|status| status.last_index == 0))
-        || statuses.iter().flatten().any(|status| status.recovery_obstacle.is_some())
+        || statuses
+            .iter()
+            .flatten()
+            .any(|status| matches!(status.recovery_wait_reason, Some(RecoveryWaitReason::LostSplit { .. })))
     {
         assert!(cluster.checker.permits_epoch_change, "shard {shard} lost every entry or a split");
         for node in members {

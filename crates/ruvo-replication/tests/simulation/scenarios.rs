@@ -2,7 +2,7 @@
 
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{
-    BackupError, ForceRecoveryError, Options, ProposeError, RecoveryObstacle, ReplicaCondition, restore_backup,
+    BackupError, ForceRecoveryError, Options, ProposeError, RecoveryWaitReason, ReplicaCondition, restore_backup,
     write_backup,
 };
 use ruvo_storage::JobQueue;
@@ -368,7 +368,7 @@ fn a_majority_that_is_bootstrapped_again_starts_a_new_epoch() {
 fn a_shard_that_is_bootstrapped_again_has_a_new_epoch_that_no_old_disk_overrides() {
     let mut cluster = start_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
-    cluster.run_for(60_000);
+    cluster.synchronize_map(0);
     cluster.stop_node(0, true);
     let old_image = cluster.machines[0].disk.save_image();
     (0..3).for_each(|node| bootstrap_node_again(&mut cluster, node));
@@ -398,12 +398,12 @@ fn a_new_epoch_waits_until_the_map_is_confirmed() {
     cluster.checker.permits_epoch_change = true;
     [0, 1].into_iter().for_each(|node| wipe_node(&mut cluster, node));
     for node in [0, 1] {
+        cluster.machines[node].reaches_controller = false;
         cluster.start_node(node);
-        cluster.update_node(node, |process, _| process.replication.set_map_confirmed(false));
     }
     cluster.run_for(5000);
-    assert_eq!(cluster.get_status(0, SHARD).unwrap().recovery_obstacle, Some(RecoveryObstacle::UnconfirmedMap));
-    (0..2).for_each(|node| _ = cluster.update_node(node, |process, _| process.replication.set_map_confirmed(true)));
+    assert_eq!(cluster.get_status(0, SHARD).unwrap().recovery_wait_reason, Some(RecoveryWaitReason::UnconfirmedMap));
+    (0..2).for_each(|node| cluster.machines[node].reaches_controller = true);
     assert!(matches!(restart_and_converge(&mut cluster), (1.., 20)));
 }
 

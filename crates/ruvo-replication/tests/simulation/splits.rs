@@ -1,7 +1,7 @@
 //! Splits, with default timeouts, in virtual time.
 
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_replication::{Options, RecoveryObstacle, ReplicaCondition, SplitError, restore_backup, write_backup};
+use ruvo_replication::{Options, RecoveryWaitReason, ReplicaCondition, SplitError, restore_backup, write_backup};
 
 use crate::checker::BUCKET_SHIFT;
 use crate::cluster::Cluster;
@@ -209,7 +209,7 @@ fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
     cluster.run_for(5000);
     for node in 0..3 {
         let status = cluster.get_status(node, SHARD).unwrap();
-        assert_eq!((status.leader, status.recovery_obstacle), (None, Some(RecoveryObstacle::LostSplit { child })));
+        assert_eq!((status.leader, status.recovery_wait_reason), (None, Some(RecoveryWaitReason::LostSplit { child })));
         let result = cluster.update_node(node, |process, now| process.replication.force_recovery(SHARD, false, now));
         assert_eq!(result.unwrap().unwrap().source, NodeId(1));
     }
@@ -245,19 +245,19 @@ fn former_voters_that_are_bootstrapped_again_do_not_revive_a_shard() {
     converge_with_maps(&mut cluster);
     (0..3).for_each(|node| bootstrap_node_again(&mut cluster, node));
     for node in 0..3 {
+        cluster.machines[node].reaches_controller = false;
         cluster.start_node_without_map(node);
-        cluster.update_node(node, |process, _| process.replication.set_map_confirmed(false));
     }
     cluster.run_for(5000);
     assert_eq!(cluster.list_leaders(SHARD), [3]);
-    assert_eq!(cluster.get_status(0, SHARD).unwrap().recovery_obstacle, Some(RecoveryObstacle::UnconfirmedMap));
+    assert_eq!(cluster.get_status(0, SHARD).unwrap().recovery_wait_reason, Some(RecoveryWaitReason::UnconfirmedMap));
     synchronize_maps(&mut cluster);
     cluster.run_until(1000, |cluster| (0..3).all(|node| cluster.get_status(node, SHARD).is_none()));
     assert_eq!(count_values(&cluster, SHARD), 20);
 }
 
 #[test]
-fn a_parent_that_restarted_from_an_old_map_does_not_share_its_range_with_the_child() {
+fn a_parent_that_is_bootstrapped_again_does_not_take_the_range_of_its_child() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     let child = split_shard(&mut cluster);
@@ -265,11 +265,15 @@ fn a_parent_that_restarted_from_an_old_map_does_not_share_its_range_with_the_chi
     converge_with_maps(&mut cluster);
     (0..3).for_each(|node| bootstrap_node_again(&mut cluster, node));
     (0..3).for_each(|node| cluster.start_node_without_map(node));
-    cluster.run_until(1000, |cluster| !cluster.list_leaders(SHARD).is_empty());
+    cluster.run_for(5000);
+    synchronize_maps(&mut cluster);
 
-    converge_with_maps(&mut cluster);
-    assert_eq!(Vec::from_iter(cluster.list_shards()), [SHARD], "the map retires the child");
-    assert_ne!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
+    assert_eq!(cluster.get_process(0).replication.counters().won_election_count, 0);
+    assert_eq!(
+        cluster.get_status(0, SHARD).unwrap().recovery_wait_reason,
+        Some(RecoveryWaitReason::LostSplit { child })
+    );
+    assert_eq!(cluster.find_converged_history(child).unwrap().epoch, 0);
 }
 
 #[test]
@@ -283,11 +287,11 @@ fn a_shard_that_is_bootstrapped_again_after_a_recovery_has_later_terms() {
 
     (0..3).for_each(|node| bootstrap_node_again(&mut cluster, node));
     for node in 0..3 {
+        cluster.machines[node].reaches_controller = false;
         cluster.start_node_without_map(node);
-        cluster.update_node(node, |process, _| process.replication.set_map_confirmed(false));
     }
     synchronize_maps(&mut cluster);
-    (0..3).for_each(|node| _ = cluster.update_node(node, |process, _| process.replication.set_map_confirmed(true)));
+    (0..3).for_each(|node| cluster.machines[node].reaches_controller = true);
     converge_with_maps(&mut cluster);
     assert!(cluster.get_status(0, SHARD).unwrap().term > earlier_term);
 }
@@ -296,7 +300,9 @@ fn a_shard_that_is_bootstrapped_again_after_a_recovery_has_later_terms() {
 fn a_split_that_is_applied_after_the_recovery_from_a_bootstrap_passes_that_condition_on() {
     let mut cluster = Cluster::new(1, 3, 1, 3, Options::default());
     // Node 2 acknowledges nothing, so the leader keeps its whole log.
-    cluster.step_until(100, |cluster| (0..2).all(|node| cluster.get_status(node, SHARD).unwrap().term > 1));
+    cluster.step_until(100, |cluster| {
+        (0..2).all(|node| cluster.get_status(node, SHARD).unwrap().condition == ReplicaCondition::Intact)
+    });
     bootstrap_node_again(&mut cluster, 2);
     cluster.run_for(1000);
     let child = split_shard(&mut cluster);

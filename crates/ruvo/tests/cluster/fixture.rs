@@ -50,6 +50,13 @@ impl TestCluster {
         self.wait_until_ready(TIMEOUT).unwrap();
     }
 
+    /// Waits until `ruvo admin status` reports a problem that contains `text`.
+    pub fn wait_for_advice(&self, text: &str) {
+        wait_until(&format!("status to say {text}"), || {
+            self.run_admin(&["status"])["health"].to_string().contains(text)
+        });
+    }
+
     pub fn list_shard_ids(&self) -> Vec<ShardId> {
         self.cluster_map().shards.iter().map(|shard| shard.shard_id).collect()
     }

@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod commands;
+mod conflicts;
 mod deployment;
 mod device;
 mod disks;

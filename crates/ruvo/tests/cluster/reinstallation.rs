@@ -1,18 +1,15 @@
 //! All nodes of a shard lose their disks, and the operator repeats the installation with `--bootstrap`.
 
-use std::time::Duration;
-
-use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
+use ruvo_controller::ShardInfo;
 use ruvo_protocol::wire::ResyncReason;
 use ruvo_session::test_identity::TestAccount;
 
 use crate::device::Device;
-use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, run_command, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, wait_until};
 
 /// Returns a cluster of six nodes, one shard on the controller's nodes, and one on the other nodes.
-fn start_cluster(first_start_delay: Duration) -> (TestCluster, [ShardInfo; 2]) {
-    let cluster =
-        TestCluster::start_with(|options| (options.node_count, options.first_start_delay) = (6, first_start_delay));
+fn start_cluster() -> (TestCluster, [ShardInfo; 2]) {
+    let cluster = TestCluster::start_with(|options| options.node_count = 6);
     cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
     let map = cluster.cluster_map();
     let shards = [true, false].map(|has_controller| {
@@ -40,6 +37,9 @@ async fn check_reinstalled_shard(cluster: &TestCluster, shard: &ShardInfo, survi
     device.disconnect().await;
 
     reinstall_nodes(cluster, shard);
+    if shard.replicas.iter().all(|&node_id| cluster.cluster_map().controller.has_node(node_id)) {
+        recover_as_advised(cluster, "controller");
+    }
     cluster.wait_until_ready(TIMEOUT).unwrap();
     // The shard repeats the positions below the surviving shard's watermark.
     let mut new_device = Device::sign_up(cluster.client_config(), TestAccount::new(seed)).await;
@@ -57,27 +57,28 @@ async fn check_reinstalled_shard(cluster: &TestCluster, shard: &ShardInfo, survi
 
 #[tokio::test]
 async fn reinstalled_shard_has_a_new_epoch() {
-    let (cluster, [controller_shard, other_shard]) = start_cluster(Duration::ZERO);
+    let (cluster, [controller_shard, other_shard]) = start_cluster();
     check_reinstalled_shard(&cluster, &other_shard, &controller_shard).await;
 }
 
 #[tokio::test]
 async fn shard_that_is_reinstalled_with_the_controller_has_a_new_epoch() {
-    let (cluster, [controller_shard, other_shard]) = start_cluster(Duration::from_secs(5));
+    let (cluster, [controller_shard, other_shard]) = start_cluster();
     check_reinstalled_shard(&cluster, &controller_shard, &other_shard).await;
 }
 
 #[test]
 fn reinstalled_shard_that_has_split_waits_for_the_operator() {
-    let (cluster, [_, shard]) = start_cluster(Duration::ZERO);
+    let (cluster, [_, shard]) = start_cluster();
     cluster.run_admin(&["split-shard", &shard.shard_id.to_string()]);
     reinstall_nodes(&cluster, &shard);
-    recover_lost_split(&cluster, &shard);
+    recover_as_advised(&cluster, &shard.shard_id.to_string());
+    cluster.wait_until_ready(TIMEOUT).unwrap();
 }
 
 #[test]
 fn reinstalled_controller_waits_for_the_map_of_slow_nodes() {
-    let (cluster, [shard, other_shard]) = start_cluster(Duration::from_secs(15));
+    let (cluster, [shard, other_shard]) = start_cluster();
     cluster.run_admin(&["split-shard", &shard.shard_id.to_string()]);
     let other_nodes = other_shard.replicas.iter().map(|node_id| &cluster.nodes()[node_id.0 as usize]);
     let version = cluster.administrator().fetch_cluster_map().version;
@@ -86,24 +87,20 @@ fn reinstalled_controller_waits_for_the_map_of_slow_nodes() {
     });
     other_nodes.clone().for_each(|node| node.pause().unwrap());
     reinstall_nodes(&cluster, &shard);
-    let has_leader = |shard_id| {
-        let states = shard.replicas.iter().filter_map(|node_id| cluster.get_node_state(node_id.0 as usize));
-        let mut groups = states.flat_map(|state| state.shards);
-        groups.any(|group| group.shard_id == shard_id && group.replica.is_leader)
-    };
-    wait_until("the controller to have a leader", || has_leader(CONTROLLER_SHARD_ID));
-    std::thread::sleep(Duration::from_secs(2));
-    assert!(!has_leader(shard.shard_id), "the shard started with the range that it had before its split");
+    let list_states = || shard.replicas.iter().filter_map(|node_id| cluster.get_node_state(node_id.0 as usize));
+    let awaited_id = other_shard.replicas.iter().min().copied();
+    wait_until("the controller to wait for a paused node", || {
+        list_states().filter(|state| state.awaited_node == awaited_id).count() == 3
+    });
     other_nodes.for_each(|node| node.resume().unwrap());
-    recover_lost_split(&cluster, &shard);
+    cluster.wait_for_advice("`ruvo admin recover-shard controller`");
+    assert!(list_states().all(|state| state.replication.won_election_count == 0), "a group started from the first map");
+    recover_as_advised(&cluster, "controller");
+    recover_as_advised(&cluster, &shard.shard_id.to_string());
+    cluster.wait_until_ready(TIMEOUT).unwrap();
 }
 
-fn recover_lost_split(cluster: &TestCluster, shard: &ShardInfo) {
-    let (config_path, shard_text) = (cluster.admin_config_path(), shard.shard_id.to_string());
-    wait_until("status to name the lost split", || {
-        let (_, status) = run_command(&["admin", "--config", config_path.to_str().unwrap(), "status"]);
-        status.to_string().contains(&format!("`ruvo admin recover-shard {shard_text}`"))
-    });
-    cluster.run_admin(&["recover-shard", &shard_text]);
-    cluster.wait_until_ready(TIMEOUT).unwrap();
+fn recover_as_advised(cluster: &TestCluster, shard: &str) {
+    cluster.wait_for_advice(&format!("run `ruvo admin recover-shard {shard}`"));
+    cluster.run_admin(&["recover-shard", shard]);
 }

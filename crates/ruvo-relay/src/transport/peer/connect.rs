@@ -158,7 +158,7 @@ impl Peers {
             self.links[link_index].stream.handshake_state(),
             &build_node_name(node_id, &self.settings.server_name),
         )?;
-        if !self.settings.addresses.contains_key(&node_id) {
+        if self.settings.refused_nodes.contains(&node_id) {
             return Err(HelloError::UnknownNode(node_id).into());
         }
         Ok(hello)

@@ -8,7 +8,7 @@ mod resolver;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -60,6 +60,8 @@ pub struct PeerSettings {
     pub server_name: String,
     /// The `host:port` of every other node.
     pub addresses: BTreeMap<NodeId, String>,
+    /// The nodes that may not connect. Any other with a certificate may: it can have joined after this node's map.
+    pub refused_nodes: BTreeSet<NodeId>,
     pub server_config: Reloadable<rustls::ServerConfig>,
     pub client_config: Reloadable<rustls::ClientConfig>,
     /// When it is replaced, the links whose certificates it rejects are closed.
@@ -138,8 +140,13 @@ impl Peers {
 
     /// Replaces the known nodes and the persistent ones among them. A removed node keeps any link that it has, over
     /// which it learns of its removal.
-    pub fn update_peers(&mut self, addresses: BTreeMap<NodeId, String>, persistent_peers: &[NodeId]) {
-        self.settings.addresses = addresses;
+    pub fn update_peers(
+        &mut self,
+        addresses: BTreeMap<NodeId, String>,
+        refused_nodes: BTreeSet<NodeId>,
+        persistent_peers: &[NodeId],
+    ) {
+        (self.settings.addresses, self.settings.refused_nodes) = (addresses, refused_nodes);
         self.peers.values_mut().for_each(|peer| peer.is_persistent = false);
         persistent_peers.iter().for_each(|&node_id| self.add_persistent_peer(node_id));
     }

@@ -1,0 +1,74 @@
+//! Describes the recoveries and the conflicts that wait, each with the command that ends the wait.
+
+use itertools::Itertools;
+use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
+use ruvo_protocol::ShardId;
+use ruvo_relay::admin::RelayStatus;
+use ruvo_replication::RecoveryWaitReason;
+
+use super::ClusterSurvey;
+
+impl ClusterSurvey {
+    pub(super) fn describe_recovery_wait(&self, shard: &ShardInfo, reason: RecoveryWaitReason) -> String {
+        let command = format!("`ruvo admin recover-shard {}`", format_shard_argument(shard.shard_id));
+        let awaited_id = shard.replicas.iter().find_map(|&node_id| self.find_status(node_id)?.node.awaited_node);
+        match (reason, awaited_id.filter(|_| shard.shard_id == CONTROLLER_SHARD_ID)) {
+            (RecoveryWaitReason::Conflict, _) => "its replicas have conflicting histories".to_owned(),
+            (RecoveryWaitReason::LostSplit { child }, _) => format!(
+                "every copy is from before shard {child} split off. Restore a later backup, or run {command}, which \
+                 returns the whole former range to that copy"
+            ),
+            (_, Some(node_id)) => format!(
+                "it was bootstrapped or restored, and waits for node {node_id}, which may have a newer map. Start that \
+                 node, or run {command}"
+            ),
+            (RecoveryWaitReason::UnconfirmedMap, None) => {
+                "it is new or may have lost data, and waits for the controller to confirm its range".to_owned()
+            }
+            (RecoveryWaitReason::LostController, None) => format!(
+                "a majority of its disks is lost. Start every node, since the controller may have moved to others; if \
+                 this remains, run {command}"
+            ),
+        }
+    }
+
+    /// Describes how the data of the node with `status` conflicts with that of others, if it does.
+    pub(super) fn describe_conflict(&self, status: &RelayStatus) -> Option<String> {
+        let statuses = || self.statuses.values().flatten();
+        if let Some(conflict) = &status.node.bootstrap_conflict {
+            let is_stopped = |it: &&RelayStatus| it.node.bootstrap_conflict.as_ref().is_some_and(|it| it.is_stopped);
+            let is_peer = |it: &&RelayStatus| it.node.bootstrap_id == status.node.bootstrap_id;
+            let list_ids = |is_own_side| {
+                statuses()
+                    .filter(move |it| is_peer(it) == is_own_side && it.node.bootstrap_id.is_some())
+                    .map(|it| it.node_id)
+            };
+            let has_stopped_side = |is_own_side| statuses().filter(is_stopped).any(|it| is_peer(&it) == is_own_side);
+            // The side that has stopped, or else the smaller one, is the likely one to discard.
+            let rank_side = |is_own_side| (!has_stopped_side(is_own_side), list_ids(is_own_side).count());
+            let other_ids = list_ids(false).chain(conflict.nodes.iter().copied()).sorted().dedup().join(" ");
+            let discarded_ids =
+                if rank_side(true) <= rank_side(false) { list_ids(true).join(" ") } else { other_ids.clone() };
+            return Some(format!(
+                "conflict with nodes {other_ids}, which are from another bootstrap of the cluster. Keep one side: \
+                 `ruvo admin discard-history {discarded_ids}` moves the data of those nodes aside"
+            ));
+        }
+        let shard_id = list_conflicting_shards(status).next()?;
+        let node_ids = statuses().filter(|it| list_conflicting_shards(it).contains(&shard_id)).map(|it| it.node_id);
+        let (shard, node_ids) = (format_shard_argument(shard_id), node_ids.sorted().join(" "));
+        Some(format!(
+            "conflict: other nodes have continued shard {shard} without this replica's entries. `ruvo admin \
+             discard-history {node_ids}` keeps their history, and `ruvo admin recover-shard {shard} --nodes {node_ids}` this one"
+        ))
+    }
+}
+
+fn list_conflicting_shards(status: &RelayStatus) -> impl Iterator<Item = ShardId> {
+    let shards = status.node.shards.iter();
+    shards.filter(|it| it.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)).map(|it| it.shard_id)
+}
+
+fn format_shard_argument(shard_id: ShardId) -> String {
+    if shard_id == CONTROLLER_SHARD_ID { "controller".to_owned() } else { shard_id.to_string() }
+}

@@ -1,0 +1,130 @@
+//! Obtains the authority that a replica needs to start an epoch. A map that the node merely has gives none.
+//!
+//! | Group | Authority |
+//! |---|---|
+//! | A shard | A linearizable read of the controller, which starts after the replica has asked |
+//! | The controller | An operator's `--bootstrap` or `restore`, once every node has answered without a newer map |
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, Message, ShardInfo};
+use ruvo_protocol::NodeId;
+use ruvo_replication::{Confirmation, ConfirmationRequest, RecoveryWaitReason};
+
+use crate::node::Node;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Added to that for each node, since all of them may ask the controller, and the controller asks all of them.
+const RETRY_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
+/// An answer to an older read is ignored. The process may have been paused meanwhile.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The questions that are under way.
+#[derive(Default)]
+pub struct Confirmations {
+    /// For the shards, to the controller's leader.
+    read: Option<MapQuery>,
+    /// For the controller's group, to every node.
+    poll: Option<MapQuery>,
+}
+
+struct MapQuery {
+    nonce: u64,
+    requests: Vec<ConfirmationRequest>,
+    started_at: Instant,
+    retry_at: Instant,
+    answered_nodes: BTreeSet<NodeId>,
+    /// The highest version in an answer.
+    version: u64,
+}
+
+impl Confirmations {
+    pub fn handle_answer(&mut self, source: NodeId, nonce: u64, version: u64) {
+        for query in self.read.iter_mut().chain(&mut self.poll).filter(|query| query.nonce == nonce) {
+            query.answered_nodes.insert(source);
+            query.version = query.version.max(version);
+        }
+    }
+
+    /// Returns a node without whose answer the controller's group does not start.
+    pub fn find_awaited_node(&self, map: &ClusterMap) -> Option<NodeId> {
+        self.poll.as_ref()?.list_silent_nodes(map).next()
+    }
+}
+
+impl MapQuery {
+    fn new(requests: Vec<ConfirmationRequest>, nonce: u64, now: Instant) -> Self {
+        Self { nonce, requests, started_at: now, retry_at: now, answered_nodes: BTreeSet::new(), version: 0 }
+    }
+
+    fn list_silent_nodes(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
+        map.list_members().map(|node| node.node_id).filter(|node_id| !self.answered_nodes.contains(node_id))
+    }
+
+    /// Returns whether the question is due, and then schedules its repetition.
+    fn start_attempt(&mut self, map: &ClusterMap, now: Instant) -> bool {
+        let is_due = self.retry_at <= now;
+        if is_due {
+            self.retry_at = now + RETRY_INTERVAL + RETRY_INTERVAL_PER_NODE * map.nodes.len() as u32;
+        }
+        is_due
+    }
+}
+
+impl Node {
+    /// Asks for confirmations, and passes on those that are complete. The replicas must have observed the present map.
+    pub(crate) fn advance_confirmations(&mut self) {
+        let requests = self.replication.list_confirmation_requests();
+        let (controller_requests, shard_requests) = requests.partition(|it| it.shard == CONTROLLER_SHARD_ID);
+        self.advance_read(shard_requests);
+        self.advance_poll(controller_requests);
+    }
+
+    fn advance_read(&mut self, mut requests: Vec<ConfirmationRequest>) {
+        let (map, now, read) = (&self.cluster_map, self.now.instant, &mut self.confirmations.read);
+        read.take_if(|read| requests.is_empty() || now >= read.started_at + READ_TIMEOUT);
+        if let Some(read) = read.take_if(|read| !read.answered_nodes.is_empty() && read.version <= map.version) {
+            requests.retain(|request| !read.requests.contains(request));
+            for request in read.requests {
+                if let Some(shard) = map.find_group(request.shard).filter(|shard| shard.parent_version.is_none()) {
+                    self.replication.confirm_recovery(request, build_shard_confirmation(map, shard));
+                }
+            }
+        }
+        let Some(leader_id) = map.controller_leader.filter(|_| !requests.is_empty()) else { return };
+        let read = read.get_or_insert_with(|| MapQuery::new(requests, self.rng.random(), now));
+        if read.start_attempt(map, now) {
+            self.control.outbox.push((leader_id, Message::ReadMap { nonce: read.nonce }));
+        }
+    }
+
+    fn advance_poll(&mut self, mut requests: Vec<ConfirmationRequest>) {
+        requests.retain(|request| {
+            let wait_reason = self.replication.replica_status(request.shard).recovery_wait_reason;
+            wait_reason == Some(RecoveryWaitReason::UnconfirmedMap) || self.map_store.is_restored
+        });
+        let (map, now, poll) = (&self.cluster_map, self.now.instant, &mut self.confirmations.poll);
+        poll.take_if(|poll| poll.requests != requests);
+        let Some(&request) = requests.first() else { return };
+        let poll = poll.get_or_insert_with(|| MapQuery::new(requests, self.rng.random(), now));
+        // One node of an existing cluster is enough to refute a bootstrap.
+        let has_started = self.output.bootstrap_id.is_some();
+        let is_complete = poll.list_silent_nodes(map).next().is_none() && poll.version <= map.version;
+        if is_complete || (has_started && !self.map_store.is_restored) {
+            let confirmation =
+                Confirmation { nodes: map.controller.list_nodes().collect(), has_started, next_shard: None };
+            self.replication.confirm_recovery(request, confirmation);
+        } else if poll.start_attempt(map, now) {
+            let message = Message::QueryVersion { nonce: poll.nonce };
+            self.control.outbox.extend(poll.list_silent_nodes(map).map(|node_id| (node_id, message.clone())));
+        }
+    }
+}
+
+fn build_shard_confirmation(map: &ClusterMap, shard: &ShardInfo) -> Confirmation {
+    let mut later_shards = map.shards[map.find_shard_index(shard.first_hash) + 1..].iter();
+    let next_shard = later_shards.find(|row| row.parent_version.is_none()).map(|row| (row.shard_id, row.first_hash));
+    Confirmation { nodes: shard.list_nodes().collect(), has_started: shard.has_started, next_shard }
+}

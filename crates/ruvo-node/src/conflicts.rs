@@ -1,0 +1,124 @@
+//! Keeps apart two clusters that descend from different runs of `--bootstrap`, and lets an operator discard one.
+//!
+//! Nodes that are all bootstrapped again cannot know of the nodes that were added later, so they start a second cluster
+//! with the same cluster ID. Its frames have another `bootstrap_id`. Neither side reads those of the other, and a node
+//! stops serving if the other side has several running nodes and counts it as a member. No clock decides that: nodes
+//! that were added later know the first ones, and the first map does not know them.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_storage::{Storage, StorageError};
+use serde::{Deserialize, Serialize};
+
+use crate::node::{Node, NodeError};
+use crate::peer_wire::{self, PeerFrame, peer_message::Kind};
+
+const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time in which the operator gets the answer, before the node exits.
+const DISCARD_DELAY: Duration = Duration::from_millis(300);
+
+/// The nodes from another bootstrap that a node has met.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BootstrapConflict {
+    /// Those nodes.
+    pub nodes: Vec<NodeId>,
+    /// Whether this node has stopped serving in their favor.
+    pub is_stopped: bool,
+}
+
+/// What [`Node::discard_conflicting_history`] gives up. Files in the data directory keep it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiscardedHistory {
+    /// The node has no conflict.
+    Nothing,
+    /// The replicas of these shards.
+    Replicas(Vec<ShardId>),
+    /// All data. [`NodeError::HistoryDiscarded`] follows, and the next start finds an empty disk.
+    Disk,
+}
+
+pub struct Conflicts {
+    storage: Storage,
+    /// The nodes from another bootstrap, each with whether it has told this one to stop.
+    foreign_nodes: BTreeMap<NodeId, bool>,
+    /// Whether another node of this bootstrap has been heard.
+    has_peer: bool,
+    next_notice_at: Instant,
+    discard_at: Option<Instant>,
+}
+
+impl Conflicts {
+    pub fn new(storage: Storage, now: Instant) -> Self {
+        Self { storage, foreign_nodes: BTreeMap::new(), has_peer: false, next_notice_at: now, discard_at: None }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.discard_at.is_some() || self.foreign_nodes.values().any(|&must_stop| must_stop)
+    }
+
+    pub fn describe(&self) -> Option<BootstrapConflict> {
+        let nodes = Vec::from_iter(self.foreign_nodes.keys().copied());
+        (!nodes.is_empty()).then(|| BootstrapConflict { nodes, is_stopped: self.is_stopped() })
+    }
+
+    /// Marks the disk for the quarantine and returns an error, once an operator's request is due.
+    pub fn check_discard(&self, now: Instant) -> Result<(), NodeError> {
+        if self.discard_at.is_none_or(|discard_at| now < discard_at) {
+            return Ok(());
+        }
+        self.storage.record_failure(&StorageError::corrupt(NodeError::HistoryDiscarded.to_string()));
+        Err(NodeError::HistoryDiscarded)
+    }
+}
+
+impl Node {
+    /// Gives up the data that conflicts with that of other nodes, so that this node can rejoin them.
+    pub fn discard_conflicting_history(&mut self) -> DiscardedHistory {
+        if !self.conflicts.foreign_nodes.is_empty() {
+            self.conflicts.discard_at.get_or_insert(self.now.instant + DISCARD_DELAY);
+            return DiscardedHistory::Disk;
+        }
+        match self.replication.discard_conflicting_replicas() {
+            shard_ids if shard_ids.is_empty() => DiscardedHistory::Nothing,
+            shard_ids => DiscardedHistory::Replicas(shard_ids),
+        }
+    }
+
+    /// Returns whether the messages of `frame` may be handled. A node without a `bootstrap_id` adopts the frame's.
+    pub(crate) fn check_bootstrap_id(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
+        let own_id = self.output.bootstrap_id.or(frame.bootstrap_id);
+        self.output.bootstrap_id = own_id;
+        let conflicts = &mut self.conflicts;
+        if frame.bootstrap_id.is_none() || frame.bootstrap_id == own_id {
+            conflicts.foreign_nodes.remove(&source);
+            conflicts.has_peer = true;
+            return !conflicts.is_stopped();
+        }
+        let must_stop = conflicts.foreign_nodes.entry(source).or_insert_with(|| {
+            tracing::error!(%source, "that node is from another bootstrap of the cluster; see `ruvo admin status`");
+            false
+        });
+        for message in &frame.messages {
+            *must_stop |= matches!(message.kind, Some(Kind::BootstrapConflict(notice)) if notice.must_stop);
+        }
+        false
+    }
+
+    /// During a conflict, contacts every node: one that has only peers of its own side would continue to serve.
+    pub(crate) fn send_conflict_notices(&mut self) {
+        let conflicts = &mut self.conflicts;
+        if conflicts.foreign_nodes.is_empty() || self.now.instant < conflicts.next_notice_at {
+            return;
+        }
+        conflicts.next_notice_at = self.now.instant + NOTICE_INTERVAL;
+        let map = &self.cluster_map;
+        let unlisted_ids = conflicts.foreign_nodes.keys().copied().filter(|&node_id| !map.has_member(node_id));
+        for node_id in map.list_members().map(|node| node.node_id).chain(unlisted_ids) {
+            let notice = peer_wire::BootstrapConflict { must_stop: conflicts.has_peer && map.has_member(node_id) };
+            self.output.send_to_peer(node_id, Kind::BootstrapConflict(notice));
+        }
+    }
+}

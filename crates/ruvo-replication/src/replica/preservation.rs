@@ -1,0 +1,77 @@
+//! A replica whose history has been superseded copies its state to a file, before a snapshot or its removal deletes it.
+
+use ruvo_storage::JobQueue;
+
+use super::Replica;
+use crate::context::Context;
+use crate::event::ReplicaCompletion;
+use crate::position::{BOOTSTRAP_POSITION, extract_generation};
+use crate::{BackupError, LogPosition, write_backup};
+
+/// The wait after a copy has failed, as on a full disk.
+const RETRY_TICKS: u32 = 100;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Preservation {
+    #[default]
+    None,
+    Writing,
+    Failed {
+        elapsed_ticks: u32,
+    },
+    /// A file has the state as of this position.
+    Written(LogPosition),
+}
+
+impl Preservation {
+    pub fn tick(&mut self) {
+        if let Self::Failed { elapsed_ticks } = *self {
+            *self = if elapsed_ticks < RETRY_TICKS {
+                Self::Failed { elapsed_ticks: elapsed_ticks + 1 }
+            } else {
+                Self::None
+            };
+        }
+    }
+}
+
+impl Replica {
+    /// Whether `number`, a term or the version of a configuration, follows a recovery that this replica's committed
+    /// entries precede. They may then be missing from the history that has `number`.
+    pub(super) fn is_superseded_by(&self, number: u64) -> bool {
+        extract_generation(number) > extract_generation(self.committed_position().term)
+    }
+
+    /// Returns whether a file has every committed entry. Otherwise it takes the next step toward that: call it again.
+    pub(super) fn preserve_state(&mut self, context: &mut Context) -> bool {
+        let (shard, position) = (self.shard, self.committed_position());
+        if position.index <= BOOTSTRAP_POSITION.index || self.preservation == Preservation::Written(position) {
+            return true;
+        }
+        if self.checkpoint.position.index < position.index {
+            if self.applied.position.index == position.index {
+                self.request_checkpoint(context);
+            }
+        } else if matches!(self.preservation, Preservation::None | Preservation::Written(_)) {
+            self.preservation = Preservation::Writing;
+            let name = format!("superseded-shard-{shard}-term-{}-index-{}", position.term, position.index);
+            let view = context.storage.store.snapshot();
+            self.run_job(JobQueue::BackgroundRead, context, move |storage| {
+                let result = storage.write_auxiliary_file(&name, |file| write_backup(&*view, [shard], file).map(drop));
+                match &result {
+                    Ok(()) => tracing::warn!(%shard, name, "copied a superseded replica to the data directory"),
+                    Err::<_, BackupError>(error) => {
+                        tracing::error!(%shard, name, %error, "cannot copy a superseded replica, so it does not rejoin");
+                    }
+                }
+                Ok(ReplicaCompletion::StatePreserved(result.ok().map(|()| position)))
+            });
+        }
+        false
+    }
+
+    /// `position` is `None` if the copy has failed.
+    pub(super) fn handle_preserved_state(&mut self, position: Option<LogPosition>) {
+        self.preservation = position.map_or(Preservation::Failed { elapsed_ticks: 0 }, Preservation::Written);
+    }
+}

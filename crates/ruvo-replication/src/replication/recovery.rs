@@ -1,0 +1,50 @@
+//! What the node and the operator contribute to the recovery of replicas.
+
+use ruvo_protocol::{Now, ShardId};
+
+use super::Replication;
+use crate::replica::Replica;
+use crate::{Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, ReplicaCondition};
+
+impl Replication {
+    /// Lists the replicas that may start an epoch, even their first, only after [`Self::confirm_recovery`].
+    pub fn list_confirmation_requests(&self) -> impl Iterator<Item = ConfirmationRequest> {
+        self.replicas.values().filter_map(Replica::find_confirmation_request)
+    }
+
+    /// Answers `request` with what a linearizable read of the controller, started after it was listed, has shown. Pass
+    /// the shard's configuration from that read to [`Self::observe_configuration`] first.
+    ///
+    /// For the group without a range, which is the controller, it needs an operator's authority instead.
+    pub fn confirm_recovery(&mut self, request: ConfirmationRequest, confirmation: Confirmation) {
+        self.update_replica(request.shard, |replica, context| replica.confirm_recovery(request, confirmation, context));
+    }
+
+    /// Ends the wait of a recovering replica without the nodes that have not answered, and starts a new epoch.
+    ///
+    /// Committed entries may be lost. Call it on every running replica that waits. `dry_run` only returns the plan.
+    pub fn force_recovery(
+        &mut self,
+        shard: ShardId,
+        dry_run: bool,
+        now: Now,
+    ) -> Result<RecoveryPlan, ForceRecoveryError> {
+        self.context.wall_time_ms = now.wall_time_ms;
+        self.update_replica(shard, |replica, context| replica.force_recovery(dry_run, context))
+            .unwrap_or(Err(ForceRecoveryError::UnknownShard { shard }))
+    }
+
+    /// Removes each replica with a [`crate::RecoveryWaitReason::Conflict`], once a file has its state. Returns their shards.
+    pub fn discard_conflicting_replicas(&mut self) -> Vec<ShardId> {
+        let replicas = self.replicas.iter_mut();
+        replicas.filter_map(|(&shard, replica)| replica.discard_conflicting_history().then_some(shard)).collect()
+    }
+
+    /// All replicas share the WAL, so the others may have forgotten their promises too.
+    pub(super) fn recover_if_disk_is_behind(&mut self) {
+        if std::mem::take(&mut self.context.is_disk_behind) {
+            tracing::error!("the disk lacks entries that it acknowledged, so its replicas recover");
+            self.update_all_replicas(|replica, context| replica.start_recovery(ReplicaCondition::Lost, context));
+        }
+    }
+}
