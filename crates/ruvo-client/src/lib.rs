@@ -17,6 +17,7 @@ mod directory;
 mod error;
 mod event;
 #[doc(hidden)]
+mod gap;
 pub mod history_store;
 mod link;
 mod notification;
@@ -40,6 +41,7 @@ pub use device::{
 };
 pub use error::{Error, Result, TimeoutCause};
 pub use event::Event;
+pub use gap::{Gap, GapCause};
 pub use link::LinkCode;
 pub use notification::{Notification, decrypt_notification};
 pub use recovery::RecoveryKey;

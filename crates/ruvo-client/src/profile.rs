@@ -12,6 +12,9 @@ use crate::store::Store;
 /// The bits of a send ID that hold the operation count. The other 40 stay random, and reveal clones.
 pub const SEND_ID_COUNT_MASK: u64 = (1 << 24) - 1;
 
+/// More than many readings within one millisecond can add.
+const MAX_SYNC_CLOCK_LEAD_MS: u64 = 600_000;
+
 /// The device's relay and account.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Profile {
@@ -60,9 +63,23 @@ pub struct Progress {
     pub replica_addresses: Vec<String>,
     /// The last reading of the sync clock: the relay's time in milliseconds, made strictly increasing.
     pub sync_clock: u64,
+    /// How far the relay's time has jumped back in total. The sync clock keeps running that far ahead.
+    #[serde(default)]
+    pub sync_clock_offset_ms: u64,
+    /// The relay's time at the last change.
+    #[serde(default)]
+    pub relay_time_ms: u64,
     /// The sync clock at the last comparison of digests with the account's other devices.
     pub audited_at: Option<u64>,
     pub own_gap: OwnGap,
+    /// The sync clock when the relay last lost envelopes of unknown senders, or 0.
+    #[serde(default)]
+    pub unknown_senders_at: u64,
+    /// The relay's count of ended blocks, through which they have a gap.
+    #[serde(default)]
+    pub unblock_count: u64,
+    /// That of the store at the last login.
+    pub file_identity: Option<u64>,
     /// Whether a lost or restored device may have written read markers or account state that no device has.
     pub has_lost_private_operations: bool,
     /// Whether the recovery record must be read, and extended with new correspondents.
@@ -109,6 +126,12 @@ pub struct OwnGap {
     pub replaced_copy: Option<ReplacedCopy>,
     /// Other accounts are asked too, instead of only the account's own devices.
     pub asks_correspondents: bool,
+    /// The correspondents that the relay knows have been added.
+    #[serde(default)]
+    pub has_read_record: bool,
+    /// Only the private lane may still lack operations.
+    #[serde(default)]
+    pub has_shared_operations: bool,
 }
 
 /// What the relay's last accepted send revealed about another copy of the device.
@@ -179,7 +202,20 @@ impl Progress {
 
     /// Returns a reading of the sync clock that is greater than all earlier ones.
     pub fn advance_sync_clock(&mut self, relay_time_ms: u64) -> u64 {
-        self.sync_clock = relay_time_ms.max(self.sync_clock + 1);
+        self.sync_clock = self.read_sync_time(relay_time_ms).max(self.sync_clock + 1);
         self.sync_clock
+    }
+
+    /// Converts a time of the relay to one of the sync clock.
+    pub fn read_sync_time(&self, relay_time_ms: u64) -> u64 {
+        relay_time_ms + self.sync_clock_offset_ms
+    }
+
+    /// Keeps the sync clock running after the relay's time has jumped back. No request would be repeated otherwise.
+    pub fn correct_sync_clock(&mut self, relay_time_ms: u64) {
+        let lead_ms = self.sync_clock.saturating_sub(self.read_sync_time(relay_time_ms));
+        if lead_ms > MAX_SYNC_CLOCK_LEAD_MS {
+            self.sync_clock_offset_ms += lead_ms;
+        }
     }
 }

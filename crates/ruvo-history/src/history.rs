@@ -3,6 +3,7 @@
 mod apply;
 mod create;
 mod damage;
+mod holes;
 mod maintenance;
 mod migration;
 mod outbox;
@@ -17,6 +18,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 pub use create::{Change, Created, Draft, StateScope};
+pub use holes::Hole;
 pub use outbox::{Recipients, Sealed};
 pub use prune::PrunedPage;
 pub use query::{ConversationSummary, Digest, Member, Message};

@@ -66,6 +66,12 @@ impl Client {
         self.read_contents(|device| device.list_conversations(limit))
     }
 
+    /// Returns whose operations the device may lack, and why. Unless it is empty, the list of conversations may be
+    /// incomplete. [`Event::GapsChanged`](crate::Event::GapsChanged) reports a change.
+    pub fn list_gaps(&self) -> Result<Vec<crate::Gap>> {
+        self.shared.lock_device()?.run_query(|device| device.list_gaps())
+    }
+
     /// Returns one conversation. An unknown one is an error, unless all of its operations may be in a gap.
     pub fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation> {
         self.read_contents(|device| device.get_conversation(conversation_id))
@@ -107,8 +113,12 @@ impl Client {
     /// and returns their number. With `None` it prunes all conversations, which is much faster than one call for each.
     ///
     /// Other devices keep the messages, and the digest does not change. Messages with an unacknowledged operation stay.
+    ///
+    /// If the device's clock is more than a minute ahead of the relay's time at the last connection, `before_ms` is
+    /// reduced by that difference. A wrong clock thus erases nothing early, and a device that is offline prunes less.
     pub fn prune_history(&self, conversation_id: impl Into<Option<ConversationId>>, before_ms: u64) -> Result<u64> {
-        let mut pruning = self.shared.lock_device()?.start_pruning(conversation_id.into(), before_ms)?;
+        let now = Now::read_system_clocks();
+        let mut pruning = self.shared.lock_device()?.start_pruning(conversation_id.into(), before_ms, now)?;
         while !self.change_device(|device| device.continue_pruning(&mut pruning))? {}
         Ok(pruning.message_count)
     }

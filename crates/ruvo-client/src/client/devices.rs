@@ -2,14 +2,15 @@
 
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
-    AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, Prekey, PutLinkRecord, request,
-    response,
+    AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetRecoveryRecord,
+    ListMailboxSenders, Prekey, PutLinkRecord, PutRecoveryRecord, request, response,
 };
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
 
 use super::connection::Call;
 use super::{Client, Deadline};
 use crate::crypto::identity::PublicKeys;
+use crate::device::extend_record;
 use crate::directory::verify_list;
 use crate::profile::Membership;
 use crate::{DeviceInfo, Error, LinkCode, Result, SafetyNumber};
@@ -100,6 +101,7 @@ impl Client {
         let signer = self.shared.lock_device()?.identity().build_login(self.membership.address).signer;
         edit(&ListEditor {
             signer_index: Some(self.membership.address.device_index),
+            recovery_record_key: self.membership.recovery_record_key,
             sign_text: &*signer,
             fetch_list: &|| self.fetch_device_list(self.account_id(), deadline),
             send_request: &|kind| self.send_request(kind, deadline),
@@ -122,6 +124,7 @@ impl Client {
 pub(super) struct ListEditor<'a> {
     /// `None` for the recovery key.
     pub signer_index: Option<DeviceIndex>,
+    pub recovery_record_key: [u8; 32],
     pub sign_text: &'a dyn Fn(&[u8]) -> [u8; 64],
     pub fetch_list: &'a dyn Fn() -> Result<DeviceList>,
     pub send_request: &'a dyn Fn(request::Kind) -> Result<Option<response::Kind>>,
@@ -166,6 +169,32 @@ impl ListEditor<'_> {
         }
     }
 
+    /// Adds the senders of the envelopes that a revocation may delete to the recovery record. A device that replaces
+    /// the revoked one would otherwise never learn of a conversation that they have started.
+    fn record_mailbox_senders(&self, own_account_id: AccountId) -> Result<()> {
+        let send_request = |kind, ignored_code| match (self.send_request)(kind) {
+            Err(Error::Refused(error)) if error.code() == ignored_code => Ok(None),
+            result => result,
+        };
+        let request = request::Kind::ListMailboxSenders(ListMailboxSenders {});
+        let Some(response::Kind::MailboxSenders(senders)) = send_request(request, ErrorCode::Malformed)? else {
+            return Ok(());
+        };
+        let old_record =
+            match send_request(request::Kind::GetRecoveryRecord(GetRecoveryRecord {}), ErrorCode::NotFound)? {
+                Some(response::Kind::Record(record)) => record,
+                _ => Default::default(),
+            };
+        let account_ids = senders.account_ids.iter().filter_map(|id| AccountId::try_from(&id[..]).ok());
+        let account_ids = account_ids.filter(|&account_id| account_id != own_account_id);
+        match extend_record(&self.recovery_record_key, &old_record, account_ids, senders.is_incomplete) {
+            Some(record) => {
+                (self.send_request)(request::Kind::PutRecoveryRecord(PutRecoveryRecord { record })).map(drop)
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Returns false if another device changed the list first.
     fn append_change(
         &self,
@@ -175,6 +204,9 @@ impl ListEditor<'_> {
     ) -> Result<bool> {
         let entry = change.sign(self.sign_text);
         list.clone().append(&entry)?;
+        if change.revoke_device_index != 0 {
+            self.record_mailbox_senders(list.account_id())?;
+        }
         match (self.send_request)(request::Kind::AppendDeviceList(AppendDeviceList {
             entry: Some(entry),
             fallback_key,

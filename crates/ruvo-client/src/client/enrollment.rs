@@ -218,6 +218,7 @@ impl Client {
         let send_request = |kind| send_single_request(config, Credentials::new(login.clone(), 1), kind, deadline);
         let editor = ListEditor {
             signer_index: None,
+            recovery_record_key: recovery_key.secret.derive_record_key(),
             sign_text: &*signer,
             fetch_list: &|| Ok(verify_list(account_id, &fetch_list_entries(account_id, send_request)?)?),
             send_request: &send_request,

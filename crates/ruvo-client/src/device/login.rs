@@ -8,6 +8,7 @@ use ruvo_protocol::wire::{ErrorCode, ResyncReason, ResyncRequired, Welcome};
 use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReason};
 
 use super::step::SessionEnd;
+use super::sync::{check_replacement_delay, describe_replaced_copy};
 use super::uplink::Uplink;
 use super::{Device, outbox};
 use crate::crypto::{olm, outbound_megolm};
@@ -42,7 +43,7 @@ impl Device {
         };
         let mut session = Session::new(build_session_config(&self.config), credentials, now, rand::random());
         Uplink::new(&mut session, &mut self.uplink_state).requeue_sends(&self.context)?;
-        self.sync.resume_transfers(&mut self.context)?;
+        self.sync.resume_transfers(&self.context)?;
         session.prefer_addresses(self.context.progress.replica_addresses.clone());
         session.connect(now);
         self.session_number += 1;
@@ -73,7 +74,8 @@ impl Device {
     }
 
     pub(super) fn handle_welcome(&mut self, welcome: Welcome) -> Result<()> {
-        self.sync.check_replacement_delay(&mut self.context);
+        check_replacement_delay(&mut self.context);
+        self.context.progress.file_identity = Some(self.context.store.read_file_identity()?);
         // After a loss on the relay, its list may have other entries under the same versions.
         if self.context.progress.incarnation.replaced_id != 0 {
             self.context.directory.compare_list(self.context.account_id(), self.context.relay_time_ms);
@@ -85,6 +87,7 @@ impl Device {
         self.context.progress.replica_addresses.sort();
         self.context.prekeys.handle_login(welcome.one_time_key_count as usize);
         self.inbox.restart_catch_up();
+        self.sync.invalidate_blocked_accounts();
         self.backlog = self.context.progress.stored_sequence()..welcome.mailbox_sequence;
         self.context.events.push(Event::Connected);
         self.handle_own_list_version(welcome.device_list_version)
@@ -93,7 +96,7 @@ impl Device {
     /// Replaces the copy of the store that has published prekeys which this one lacks.
     pub(super) fn handle_lost_prekeys(&mut self, welcome: &Welcome) -> Result<()> {
         let last_send_id = welcome.send_state.as_ref().map_or(0, |state| state.accepted_send_id);
-        let replaced_copy = self.sync.describe_replaced_copy(&self.context, last_send_id);
+        let replaced_copy = describe_replaced_copy(&self.context, last_send_id);
         self.handle_restore(self.context.progress.incarnation.id, replaced_copy)
     }
 
@@ -106,13 +109,13 @@ impl Device {
         let incarnation = self.context.progress.incarnation.id;
         match reason {
             StopReason::CloneDetected { accepted_send_id, .. } => {
-                self.handle_restore(incarnation, self.sync.describe_replaced_copy(&self.context, accepted_send_id))?
+                self.handle_restore(incarnation, describe_replaced_copy(&self.context, accepted_send_id))?
             }
             StopReason::EpochChanged { .. } | StopReason::RolledBack => {
                 self.start_incarnation(incarnation)?;
                 // The mailbox's sequences start again, and a device without a cursor gets no `ResyncRequired`.
                 self.context.progress.olm_sequence = self.context.progress.stored_sequence();
-                self.sync.open_unbounded_gap(&mut self.context, false)?;
+                self.sync.open_relay_loss_gap(&mut self.context)?;
             }
             StopReason::Refused(error) if error.code() == ErrorCode::DeviceSuperseded => {
                 self.context.progress.superseding_incarnation = Some(error.current_incarnation);
@@ -120,11 +123,11 @@ impl Device {
             }
             // Envelopes for a device that the relay does not have were acknowledged without being stored.
             StopReason::Refused(error) if error.code() == ErrorCode::UnknownAccount => {
-                self.sync.open_unbounded_gap(&mut self.context, false)?;
+                self.sync.open_relay_loss_gap(&mut self.context)?;
                 return Ok((!self.offer_account()?).then_some(Error::AccountLost));
             }
             StopReason::Refused(error) if error.code() == ErrorCode::Unauthenticated => {
-                self.sync.open_unbounded_gap(&mut self.context, false)?;
+                self.sync.open_relay_loss_gap(&mut self.context)?;
                 return Ok((!self.offer_entries(1, None)?).then_some(Error::DeviceUnlisted));
             }
             reason => return Ok(Some(reason.into())),
@@ -155,10 +158,8 @@ impl Device {
     fn handle_restore(&mut self, replaced_incarnation: u64, replaced_copy: Option<ReplacedCopy>) -> Result<()> {
         self.context.events.push(Event::RestoreDetected);
         self.context.progress.own_gap.replaced_copy = replaced_copy;
-        // Until another device of the account answers without a gap.
-        self.context.progress.has_lost_private_operations = true;
         self.start_incarnation(replaced_incarnation)?;
-        self.sync.open_unbounded_gap(&mut self.context, true)
+        self.sync.open_restore_gap(&mut self.context)
     }
 
     /// Abandons everything that another copy of the store may also have used: send sequences, dots, sending ratchets

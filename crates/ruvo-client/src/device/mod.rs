@@ -50,6 +50,7 @@ pub use outbox::{FailedOperation, FailureReason, HeldOperation, HoldReason, Rece
 pub use progress::SyncProgress;
 pub use query::{Conversation, DeviceInfo, Message, MessageState};
 use recovery_record::RecordUpdate;
+pub use recovery_record::extend_record;
 use ruvo_history::LocalDevice;
 use ruvo_protocol::wire::DeviceListEntry;
 use ruvo_protocol::{AccountId, ClientConfig, DeviceList, Now};
@@ -177,7 +178,7 @@ impl Device {
         })
     }
 
-    /// Examines the due sync requests again, after this device has changed the blocked accounts.
+    /// Fetches the blocked accounts again, after this device has changed them.
     pub fn invalidate_blocked_accounts(&mut self) {
         self.sync.invalidate_blocked_accounts();
     }
@@ -200,7 +201,7 @@ impl Device {
         if changes.has_control_operation {
             self.context.invalidate_recovery_record();
         }
-        self.sync.record_changes(&changes.conversations);
+        self.sync.record_changes(&mut self.context, &changes.conversations, changes.has_control_operation)?;
         for (conversation_id, mut messages) in changes.messages {
             messages.sort_unstable();
             messages.dedup();

@@ -10,7 +10,15 @@ impl Device {
     /// Applies `drafts` locally and adds them to the outbox, all or none.
     pub fn submit(&mut self, drafts: impl IntoIterator<Item = Draft>, wall_time_ms: u64) -> Result<Vec<Receipt>> {
         self.run_transaction(|device| {
-            drafts.into_iter().map(|draft| outbox::add_draft(&mut device.context, draft, wall_time_ms)).collect()
+            let add_draft = |draft| {
+                let is_new_group = matches!(draft, Draft::CreateGroup { .. });
+                let receipt = outbox::add_draft(&mut device.context, draft, wall_time_ms)?;
+                if is_new_group {
+                    device.sync.record_new_group(&device.context, receipt.conversation_id)?;
+                }
+                Ok(receipt)
+            };
+            drafts.into_iter().map(add_draft).collect()
         })
     }
 

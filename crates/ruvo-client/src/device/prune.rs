@@ -1,6 +1,7 @@
 //! Prunes conversations in several transactions, between which other callers can use the device.
 
 use ruvo_history::{ConversationId, Position};
+use ruvo_protocol::Now;
 
 use super::Device;
 use crate::Result;
@@ -8,6 +9,8 @@ use crate::store::Durability;
 
 /// The pages of messages that one transaction prunes.
 const MAX_PAGE_COUNT: usize = 64;
+/// A device's clock that is further ahead of the relay's last known time may be wrong.
+const MAX_CLOCK_LEAD_MS: u64 = 60_000;
 
 /// A pruning in progress.
 pub struct Pruning {
@@ -19,8 +22,15 @@ pub struct Pruning {
 }
 
 impl Device {
-    /// Plans to prune one conversation, or all.
-    pub fn start_pruning(&mut self, conversation_id: Option<ConversationId>, before_ms: u64) -> Result<Pruning> {
+    /// Plans to prune one conversation, or all. The caller has probably derived `before_ms` from the clock of `now`.
+    pub fn start_pruning(
+        &mut self,
+        conversation_id: Option<ConversationId>,
+        before_ms: u64,
+        now: Now,
+    ) -> Result<Pruning> {
+        let lead_ms = now.wall_time_ms.saturating_sub(self.find_earliest_relay_time_ms(now));
+        let before_ms = if lead_ms > MAX_CLOCK_LEAD_MS { before_ms.saturating_sub(lead_ms) } else { before_ms };
         let conversation_ids = match conversation_id {
             Some(id) => vec![id],
             None => self.context.history.run(&self.context.store, |history| history.list_conversation_ids())?,
@@ -38,6 +48,19 @@ impl Device {
             self.run_transaction(|_| Ok(()))?;
         }
         Ok(pruning.conversation_ids.is_empty())
+    }
+
+    /// Returns a time that the relay's clock has reached, whatever the device's clock says.
+    fn find_earliest_relay_time_ms(&self, now: Now) -> u64 {
+        let elapsed = self.last_step_at.map(|step| now.instant.saturating_duration_since(step.instant));
+        match self.context.relay_time_ms {
+            // A store from before `Progress::relay_time_ms` has only the times of its sync clock and its audit.
+            0 if self.context.progress.relay_time_ms == 0 => {
+                self.context.progress.sync_clock.max(self.context.progress.audited_at.unwrap_or(0))
+            }
+            0 => self.context.progress.relay_time_ms,
+            time_ms => time_ms + elapsed.unwrap_or_default().as_millis() as u64,
+        }
     }
 
     fn prune_page(&mut self, pruning: &mut Pruning) -> Result<()> {

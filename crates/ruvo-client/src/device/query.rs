@@ -11,6 +11,7 @@ use ruvo_protocol::{AccountId, DeviceId};
 
 use super::Device;
 use super::delivery_receipts::{Delivery, Receipts, find_delivery, load_receipts};
+use super::sync::GapView;
 use crate::history_store::SqliteHistoryStore;
 use crate::{Error, FailureReason, HoldReason, Result};
 
@@ -123,10 +124,14 @@ impl Device {
             unread_count: 0,
             last_message: None,
             has_gap: true,
-            has_private_gap: self.sync.load_gap_view(&self.context)?.has_private_gap,
+            has_private_gap: GapView::load(&self.context)?.has_private_gap,
             hold_reason: None,
             digest,
         })
+    }
+
+    pub fn list_gaps(&self) -> Result<Vec<crate::Gap>> {
+        Ok(GapView::load(&self.context)?.list_gaps())
     }
 
     pub fn list_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>> {
@@ -199,7 +204,7 @@ impl Device {
         match self.context.history.run(&self.context.store, |history| history.get_conversation(conversation_id)) {
             Err(Error::History(error))
                 if matches!(*error, HistoryError::UnknownConversation { .. })
-                    && self.sync.load_gap_view(&self.context)?.may_hide_conversation(conversation_id) =>
+                    && GapView::load(&self.context)?.may_hide_conversation(conversation_id) =>
             {
                 Ok(None)
             }
@@ -208,7 +213,7 @@ impl Device {
     }
 
     fn describe_conversations(&mut self, ids: Vec<ConversationId>) -> Result<Vec<Conversation>> {
-        let gaps = self.sync.load_gap_view(&self.context)?;
+        let gaps = GapView::load(&self.context)?;
         let describe_conversation = |id| {
             let hold_reason = self.find_hold_reason(Some(id))?;
             let (conversation, last_messages) = self.context.history.run(&self.context.store, |history| {

@@ -1,10 +1,13 @@
-//! Keeps the account's recovery record on the relay complete.
+//! Keeps the account's recovery record on the relay complete, and learns the correspondents in it.
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use ruvo_protocol::AccountId;
 use ruvo_protocol::limits::MAX_RECOVERY_RECORD_BYTES;
-use ruvo_protocol::wire::{GetRecoveryRecord, PutRecoveryRecord, request};
+use ruvo_protocol::wire::{
+    GetRecoveryRecord, ListMailboxSenders, MailboxSenders, PutRecoveryRecord, request, response,
+};
 
 use super::context::Context;
 use super::parse_ids;
@@ -14,8 +17,8 @@ use crate::Result;
 use crate::crypto::sealing::{seal_message, unseal_message};
 use crate::wire::RecoveryRecord;
 
-/// An account ID takes 18 bytes in the record, and sealing adds 40.
-const MAX_RECORDED_CORRESPONDENT_COUNT: usize = (MAX_RECOVERY_RECORD_BYTES - 40) / 18;
+/// An account ID takes 18 bytes in the record, its flag 2, and sealing adds 40.
+const MAX_RECORDED_CORRESPONDENT_COUNT: usize = (MAX_RECOVERY_RECORD_BYTES - 42) / 18;
 
 /// The progress of an update, which reads the record and then writes it.
 #[derive(Default)]
@@ -23,13 +26,34 @@ pub struct RecordUpdate {
     is_running: bool,
     /// The [`Context::correspondent_version`] that the update covers.
     correspondent_version: u64,
+    /// The `opened_at` of the own gap that waits for this update.
+    gap_opened_at: Option<u64>,
+    /// For that gap, who sent what the account's other devices have not recorded yet.
+    senders: MailboxSenders,
 }
 
 impl RecordUpdate {
-    pub fn start_if_due(&mut self, context: &Context, uplink: &mut Uplink<'_>) {
-        if context.progress.is_recovery_record_stale && !std::mem::replace(&mut self.is_running, true) {
-            uplink.send_request(request::Kind::GetRecoveryRecord(GetRecoveryRecord {}), Purpose::ReadRecord);
+    pub fn start_if_due(&mut self, context: &Context, uplink: &mut Uplink<'_>, sync: &HistorySync) -> Result<()> {
+        if !context.progress.is_recovery_record_stale || std::mem::replace(&mut self.is_running, true) {
+            return Ok(());
         }
+        self.gap_opened_at = sync.find_record_request(context)?;
+        // A device records a sender before it acknowledges the envelope, so this order misses none.
+        match self.gap_opened_at {
+            Some(_) => {
+                uplink.send_request(request::Kind::ListMailboxSenders(ListMailboxSenders {}), Purpose::MailboxSenders)
+            }
+            None => self.handle_senders(uplink, None),
+        }
+        Ok(())
+    }
+
+    pub fn handle_senders(&mut self, uplink: &mut Uplink<'_>, response: Option<response::Kind>) {
+        self.senders = match response {
+            Some(response::Kind::MailboxSenders(senders)) => senders,
+            _ => MailboxSenders::default(),
+        };
+        uplink.send_request(request::Kind::GetRecoveryRecord(GetRecoveryRecord {}), Purpose::ReadRecord);
     }
 
     /// Learns the correspondents in the relay's record, and adds those that only this device knows.
@@ -41,25 +65,22 @@ impl RecordUpdate {
         sealed_record: &[u8],
     ) -> Result<()> {
         let key = context.membership.recovery_record_key;
-        let record: RecoveryRecord = unseal_message(&key, sealed_record).unwrap_or_default();
-        let mut account_ids: BTreeSet<AccountId> = parse_ids(&record.correspondent_account_ids).collect();
-        sync.open_correspondent_gaps(context, account_ids.iter().copied())?;
+        if let Some(opened_at) = self.gap_opened_at {
+            let record: RecoveryRecord = unseal_message(&key, sealed_record).unwrap_or_default();
+            let account_ids = parse_ids(record.correspondent_account_ids.iter().chain(&self.senders.account_ids));
+            let has_unknown_senders = record.has_unknown_senders || self.senders.is_incomplete;
+            sync.add_recorded_correspondents(context, opened_at, &account_ids.collect(), has_unknown_senders)?;
+        }
 
         self.correspondent_version = context.correspondent_version;
-        let recorded_count = account_ids.len();
-        for account_id in context.history.run(&context.store, |history| history.list_correspondents())? {
-            if account_ids.len() < MAX_RECORDED_CORRESPONDENT_COUNT {
-                account_ids.insert(account_id);
-            }
+        let mut account_ids = context.history.run(&context.store, |history| history.list_correspondents())?;
+        account_ids.extend(context.store.gaps().list_correspondents()?);
+        account_ids.retain(|&account_id| account_id != context.account_id());
+        match extend_record(&key, sealed_record, account_ids, context.progress.unknown_senders_at > 0) {
+            Some(record) => uplink
+                .send_request(request::Kind::PutRecoveryRecord(PutRecoveryRecord { record }), Purpose::WriteRecord),
+            None => self.finish(context, sync),
         }
-        if account_ids.len() == recorded_count {
-            self.finish(context, sync);
-            return Ok(());
-        }
-        let record =
-            RecoveryRecord { correspondent_account_ids: account_ids.into_iter().map(AccountId::to_bytes).collect() };
-        let request = request::Kind::PutRecoveryRecord(PutRecoveryRecord { record: seal_message(&key, &record) });
-        uplink.send_request(request, Purpose::WriteRecord);
         Ok(())
     }
 
@@ -68,4 +89,25 @@ impl RecordUpdate {
         context.progress.is_recovery_record_stale = self.correspondent_version != context.correspondent_version;
         sync.schedule_review();
     }
+}
+
+/// Returns `sealed_record` with `account_ids` and `has_unknown_senders` added, or `None` if that changes nothing.
+pub fn extend_record(
+    key: &[u8; 32],
+    sealed_record: &[u8],
+    account_ids: impl IntoIterator<Item = AccountId>,
+    has_unknown_senders: bool,
+) -> Option<Bytes> {
+    let old_record: RecoveryRecord = unseal_message(key, sealed_record).unwrap_or_default();
+    let mut recorded_ids: BTreeSet<AccountId> = parse_ids(&old_record.correspondent_account_ids).collect();
+    let mut has_unknown_senders = has_unknown_senders || old_record.has_unknown_senders;
+    for account_id in account_ids {
+        if recorded_ids.len() < MAX_RECORDED_CORRESPONDENT_COUNT {
+            recorded_ids.insert(account_id);
+        }
+        has_unknown_senders |= !recorded_ids.contains(&account_id);
+    }
+    let correspondent_account_ids = recorded_ids.into_iter().map(AccountId::to_bytes).collect();
+    let record = RecoveryRecord { correspondent_account_ids, has_unknown_senders };
+    (record != old_record).then(|| seal_message(key, &record))
 }

@@ -3,8 +3,8 @@
 use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::Session;
 
+use super::Device;
 use super::uplink::{Purpose, Uplink};
-use super::{Device, parse_ids};
 use crate::store::Durability;
 use crate::{Error, Result};
 
@@ -20,7 +20,8 @@ impl Device {
         if let Some(request) = self.registration.poll_lost_revocation(context)? {
             uplink.send_request(request::Kind::AppendDeviceList(request), Purpose::LostRevocation);
         }
-        self.record_update.start_if_due(context, &mut uplink);
+        self.record_update.start_if_due(context, &mut uplink, &self.sync)?;
+        self.sync.request_blocked_accounts(&mut uplink);
         Ok(uplink.finish())
     }
 
@@ -37,6 +38,13 @@ impl Device {
             Err(error) if matches!(error.code(), wire::ErrorCode::NotFound | wire::ErrorCode::UnknownAccount) => None,
             // Another device has changed the list first, which the relay announces.
             Err(_) if matches!(purpose, Purpose::LostRevocation) => None,
+            // The relay does not have these requests yet.
+            Err(error)
+                if error.code() == wire::ErrorCode::Malformed
+                    && matches!(purpose, Purpose::MailboxSenders | Purpose::Incarnations) =>
+            {
+                None
+            }
             Err(error) => return Err(error.into()),
         };
         match (purpose, response) {
@@ -63,8 +71,13 @@ impl Device {
             (Purpose::ReadRecord, _) => self.record_update.handle_record(context, &mut uplink, &mut self.sync, &[])?,
             (Purpose::WriteRecord, _) => self.record_update.finish(context, &mut self.sync),
             (Purpose::BlockedAccounts, Some(response::Kind::BlockedAccounts(blocked))) => {
-                self.sync.handle_blocked_accounts(parse_ids(&blocked.account_ids).collect());
+                self.sync.handle_blocked_accounts(context, &blocked)?;
             }
+            (Purpose::MailboxSenders, response) => self.record_update.handle_senders(&mut uplink, response),
+            (Purpose::Incarnations, Some(response::Kind::Incarnations(list))) => {
+                self.sync.handle_incarnations(context, &list)
+            }
+            (Purpose::Incarnations, _) => self.sync.handle_incarnations(context, &Default::default()),
             (Purpose::BlockedAccounts, _) => return Err(Error::InvalidResponse { name: "list of blocked accounts" }),
         }
         Ok(uplink.finish())

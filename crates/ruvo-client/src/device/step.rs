@@ -76,7 +76,10 @@ impl Device {
         }
         if must_sync {
             self.context.store.sync_log()?;
-            self.inbox.acknowledge(session, now);
+            // A restored copy of this store finds the senders of trimmed envelopes only in the recovery record.
+            if !self.context.progress.is_recovery_record_stale {
+                self.inbox.acknowledge(session, now);
+            }
             self.complete_erasures_if_due();
         }
         match end {
@@ -211,7 +214,10 @@ impl Device {
             SessionEvent::Response { request_id, result } => {
                 outcome.require(self.handle_response(session, request_id, result)?)
             }
-            SessionEvent::DeviceListChanged { version } => self.handle_own_list_version(version)?,
+            SessionEvent::DeviceListChanged { version } => {
+                self.sync.invalidate_blocked_accounts();
+                self.handle_own_list_version(version)?;
+            }
         }
         Ok(())
     }

@@ -151,10 +151,12 @@ impl ScriptedDevice {
     fn answer_requests(&mut self) -> Vec<AccountId> {
         let mut account_ids = Vec::new();
         while let Some(Request { request_id, kind }) = self.requests.pop() {
-            if let Some(request::Kind::GetDeviceList(request)) = kind {
+            if let Some(request::Kind::GetDeviceList(request)) = &kind {
                 account_ids.push(request.account_id[..].try_into().unwrap());
             }
-            self.receive(server_message::Kind::Response(Response { request_id, kind: None }));
+            let is_block_list = matches!(kind, Some(request::Kind::ListBlockedAccounts(_)));
+            let kind = is_block_list.then(|| ruvo_protocol::wire::response::Kind::BlockedAccounts(Default::default()));
+            self.receive(server_message::Kind::Response(Response { request_id, kind }));
         }
         account_ids
     }
@@ -283,6 +285,7 @@ fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
     const ENVELOPE_COUNT: u64 = 60_000;
     let mut device = ScriptedDevice::new();
     device.log_in();
+    device.answer_requests();
     let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
     let sender_account_id = device.device.context.account_id().to_bytes();
     let envelope = Envelope { sender_account_id, sender_device_index: 1, body, ..Envelope::default() };
@@ -490,14 +493,16 @@ fn mutated_device_messages_cause_no_error() {
         conversation_id: conversation_id.0.to_vec().into(),
         version_vector: peer.take_snapshots()[0].version_vector.encode(),
         digest: vec![1; 4].into(),
+        ..ConversationVersion::default()
     };
     let mut kinds = vec![
         device_message::Kind::Operations(OperationBatch { operations, ..Default::default() }),
         device_message::Kind::MegolmKey(MegolmKey { session_id: 1, key: vec![1; 165].into() }),
     ];
     for request_id in [1, i64::MAX as u64, u64::MAX] {
-        let data =
-            SyncRequest { request_id, conversations: vec![version.clone()], is_reply: false }.encode_to_vec().into();
+        let data = SyncRequest { request_id, conversations: vec![version.clone()], ..SyncRequest::default() }
+            .encode_to_vec()
+            .into();
         let gaps = Some(ReportedGaps { account_ids: vec![peer.account_id().to_bytes()], ..ReportedGaps::default() });
         kinds.push(device_message::Kind::SyncRequestFragment(SyncRequestFragment { offset: 0, data, is_last: true }));
         kinds.push(device_message::Kind::SyncComplete(SyncComplete { request_id, gaps }));

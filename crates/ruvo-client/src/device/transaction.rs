@@ -118,6 +118,9 @@ impl Device {
         let saved = if self.context.progress == transaction.progress {
             Ok(())
         } else {
+            if self.context.relay_time_ms > 0 {
+                self.context.progress.relay_time_ms = self.context.relay_time_ms;
+            }
             self.context.progress.save(&self.context.store)
         };
         let result = saved.and_then(|()| self.context.store.commit());

@@ -44,6 +44,8 @@ pub enum Purpose {
     ReadRecord,
     WriteRecord,
     BlockedAccounts,
+    MailboxSenders,
+    Incarnations,
 }
 
 impl UplinkState {

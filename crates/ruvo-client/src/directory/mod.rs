@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ruvo_protocol::wire::{DeviceListEntry, GetDeviceList};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
+use ruvo_protocol::{AccountId, Device, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
 
 use crate::crypto::{olm, outbound_megolm};
 use crate::store::Store;
@@ -258,15 +258,21 @@ pub fn mark_lists_caught_up(store: &Store) -> Result<()> {
     store.device_lists().mark_caught_up()
 }
 
-/// Whether the stored list revokes a device after `version`, or has abandoned later entries.
-pub fn has_revocation_after(store: &Store, account_id: AccountId, version: u32) -> Result<bool> {
+/// Returns the devices that the stored list revokes after `version`. Index 0 stands for those of abandoned entries.
+pub fn list_revoked_after(store: &Store, account_id: AccountId, version: u32) -> Result<Vec<DeviceIndex>> {
     let entries = load_entries(store, account_id)?;
-    let count_revoked = |entries| -> Result<usize> {
-        Ok(build_list(account_id, entries)?.devices().iter().filter(|device| device.revoked).count())
-    };
+    let old_list = build_list(account_id, &entries[..entries.len().min(version as usize)])?;
+    let is_new_revocation =
+        |device: &&Device| device.revoked && old_list.find_device(device.index).is_none_or(|old| !old.revoked);
+    let mut indexes: Vec<_> = build_list(account_id, &entries)?
+        .devices()
+        .iter()
+        .filter(is_new_revocation)
+        .map(|device| device.index)
+        .collect();
     let is_later = |abandoned: &AbandonedList| abandoned.entries.len() > version as usize;
-    Ok(store.device_lists().load_abandoned(account_id)?.iter().any(is_later)
-        || count_revoked(&entries)? > count_revoked(&entries[..entries.len().min(version as usize)])?)
+    indexes.extend(store.device_lists().load_abandoned(account_id)?.iter().any(is_later).then_some(DeviceIndex(0)));
+    Ok(indexes)
 }
 
 /// Returns the signed entries of the stored list.

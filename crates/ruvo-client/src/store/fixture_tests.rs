@@ -48,7 +48,8 @@ fn write_fixture(directory: &Path, key: Option<StoreKey>) {
     device.send_text("unacknowledged");
     let sends = device.log_in();
     device.store_envelopes(Deliver { first_sequence: 1, envelopes, position: None });
-    let mut pruning = device.device.start_pruning(None, 20).unwrap();
+    let now = ruvo_protocol::Now { wall_time_ms: 20, ..ruvo_protocol::Now::read_system_clocks() };
+    let mut pruning = device.device.start_pruning(None, 20, now).unwrap();
     assert!(device.device.continue_pruning(&mut pruning).unwrap());
     device.send_text("unsent");
 

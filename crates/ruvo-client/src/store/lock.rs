@@ -12,7 +12,7 @@ use super::open::open_private_file;
 use crate::process::ProcessId;
 use crate::{Error, Result};
 
-const FILE_NAME: &str = "lock";
+pub(super) const FILE_NAME: &str = "lock";
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The canonical paths of the locks that this process holds, or that an ancestor held when it forked.

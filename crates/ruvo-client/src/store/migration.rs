@@ -11,6 +11,7 @@ const STEPS_TO_VERSION_6: &[fn(&Store) -> Result<()>] = &[
     super::tables::device_lists::create_abandoned_lists,
     super::tables::outbox::migrate,
     crate::history_store::migrate_resolutions,
+    super::tables::gaps::migrate,
 ];
 
 impl Store {

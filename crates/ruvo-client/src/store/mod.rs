@@ -1,6 +1,7 @@
 //! The device's directory: a SQLite database, two payload files, and a lock that admits one writer at a time.
 
 mod background;
+mod file_identity;
 #[cfg(test)]
 mod fixture_tests;
 mod lock;

@@ -1,11 +1,11 @@
 //! What the sync exchange needs: whom to ask, version vectors, and the operations that a requester lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ruvo_protocol::AccountId;
+use ruvo_protocol::{AccountId, DeviceIndex};
 
-use super::History;
+use super::{History, Member};
 use crate::membership::Membership;
 use crate::{
     ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position, Record,
@@ -72,20 +72,23 @@ impl History<'_> {
         Ok(account_ids.into_iter().collect())
     }
 
-    /// Returns the accounts that had what a conversation's gap lacks, ascending: the authors of streams with a hole,
-    /// and of operations with a missing dependency. It may include the local account.
-    pub fn list_gap_accounts(&mut self, conversation_id: ConversationId) -> Result<Vec<AccountId>, HistoryError> {
-        let mut account_ids = BTreeSet::new();
-        if self.load_conversation(conversation_id)?.state.incomplete_stream_count > 0 {
-            let streams = self.list_streams(conversation_id, None)?;
-            account_ids
-                .extend(streams.iter().filter(|entry| entry.1.has_hole()).map(|entry| entry.0.device.account_id));
+    /// Like [`Self::list_members`], but an unknown conversation has none.
+    pub fn list_known_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>, HistoryError> {
+        if self.load_conversation(conversation_id)?.exists {
+            self.list_members(conversation_id)
+        } else {
+            Ok(Vec::new())
         }
-        self.scan_waiting(conversation_id, |_, record| {
-            account_ids.insert(record.header.payload.identity.author);
-            Ok(())
-        })?;
-        Ok(account_ids.into_iter().collect())
+    }
+
+    /// Whether `author`, if it is an admin of the group, outranks `account_id`.
+    pub fn may_remove_member(
+        &mut self,
+        id: ConversationId,
+        author: AccountId,
+        account_id: AccountId,
+    ) -> Result<bool, HistoryError> {
+        Ok(self.load_membership(id)?.may_remove(author, account_id))
     }
 
     /// Whether the local account is a former member whose holes and buffered operations are all in the control lane.
@@ -129,17 +132,18 @@ impl History<'_> {
         Ok(membership.was_added(account_id) && membership.is_in_all_audiences_of(recipient, account_id))
     }
 
-    /// Returns the number of stored dots of this device's `incarnation`, outside the private lane.
-    pub fn count_shared_operations(&mut self, incarnation: u64) -> Result<u64, HistoryError> {
-        let mut count = 0;
+    /// Returns the number of stored dots outside the private lane, for each incarnation of the local account's devices.
+    pub fn count_shared_operations(&mut self) -> Result<BTreeMap<(DeviceIndex, u64), u64>, HistoryError> {
+        let mut counts = BTreeMap::new();
         for (conversation_id, _) in self.store.list_conversations()? {
-            for lane in [Lane::Message, Lane::Control] {
-                let stream = Stream { incarnation, ..self.local_stream(lane) };
-                let ranges = self.load_stream(conversation_id, stream)?.known.iter();
-                count += ranges.map(|range| range.end() - range.start() + 1).sum::<u64>();
+            let streams = self.list_streams(conversation_id, Some(self.local_account_id()))?;
+            for (stream, state) in streams.iter().filter(|entry| entry.0.lane != Lane::Private) {
+                let count: u64 = state.known.iter().map(|range| range.end() - range.start() + 1).sum();
+                let total: &mut u64 = counts.entry((stream.device.device_index, stream.incarnation)).or_default();
+                *total = total.saturating_add(count);
             }
         }
-        Ok(count)
+        Ok(counts)
     }
 
     /// Returns the conversations that may be synced with `account_id`, ascending.

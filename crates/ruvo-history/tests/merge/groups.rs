@@ -182,7 +182,10 @@ fn concurrently_added_members_learn_of_each_other_through_a_gap() {
     first_added.receive([&first.send_text(id, "to all", 30)]);
 
     assert_texts(&mut first_added, id, &["to all"]);
-    assert_eq!(first_added.open_history().list_gap_accounts(id).unwrap(), [first.account_id()]);
+    assert_eq!(
+        first_added.open_history().list_holes(id).unwrap(),
+        [ruvo_history::Hole { account_id: first.account_id(), missing_count: 0, is_control: true }]
+    );
     first_added.sync_from(&mut first);
     assert_eq!(list_members(&mut first_added, id), [0, 1, 2, 3]);
     assert!(!get_summary(&mut first_added, id).has_gap);

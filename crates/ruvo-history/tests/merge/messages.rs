@@ -94,7 +94,10 @@ fn late_message_is_a_gap_and_then_stays_unread() {
     let ([mut a1, mut a2, mut b1], id) = create_direct_conversation();
     let messages = ["1", "2", "3"].map(|text| b1.send_text(id, text, 10));
     a1.receive([&messages[0], &messages[2]]);
-    assert_eq!(a1.open_history().list_gap_accounts(id).unwrap(), [b1.account_id()]);
+    assert_eq!(
+        a1.open_history().list_holes(id).unwrap().iter().map(|hole| hole.account_id).collect::<Vec<_>>(),
+        [b1.account_id()]
+    );
     let marker = a1.publish(id, Change::MarkRead, 20);
     assert_eq!(a1.publish(id, Change::MarkRead, 30), []);
 

@@ -33,7 +33,10 @@ fn blocked_account_reaches_no_device_until_it_is_unblocked() {
 
     let message_id = sender.send(conversation_id, "blocked");
     run_sync_rounds(&[&laptop, &phone, &sender]);
-    assert_converged(&[&laptop, &phone], conversation_id, &["before"]);
+    for device in [&laptop, &phone] {
+        assert_eq!(device.read_texts(conversation_id), ["before"]);
+        assert!(device.has_gap(conversation_id));
+    }
     assert_eq!(trace_message(&cluster, message_id), json!([["accepted", "complete"], ["blocked", null]]));
 
     phone.set_blocked(sender.account_id(), false, TIMEOUT).unwrap();

@@ -121,8 +121,7 @@ fn linked_device_is_told_when_its_gap_closes() {
     laptop.sync_once();
     let phone_events = phone.subscribe();
     phone.connect().unwrap();
-    wait_for_event(&phone_events, |event| matches!(event, Event::GapsChanged).then_some(()));
-    assert!(!phone.has_gap(id));
+    wait_for_event(&phone_events, |event| (matches!(event, Event::GapsChanged) && !phone.has_gap(id)).then_some(()));
 }
 
 #[test]

@@ -201,10 +201,10 @@ fn member_that_cannot_supply_an_own_message_does_not_close_its_gap() {
     member.open_conversation(&laptop);
     wait_for_expiry();
 
-    // The member joined one group after the message, and is no admin of the other.
+    // The member joined one group after the message, and supplies the other although it is no admin.
     run_sync_rounds(&[&laptop, &member]);
     let conversation_ids = [small_id, large_id];
-    assert_eq!(conversation_ids.map(|id| (laptop.read_texts(id).len(), laptop.has_gap(id))), [(0, true); 2]);
+    assert_eq!(conversation_ids.map(|id| (laptop.read_texts(id).len(), laptop.has_gap(id))), [(0, true), (1, false)]);
     run_sync_rounds(&[&phone, &laptop, &member]);
     for conversation_id in conversation_ids {
         assert_converged(&[&laptop, &phone], conversation_id, &["expired"]);
@@ -279,7 +279,7 @@ fn sender_replaces_its_key_when_it_learns_of_a_revocation() {
 }
 
 #[test]
-fn only_admins_supply_other_members_messages_in_a_large_group() {
+fn member_supplies_a_large_group_only_when_it_is_named() {
     let cluster = TestCluster::start();
     let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let (lost_laptop, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
@@ -292,9 +292,12 @@ fn only_admins_supply_other_members_messages_in_a_large_group() {
     }
 
     let phone = SdkDevice::recover_account(&cluster, &recovery_key);
-    run_sync_rounds(&[&phone, &member]);
-    assert!(phone.has_gap(conversation_id));
+    phone.sync_once();
+    member.sync_once();
     assert_eq!(phone.sync_once().buffered_count, 1);
+    assert!(phone.has_gap(conversation_id));
+    run_sync_rounds(&[&phone, &member]);
+    assert_converged(&[&phone], conversation_id, &["admin", "member", "own"]);
     run_sync_rounds(&[&phone, &admin]);
     assert_converged(&[&phone, &admin, &member], conversation_id, &["admin", "member", "own"]);
 }

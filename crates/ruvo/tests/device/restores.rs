@@ -249,7 +249,8 @@ fn any_device_registers_an_account_that_a_restored_relay_lost() {
         assert!(matches!(device.sync(TIMEOUT), Err(Error::AccountLost)));
         device.register_again(cluster.client_config().sign_up_token.as_ref().unwrap(), TIMEOUT).unwrap();
     }
-    phone.send(conversation_id, "registered");
+    // It is held until the admin has answered.
+    phone.send_text(conversation_id, "registered").unwrap();
     run_sync_rounds(&devices);
     assert_converged(&devices, conversation_id, &["while the accounts were lost", "registered"]);
 }

@@ -8,7 +8,6 @@ use ruvo_protocol::DeviceAddress;
 use vodozemac::megolm::ExportedSessionKey;
 
 use super::Inbox;
-use crate::Result;
 use crate::crypto::inbound_megolm::{InboundSession, InboundSessionId};
 use crate::device::accept;
 use crate::device::context::Context;
@@ -16,6 +15,7 @@ use crate::device::decryption::{DecryptedMessage, DecryptionTask, read_message_i
 use crate::device::sync::HistorySync;
 use crate::store::Store;
 use crate::wire::{MegolmCiphertext, MegolmKey};
+use crate::{GapCause, Result};
 
 /// The sessions that are in use since the pipeline was last empty.
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Inbox {
         let ciphertext = ciphertext.ciphertext.clone();
         let Some(message_index) = read_message_index(&ciphertext) else {
             context.report_invalid_envelope(sender, "the Megolm message has no index");
-            return Ok(None);
+            return sync.open_envelope_gap(context, sender, GapCause::UnknownFormat).map(|()| None);
         };
         match self.keys.find_key(&context.store, session, message_index)? {
             KeyLookup::Found(key) => Ok(Some(DecryptionTask { session, key, message_index, ciphertext })),
@@ -108,7 +108,6 @@ impl Inbox {
         let (session_id, mut next_index) = (key.session_id, i64::from(first_index));
         while let Some((message_index, ciphertext)) = context.store.undecryptable().take_first(id, next_index)? {
             next_index = message_index + 1;
-            context.report_gap_change();
             let task = self.prepare_decryption(
                 context,
                 sync,
@@ -117,7 +116,7 @@ impl Inbox {
             )?;
             self.apply_decrypted_messages(context, sync, task.iter().map(DecryptionTask::run).collect())?;
         }
-        Ok(())
+        if next_index > i64::from(first_index) { sync.review_undecryptable_gap(context, sender) } else { Ok(()) }
     }
 
     pub(super) fn apply_decrypted_messages(
@@ -155,8 +154,6 @@ fn keep_undecryptable(
     message_index: u32,
     ciphertext: &[u8],
 ) -> Result<()> {
-    context.store.undecryptable().insert(session, message_index, ciphertext, context.progress.sync_clock)?;
-    sync.schedule_review();
-    context.report_gap_change();
-    Ok(())
+    context.store.undecryptable().insert(session, message_index, ciphertext)?;
+    sync.open_envelope_gap(context, session.sender, GapCause::Undecryptable)
 }

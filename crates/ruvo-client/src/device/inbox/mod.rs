@@ -26,13 +26,13 @@ use super::context::Context;
 use super::decryption::{DecryptedBatch, DecryptedMessage, DecryptionJob, DecryptionTask};
 use super::delivery_receipts::handle_delivery_receipt;
 use super::sync::HistorySync;
-use crate::Result;
 use crate::crypto::identity::PublicKeys;
 use crate::crypto::olm::{OlmChannel, read_identity_key};
 use crate::directory::forks::keep_supplied_list;
 use crate::profile::StoredCursor;
 use crate::store::Durability;
 use crate::wire::{Body, CipherSuite, OlmCiphertext, body, device_message};
+use crate::{GapCause, Result};
 
 /// With [`MAX_BATCH_BYTES`], the size of a decryption job: about 8 ms on one core.
 const MAX_BATCH_ENVELOPE_COUNT: usize = 128;
@@ -325,7 +325,7 @@ impl Inbox {
                     |body| format!("cipher_suite {} is unknown", body.cipher_suite),
                 );
                 context.report_invalid_envelope(sender, reason);
-                return Ok(None);
+                return sync.open_envelope_gap(context, sender, GapCause::UnknownFormat).map(|()| None);
             }
         };
         let has_olm_message = !header.is_empty() || matches!(body.kind, Some(body::Kind::Olm(_)));
@@ -417,7 +417,7 @@ fn retry_verification(context: &mut Context, sync: &mut HistorySync) -> Result<(
             && let operations = context.store.unverified().take_page(author)?
             && !operations.is_empty()
         {
-            sync.apply_recovered_operations(context, operations)?;
+            sync.apply_supplied_operations(context, operations)?;
         }
     }
     if authors.is_empty() { Ok(()) } else { context.store.unverified().clear_if_empty() }

@@ -1,72 +1,19 @@
-//! Gaps: the accounts whose operations this device may lack, and the rules by which answers close them.
+//! Opens and closes gaps. Every cause is recorded here, as the accounts whose operations may be missing.
 
 use std::collections::BTreeSet;
 
-use ruvo_protocol::wire::ResyncRequired;
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_history::ConversationId;
+use ruvo_protocol::wire::{ResyncReason, ResyncRequired};
+use ruvo_protocol::{AccountId, DeviceAddress};
 
-use super::HistorySync;
-use super::peers::{Peer, Peers};
-use crate::Result;
+use super::{HistorySync, advance_sync_clock};
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::profile::{OwnGap, Progress};
-use crate::store::{Store, read_account_id};
-
-/// A row of `gaps`.
-#[derive(Clone, Copy)]
-pub struct Gap {
-    pub account_id: AccountId,
-    pub opened_at: u64,
-    /// A device that was revoked after this version of the account's list may have written missing operations.
-    pub caught_up_version: u32,
-    /// It was opened because operations of any author may be missing, including members that the device does not know.
-    pub is_unbounded: bool,
-}
-
-impl Gap {
-    /// Whether a device that received everything from the gap's account has answered: one of that account or one of
-    /// `own_account_id`, without such a gap itself.
-    pub fn has_complete_answer(self, peers: &Peers, own_account_id: AccountId) -> bool {
-        self.list_complete_answers(peers, self.account_id)
-            .chain(self.list_complete_answers(peers, own_account_id))
-            .next()
-            .is_some()
-    }
-
-    /// Whether each of `devices` has answered.
-    pub fn is_answered_by_all(self, peers: &Peers, devices: &[DeviceAddress]) -> bool {
-        devices.iter().all(|device| peers.get(device).is_some_and(|peer| peer.answered_at > self.opened_at))
-    }
-
-    /// Whether a device of the gap's account answered that it may have lost its own operations.
-    pub fn has_restored_author(self, peers: &Peers) -> bool {
-        self.list_answers(peers, self.account_id).any(|peer| peer.reported_gaps.is_restored)
-    }
-
-    /// Whether `correspondent` has returned everything that the gap's account sent to it.
-    pub fn is_supplied_by(self, peers: &Peers, correspondent: AccountId) -> bool {
-        self.list_complete_answers(peers, correspondent).next().is_some()
-    }
-
-    /// Returns the other accounts for which [`Self::is_supplied_by`] holds.
-    pub fn list_supplying_accounts(self, peers: &Peers) -> BTreeSet<AccountId> {
-        let account_ids = peers.keys().map(|address| address.account_id);
-        account_ids.filter(|&id| id != self.account_id && self.is_supplied_by(peers, id)).collect()
-    }
-
-    /// Returns those of [`Self::list_answers`] that report no gap in the operations of the gap's account.
-    pub fn list_complete_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
-        self.list_answers(peers, account_id).filter(move |peer| !peer.reported_gaps.includes(self.account_id))
-    }
-
-    /// Returns the devices of `account_id` that have answered a request made after the gap was opened.
-    pub fn list_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
-        let build_address = |index| DeviceAddress { account_id, device_index: DeviceIndex(index) };
-        let devices = peers.range(build_address(0)..=build_address(u32::MAX));
-        devices.map(|(_, peer)| peer).filter(move |peer| peer.answered_at > self.opened_at)
-    }
-}
+use crate::store::Store;
+use crate::store::tables::conversation_gaps::GroupCheck;
+use crate::store::tables::gaps::GapRow;
+use crate::{GapCause, Result};
 
 /// Records that a device that has just joined `account_id` lacks all of its history.
 pub fn open_enrollment_gap(
@@ -77,149 +24,210 @@ pub fn open_enrollment_gap(
 ) -> Result<()> {
     progress.own_gap = OwnGap { is_unbounded: true, asks_correspondents, ..OwnGap::default() };
     progress.is_recovery_record_stale = true;
-    insert_gap(store, account_id, progress.advance_sync_clock(0), true).map(drop)
-}
-
-/// Opens a gap, or extends an open one, and returns whether that changed it. Answers to earlier requests no longer count.
-fn insert_gap(store: &Store, account_id: AccountId, opened_at: u64, is_unbounded: bool) -> Result<bool> {
-    let changed_count = store.execute(
-        "INSERT INTO gaps (account_id, opened_at, is_unbounded, caught_up_version)
-         VALUES (?1, ?2, ?3, coalesce((SELECT caught_up_version FROM device_lists WHERE account_id = ?1), 0))
-         ON CONFLICT DO UPDATE SET opened_at = max(opened_at, ?2), is_unbounded = is_unbounded OR ?3
-         WHERE ?2 > opened_at OR ?3 > is_unbounded",
-        (account_id.0, opened_at, is_unbounded),
-    )?;
-    Ok(changed_count > 0)
+    let gap = GapRow::new(account_id, GapCause::NewDevice, progress.advance_sync_clock(0));
+    store.gaps().insert(GapRow { is_unbounded: true, ..gap }).map(drop)
 }
 
 impl HistorySync {
     pub(in crate::device) fn open_resync_gaps(&mut self, context: &mut Context, resync: &ResyncRequired) -> Result<()> {
         if resync.senders_incomplete {
-            self.open_unbounded_gap(context, false)?;
+            // The copy that trimmed envelopes had first added their senders to the recovery record.
+            let is_trimmed = resync.reason() == ResyncReason::Trimmed;
+            self.open_unbounded_gap(context, if is_trimmed { GapCause::Restore } else { GapCause::RelayLoss })?;
         }
         // A newly linked device would otherwise keep waiting for its account's devices.
         context.progress.own_gap.asks_correspondents |= context.progress.own_gap.is_unbounded;
-        let opened_at = context.progress.advance_sync_clock(context.relay_time_ms);
-        self.open_gaps(context, parse_ids(&resync.sender_account_ids), opened_at, false)
-    }
-
-    /// Records that operations of any author may be missing, and with `is_restored` also this device's own.
-    pub(in crate::device) fn open_unbounded_gap(&mut self, context: &mut Context, is_restored: bool) -> Result<()> {
-        let is_restored = is_restored || context.progress.own_gap.is_restored;
-        context.progress.own_gap =
-            OwnGap { is_unbounded: true, is_restored, asks_correspondents: true, ..context.progress.own_gap };
-        context.invalidate_recovery_record();
-        let opened_at = context.progress.advance_sync_clock(context.relay_time_ms);
-        self.open_gaps(context, [context.account_id()], opened_at, true)
-    }
-
-    /// Extends the own account's gap to `account_ids`, if it concerns other accounts.
-    pub(in crate::device) fn open_correspondent_gaps(
-        &mut self,
-        context: &mut Context,
-        account_ids: impl IntoIterator<Item = AccountId>,
-    ) -> Result<()> {
-        match self.find_own_gap(context)? {
-            Some(gap) if context.progress.own_gap != OwnGap::default() => {
-                self.open_gaps(context, account_ids, gap.opened_at, gap.is_unbounded)
-            }
-            _ => Ok(()),
+        let opened_at = start_gap(context, GapCause::Expiry)?;
+        for account_id in parse_ids(&resync.sender_account_ids) {
+            self.open_mailbox_gap(context, GapRow::new(account_id, GapCause::Expiry, opened_at))?;
         }
-    }
-
-    /// Extends the answered unbounded gaps to all correspondents. An answer may have revealed a new member, whose
-    /// messages its sender lacks too.
-    pub(super) fn extend_unbounded_gaps(&mut self, context: &mut Context, peers: &Peers) -> Result<()> {
-        let own_account_id = context.account_id();
-        let is_answered = |gap: &Gap| {
-            gap.list_answers(peers, gap.account_id).next().is_some() || gap.has_complete_answer(peers, own_account_id)
-        };
-        let gaps =
-            self.load_gaps(context)?.into_iter().filter(|gap| gap.is_unbounded && gap.account_id != own_account_id);
-        let Some(gap) = gaps.filter(is_answered).max_by_key(|gap| gap.opened_at) else { return Ok(()) };
-        let mut account_ids = context.history.run(&context.store, |history| history.list_correspondents())?;
-        account_ids.retain(|&account_id| !Gap { account_id, ..gap }.has_complete_answer(peers, own_account_id));
-        self.open_gaps(context, account_ids, gap.opened_at, true)
-    }
-
-    pub(super) fn load_gaps(&self, context: &Context) -> Result<Vec<Gap>> {
-        context.store.query_all("SELECT account_id, opened_at, caught_up_version, is_unbounded FROM gaps", (), read_gap)
-    }
-
-    pub(super) fn has_gap(&self, context: &Context, account_id: AccountId) -> Result<bool> {
-        context.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE account_id = ?)", [account_id.0])
-    }
-
-    pub(super) fn has_any_gap(&self, context: &Context) -> Result<bool> {
-        context.store.query_value("SELECT EXISTS (SELECT 1 FROM gaps)", ())
-    }
-
-    pub(super) fn find_own_gap(&self, context: &Context) -> Result<Option<Gap>> {
-        let sql = "SELECT account_id, opened_at, caught_up_version, is_unbounded FROM gaps WHERE account_id = ?";
-        context.store.query_optional(sql, [context.account_id().0], read_gap)
-    }
-
-    pub(super) fn close_gap(&mut self, context: &mut Context, gap: Gap) -> Result<()> {
-        let is_own = gap.account_id == context.account_id();
-        if is_own {
-            context.progress.own_gap = OwnGap::default();
-        }
-        context.report_gap_change();
-        context.store.execute("DELETE FROM gaps WHERE account_id = ?", [gap.account_id.0])?;
-        // An exchange after every gap would multiply the traffic by the number of accounts with a gap.
-        if is_own || !self.has_any_gap(context)? { self.repeat_incomplete_answers(context) } else { Ok(()) }
-    }
-
-    fn open_gaps(
-        &mut self,
-        context: &mut Context,
-        account_ids: impl IntoIterator<Item = AccountId>,
-        opened_at: u64,
-        is_unbounded: bool,
-    ) -> Result<()> {
-        for account_id in account_ids {
-            if insert_gap(&context.store, account_id, opened_at, is_unbounded)? {
-                context.report_gap_change();
-            }
-        }
-        self.must_review = true;
         Ok(())
     }
-}
 
-fn read_gap(row: &rusqlite::Row<'_>) -> rusqlite::Result<Gap> {
-    Ok(Gap {
-        account_id: read_account_id(row)?,
-        opened_at: row.get(1)?,
-        caught_up_version: row.get(2)?,
-        is_unbounded: row.get(3)?,
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::wire::ReportedGaps;
-
-    const OWN: AccountId = AccountId([1; 16]);
-    const AUTHOR: AccountId = AccountId([2; 16]);
-    const THIRD: AccountId = AccountId([3; 16]);
-    const GAP: Gap = Gap { account_id: AUTHOR, opened_at: 10, caught_up_version: 1, is_unbounded: false };
-
-    fn build_peers(account_id: AccountId, answered_at: u64, reported_gaps: ReportedGaps) -> Peers {
-        let address = DeviceAddress { account_id, device_index: DeviceIndex(1) };
-        Peers::from([(address, Peer { requested_at: answered_at, answered_at, voided_at: 0, reported_gaps })])
+    /// Records that another copy of this device has sent and received what this one lacks.
+    pub(in crate::device) fn open_restore_gap(&mut self, context: &mut Context) -> Result<()> {
+        context.progress.own_gap.is_restored = true;
+        // Until another device of the account answers without a gap.
+        context.progress.has_lost_private_operations = true;
+        self.open_unbounded_gap(context, GapCause::Restore)
     }
 
-    #[test]
-    fn only_a_later_answer_of_a_device_without_the_gap_is_complete() {
-        let is_complete =
-            |account_id, answered_at, gaps| GAP.has_complete_answer(&build_peers(account_id, answered_at, gaps), OWN);
-        assert!(is_complete(AUTHOR, 11, ReportedGaps::default()));
-        assert!(is_complete(OWN, 11, ReportedGaps { account_ids: vec![THIRD.to_bytes()], ..Default::default() }));
-        assert!(!is_complete(AUTHOR, 9, ReportedGaps::default()));
-        assert!(!is_complete(THIRD, 11, ReportedGaps::default()));
-        assert!(!is_complete(OWN, 11, ReportedGaps { account_ids: vec![AUTHOR.to_bytes()], ..Default::default() }));
-        assert!(!is_complete(OWN, 11, ReportedGaps { is_unbounded: true, ..Default::default() }));
+    /// Records that the relay has lost this device's envelopes, and its record of what the device sent.
+    pub(in crate::device) fn open_relay_loss_gap(&mut self, context: &mut Context) -> Result<()> {
+        // The relay can no longer tell whether another copy has sent something.
+        let file_identity = context.store.read_file_identity()?;
+        if context.progress.file_identity.is_some_and(|identity| identity != file_identity) {
+            context.progress.own_gap.replaced_copy = None;
+            self.open_restore_gap(context)?;
+        }
+        self.open_unbounded_gap(context, GapCause::RelayLoss)
     }
+
+    /// Records an envelope of `sender` that cannot be read, for `cause`.
+    pub(in crate::device) fn open_envelope_gap(
+        &mut self,
+        context: &mut Context,
+        sender: DeviceAddress,
+        cause: GapCause,
+    ) -> Result<()> {
+        if cause == GapCause::UnknownFormat {
+            // It may have been a page of an answer.
+            self.handle_undecryptable_sync_message(context, sender)?;
+        }
+        let gap = GapRow::new(sender.account_id, cause, start_gap(context, cause)?);
+        self.open_gap(context, GapRow { device_index: Some(sender.device_index), ..gap })
+    }
+
+    /// Closes the gap of the undecryptable messages of `sender`, if keys have decrypted all of them.
+    pub(in crate::device) fn review_undecryptable_gap(
+        &mut self,
+        context: &mut Context,
+        sender: DeviceAddress,
+    ) -> Result<()> {
+        let gap = GapRow::new(sender.account_id, GapCause::Undecryptable, 0);
+        if context.store.undecryptable().has_messages(sender)? {
+            return Ok(());
+        }
+        self.close_gap(context, GapRow { device_index: Some(sender.device_index), ..gap })
+    }
+
+    /// Takes note of changes of `conversation_ids`, which may have revealed a hole or a correspondent.
+    pub(in crate::device) fn record_changes(
+        &mut self,
+        context: &mut Context,
+        conversation_ids: &BTreeSet<ConversationId>,
+        has_control_operation: bool,
+    ) -> Result<()> {
+        self.changed_conversations.extend(conversation_ids);
+        if has_control_operation && context.progress.unknown_senders_at > 0 {
+            // Its earlier operations may be lost. Those of a group leave a hole, and then arrive by sync.
+            self.extend_gap_to_members(context, conversation_ids.iter().copied().filter(|id| !id.is_group()))?;
+        }
+        Ok(())
+    }
+
+    /// Exempts a group that this device has just created from the gaps that precede its upload.
+    pub(in crate::device) fn record_new_group(&self, context: &Context, id: ConversationId) -> Result<()> {
+        context.store.group_checks().add_unpublished(id)
+    }
+
+    /// Records that operations of any author may be missing.
+    pub(super) fn open_unbounded_gap(&mut self, context: &mut Context, cause: GapCause) -> Result<()> {
+        let own_gap = &mut context.progress.own_gap;
+        (own_gap.is_unbounded, own_gap.asks_correspondents, own_gap.has_read_record) = (true, true, false);
+        context.store.sync_peers().void_awaited_answers(None)?;
+        let gap = GapRow { is_unbounded: true, ..GapRow::new(context.account_id(), cause, start_gap(context, cause)?) };
+        if cause == GapCause::RelayLoss {
+            context.progress.unknown_senders_at = gap.opened_at;
+        }
+        self.open_gap(context, gap)?;
+        let mut account_ids = context.store.gaps().list_correspondents()?;
+        account_ids.extend(context.history.run(&context.store, |history| history.list_correspondents())?);
+        self.extend_unbounded_gap(context, account_ids)
+    }
+
+    /// Records that the device lacks what was lost from unknown senders, as another device of the account does.
+    pub(super) fn inherit_unknown_senders(&mut self, context: &mut Context, opened_at: u64) {
+        if context.progress.unknown_senders_at == 0 {
+            context.progress.unknown_senders_at = opened_at;
+            context.invalidate_recovery_record();
+            context.report_gap_change();
+        }
+    }
+
+    /// Opens a gap for each of `account_ids` that has not supplied the latest gap of unknown authors, if there is one.
+    pub(super) fn extend_unbounded_gap(
+        &mut self,
+        context: &mut Context,
+        account_ids: impl IntoIterator<Item = AccountId>,
+    ) -> Result<()> {
+        let Some(gap) = find_unbounded_gap(context)? else { return Ok(()) };
+        let own_account_id = context.account_id();
+        for account_id in account_ids.into_iter().filter(|&id| id != own_account_id) {
+            self.open_gap(context, GapRow { is_unbounded: true, ..GapRow::new(account_id, gap.cause, gap.opened_at) })?;
+        }
+        Ok(())
+    }
+
+    /// Calls [`Self::extend_unbounded_gap`] with the members of `conversation_ids`.
+    pub(super) fn extend_gap_to_members(
+        &mut self,
+        context: &mut Context,
+        conversation_ids: impl IntoIterator<Item = ConversationId>,
+    ) -> Result<()> {
+        for id in conversation_ids {
+            let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
+            self.extend_unbounded_gap(context, members.iter().map(|member| member.account_id))?;
+        }
+        Ok(())
+    }
+
+    /// Opens a gap for envelopes that the mailbox has not delivered, which may include pages of an answer.
+    pub(super) fn open_mailbox_gap(&mut self, context: &mut Context, gap: GapRow) -> Result<()> {
+        context.store.sync_peers().void_awaited_answers(Some(gap.account_id))?;
+        self.open_gap(context, gap)
+    }
+
+    /// Opens a gap, or extends an open one, for which earlier answers then no longer count.
+    pub(super) fn open_gap(&mut self, context: &mut Context, gap: GapRow) -> Result<()> {
+        if context.store.gaps().insert(gap)? {
+            if gap.account_id == context.account_id() && gap.device_index.is_none() {
+                context.progress.own_gap.has_shared_operations = false;
+            }
+            // The account may have started a conversation that no device of this one knows.
+            context.invalidate_recovery_record();
+            context.report_gap_change();
+            self.must_review = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_gap(&mut self, context: &mut Context, gap: GapRow) -> Result<()> {
+        if !context.store.gaps().delete(gap)? {
+            return Ok(());
+        }
+        let is_own = gap.account_id == context.account_id() && gap.device_index.is_none();
+        match gap.device_index {
+            _ if is_own => context.progress.own_gap = OwnGap::default(),
+            None => context.store.gaps().add_correspondent(gap.account_id, gap.opened_at)?,
+            Some(device_index) if gap.cause == GapCause::Undecryptable => {
+                context
+                    .store
+                    .undecryptable()
+                    .delete_sender(DeviceAddress { account_id: gap.account_id, device_index })?;
+            }
+            Some(_) => {}
+        }
+        context.report_gap_change();
+        // The outbox may hold an operation for it.
+        context.has_more_work = true;
+        // An exchange after every gap would multiply the traffic by the number of accounts with a gap.
+        if is_own || !context.store.gaps().has_repairable()? { self.repeat_incomplete_answers(context) } else { Ok(()) }
+    }
+}
+
+/// Returns the `opened_at` of a new gap. It concerns the own groups that other devices may know by now.
+pub(super) fn start_gap(context: &mut Context, cause: GapCause) -> Result<u64> {
+    let own_account_id = context.account_id();
+    for id in context.store.group_checks().list_unpublished()? {
+        // Another copy or incarnation may have uploaded a creation that is pending now.
+        if matches!(cause, GapCause::Restore | GapCause::RelayLoss)
+            || !context
+                .history
+                .run(&context.store, |history| history.get_version_vector(id, own_account_id))?
+                .is_empty()
+        {
+            let check =
+                GroupCheck { complete_at: advance_sync_clock(context), ..context.store.group_checks().load(id)? };
+            context.store.group_checks().save(id, check)?;
+        }
+    }
+    Ok(advance_sync_clock(context))
+}
+
+/// Returns the latest gap whose authors are not all known. That of a loss on the relay never ends.
+fn find_unbounded_gap(context: &Context) -> Result<Option<GapRow>> {
+    let lost_at = context.progress.unknown_senders_at;
+    let loss = (lost_at > 0).then(|| GapRow::new(context.account_id(), GapCause::RelayLoss, lost_at));
+    Ok(loss.into_iter().chain(context.store.gaps().find_latest_unbounded()?).max_by_key(|gap| gap.opened_at))
 }

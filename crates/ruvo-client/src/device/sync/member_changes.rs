@@ -1,31 +1,196 @@
-//! Decides whether a gap may hide a change of a group's members.
+//! Whether a gap may hide a change of a group's members. The outbox holds the group's operations meanwhile.
 
-use ruvo_history::ConversationId;
+use std::collections::BTreeSet;
 
-use super::HistorySync;
-use crate::Result;
+use ruvo_history::{ConversationId, Member};
+use ruvo_protocol::AccountId;
+
+use super::group_suppliers::{is_small_group, list_suppliers};
+use super::holes::update_holes;
+use super::{HistorySync, RETRY_INTERVAL_MS, advance_sync_clock, compute_past_time, resolve_peers};
 use crate::device::context::Context;
+use crate::store::tables::conversation_gaps::GroupCheck;
+use crate::store::tables::gaps::GapRow;
+use crate::store::tables::sync_peers::Peers;
+use crate::{GapCause, Result};
+
+/// The members of a large group that are asked besides its admins, which may be offline. Each day has others.
+const WITNESS_COUNT: usize = 4;
+
+/// A gap or a hole that may hide a change of members.
+#[derive(Clone, Copy)]
+struct Suspect {
+    gap: GapRow,
+    /// Otherwise it can hide only that its account has left.
+    may_concern_others: bool,
+}
 
 impl HistorySync {
-    pub(in crate::device) fn is_ready(&self) -> bool {
-        true
-    }
-
-    /// Whether the device is a restored copy that may lack its account's operations in the group.
+    /// Whether the operation at `position` of the outbox must wait for an answer about the members of the group `id`.
+    /// It then asks the devices that can know.
     pub(in crate::device) fn may_hide_member_change(
         &mut self,
         context: &mut Context,
-        conversation_id: ConversationId,
-        _outbox_position: i64,
+        id: ConversationId,
+        position: i64,
     ) -> Result<bool> {
-        if !context.progress.own_gap.is_restored {
+        let gaps = context.store.gaps().load_all()?;
+        if gaps.is_empty() && !context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap {
             return Ok(false);
         }
-        let view = self.load_gap_view(context)?;
-        context.history.run(&context.store, |history| view.affects_conversation(history, conversation_id))
+        let members = context.history.run(&context.store, |history| history.list_members(id))?;
+        let mut check = context.store.group_checks().load(id)?;
+        let is_blocked_admin = |member: &Member| member.is_admin && self.blocked_accounts.contains(member.account_id);
+        // A block goes on withholding, so an answer counts only for the operations that were waiting for it.
+        if position > check.block_position && members.iter().any(is_blocked_admin) {
+            check.block_position = context.store.outbox().find_bounds()?.map_or(position, |bounds| bounds.1);
+            check.block_checked_at = advance_sync_clock(context);
+            context.store.group_checks().save(id, check)?;
+        }
+        let mut suspects = list_suspects(context, id, &members, &gaps, check)?;
+        suspects.retain(|suspect| suspect.gap.opened_at > check.confirmed_at);
+        let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
+
+        let mut peers = context.store.sync_peers().load_all()?;
+        for suspect in suspects {
+            if !is_witnessed(context, id, &members, &peers, suspect)?
+                && !is_exhausted(context, id, &members, &peers, suspect)?
+            {
+                return self.ask_witnesses(context, &mut peers, id, &members, opened_at).map(|()| true);
+            }
+        }
+        context.store.group_checks().save(id, GroupCheck { confirmed_at: opened_at, ..check }).map(|()| false)
     }
 
-    pub(in crate::device) fn accept_members(&mut self, _context: &mut Context, _id: ConversationId) -> Result<()> {
+    /// Stops holding the operations of the group `id` for the present gaps, which perhaps no device can fill.
+    pub(in crate::device) fn accept_members(&mut self, context: &mut Context, id: ConversationId) -> Result<()> {
+        let check = GroupCheck { confirmed_at: advance_sync_clock(context), ..context.store.group_checks().load(id)? };
+        context.store.group_checks().save(id, check)
+    }
+
+    fn ask_witnesses(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        id: ConversationId,
+        members: &[Member],
+        opened_at: u64,
+    ) -> Result<()> {
+        let own_account_id = context.account_id();
+        for account_id in list_suppliers(members).chain([own_account_id]) {
+            let devices = resolve_peers(context, account_id)?.unwrap_or_default();
+            self.start_outdated_exchanges(context, peers, &devices, opened_at)?;
+        }
+        if is_small_group(members) {
+            return Ok(());
+        }
+        let day = (compute_past_time(context, 0) / RETRY_INTERVAL_MS) as usize;
+        let first_index = members.partition_point(|member| member.account_id < own_account_id) + day * WITNESS_COUNT;
+        let suppliers = context.store.group_suppliers().load(id)?;
+        for member in (first_index..first_index + WITNESS_COUNT).map(|index| members[index % members.len()]) {
+            for device in resolve_peers(context, member.account_id)?.unwrap_or_default() {
+                if suppliers.get(&device).is_none_or(|&requested_at| requested_at <= opened_at) {
+                    self.name_supplier(context, peers, id, device)?;
+                }
+            }
+        }
         Ok(())
     }
+}
+
+/// Whether this device has every change of the members of the group `id` that an admin has made, or that any device
+/// can still supply.
+pub(super) fn has_current_members(
+    context: &mut Context,
+    id: ConversationId,
+    gaps: &[GapRow],
+    peers: &Peers,
+) -> Result<bool> {
+    let members = context.history.run(&context.store, |history| history.list_members(id))?;
+    let check = GroupCheck { block_checked_at: u64::MAX, ..context.store.group_checks().load(id)? };
+    for suspect in list_suspects(context, id, &members, gaps, check)? {
+        if suspect.may_concern_others && !is_exhausted(context, id, &members, peers, suspect)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn list_suspects(
+    context: &mut Context,
+    id: ConversationId,
+    members: &[Member],
+    gaps: &[GapRow],
+    check: GroupCheck,
+) -> Result<Vec<Suspect>> {
+    let mut suspects = Vec::new();
+    for &gap in gaps {
+        let Ok(index) = members.binary_search_by_key(&gap.account_id, |member| member.account_id) else { continue };
+        let (is_admin, is_own) = (members[index].is_admin, gap.account_id == context.account_id());
+        let is_private = is_own && gap.device_index.is_none() && context.progress.own_gap.has_shared_operations;
+        if gap.cause == GapCause::Block {
+            let gap = GapRow { opened_at: check.block_checked_at, ..gap };
+            suspects.extend(is_admin.then_some(Suspect { gap, may_concern_others: true }));
+        } else if gap.opened_at > check.complete_at && !is_private && (is_admin || !is_own) {
+            suspects.push(Suspect { gap, may_concern_others: is_admin });
+        }
+    }
+    for row in update_holes(context, id)?.into_iter().filter(|row| row.hole.is_control) {
+        let gap = GapRow::new(row.hole.account_id, GapCause::Expiry, row.opened_at);
+        suspects.push(Suspect { gap, may_concern_others: true });
+    }
+    Ok(suspects)
+}
+
+/// Whether members have answered that they lack no change. One of them cannot vouch for its own membership.
+fn is_witnessed(
+    context: &mut Context,
+    id: ConversationId,
+    members: &[Member],
+    peers: &Peers,
+    suspect: Suspect,
+) -> Result<bool> {
+    let is_witness = |member: &&Member| {
+        suspect.gap.list_answers(peers, member.account_id).any(|peer| {
+            let mut group_ids =
+                peer.reported_gaps.complete_group_ids.iter().chain(&peer.reported_gaps.current_group_ids);
+            group_ids.any(|reported_id| *reported_id == id.0[..])
+        })
+    };
+    let witnesses: BTreeSet<_> = members.iter().filter(is_witness).map(|member| member.account_id).collect();
+    Ok(context.store.unverified().is_empty()? && confirms_members(context, id, &witnesses, suspect)?)
+}
+
+/// Whether everybody has answered who could supply the change, so that no other device will ever learn of it.
+fn is_exhausted(
+    context: &mut Context,
+    id: ConversationId,
+    members: &[Member],
+    peers: &Peers,
+    suspect: Suspect,
+) -> Result<bool> {
+    let (gap, own_account_id) = (suspect.gap, context.account_id());
+    let mut witnesses: BTreeSet<_> = list_suppliers(members).chain([gap.account_id]).collect();
+    witnesses.remove(&own_account_id);
+    Ok(witnesses.iter().all(|&account_id| gap.list_answers(peers, account_id).next().is_some())
+        && resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices))
+        && context.store.unverified().is_empty()?
+        && (members.len() == 1 || confirms_members(context, id, &witnesses, suspect)?))
+}
+
+/// Whether the answers of `witnesses` confirm every member, including each witness that may have been removed.
+fn confirms_members(
+    context: &mut Context,
+    id: ConversationId,
+    witnesses: &BTreeSet<AccountId>,
+    suspect: Suspect,
+) -> Result<bool> {
+    let author = suspect.gap.account_id;
+    Ok(match witnesses.first() {
+        None => false,
+        Some(&witness) if witnesses.len() > 1 || witness == author || !suspect.may_concern_others => true,
+        Some(&witness) => {
+            !context.history.run(&context.store, |history| history.may_remove_member(id, author, witness))?
+        }
+    })
 }

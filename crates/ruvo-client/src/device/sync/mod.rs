@@ -1,37 +1,43 @@
-//! The sync exchange, which repairs every kind of gap. `docs/encryption.md` describes it.
+//! Records every kind of gap, and repairs it with the sync exchange. `docs/encryption.md` describes both.
 //!
-//! - `gaps` records whose operations may be missing, and decides when answers have supplied them.
-//! - `gap_view` decides which conversations they affect, for the app and for other devices.
-//! - `losses` records what no device could supply.
-//! - `review` decides which devices to ask.
-//! - `holes` asks for what the stored operations show to be missing.
+//! What may be missing:
+//! - `gaps` opens a gap for each cause, and `blocked_accounts` follows the relay's blocks.
+//! - `holes` records what the stored operations themselves show to be missing.
+//! - `gap_view` decides which conversations are affected, and `member_changes` whether a group's members may be.
+//!
+//! When it is supplied:
+//! - `answers` has the rules, and `review` applies them and decides whom to ask.
+//! - `own_gap` does that for the own account, with the evidence of `send_counts`.
+//! - `group_suppliers` chooses the members of large groups to ask.
+//!
+//! The exchange:
 //! - `requester` sends requests and takes their answers.
-//! - `responder` takes requests and sends the missing operations.
-//! - `blocked_accounts` withholds the requests to blocked accounts.
-//! - `delivered` records the operations that an answer may leave out.
-//! - `incomplete_answers` records the requesters to answer again when a gap closes.
-//! - `replaced_copy` decides when a restored device has recovered its own operations.
+//! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
 
+mod answers;
 mod blocked_accounts;
 mod delivered;
 mod gap_view;
 mod gaps;
+mod group_suppliers;
 mod holes;
-mod incomplete_answers;
-mod losses;
 mod member_changes;
-mod peers;
-mod replaced_copy;
+mod membership_merge;
+mod own_gap;
+mod report;
 mod requester;
 mod responder;
 mod review;
+mod send_counts;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
-use ruvo_history::{ConversationId, History, HistoryError, Member, SyncFilter};
+use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
+pub(super) use send_counts::{check_replacement_delay, describe_replaced_copy};
 
 use super::context::Context;
 use super::decryption::DecryptedMessage;
@@ -40,9 +46,10 @@ use crate::Result;
 
 /// How often a connected device looks for requests that are due for a retry.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(600);
-/// In a larger group, only admins and the account's own devices supply other members' operations. A requester would
-/// otherwise receive the same operations from thousands of members.
-const MAX_SMALL_GROUP_MEMBER_COUNT: usize = 32;
+/// How often a device repeats a request about an open gap, and compares digests with its account's other devices.
+const RETRY_INTERVAL_MS: u64 = 24 * 3_600_000;
+/// How long a device waits for the first devices that it asked before it also asks others.
+const ANSWER_TIMEOUT_MS: u64 = 3_600_000;
 
 /// The part of the sync state that is not stored. A new session examines everything once.
 #[derive(Default)]
@@ -59,6 +66,7 @@ pub struct HistorySync {
     last_request_sequence: u64,
     delivered_dots: delivered::DeliveredDots,
     blocked_accounts: blocked_accounts::BlockedAccounts,
+    send_counts: send_counts::SendCounts,
 }
 
 /// Whether a sync message can be sent to a device.
@@ -79,16 +87,25 @@ impl HistorySync {
         is_inbox_drained: bool,
         now: Instant,
     ) -> Result<()> {
+        if !self.is_ready() {
+            return Ok(());
+        }
+        context.progress.correct_sync_clock(context.relay_time_ms);
         if self.next_review_at.is_none_or(|review_at| review_at <= now) {
             self.next_review_at = Some(now + REVIEW_INTERVAL);
             (self.must_review, self.has_due_requests, self.has_transfers) = (true, true, true);
             self.run_periodic_tasks(context, is_inbox_drained)?;
         }
-        if std::mem::take(&mut self.must_review) {
-            self.review_gaps(context)?;
+        if self.must_review {
+            self.changed_conversations.extend(context.store.holes().list_conversations()?);
         }
         self.review_holes(context)?;
-        if context.progress.stored_sequence() >= self.last_request_sequence {
+        if self.must_review {
+            self.review_gaps(context, uplink)?;
+            self.must_review = false;
+        }
+        // An answer reports the own gap, which the counts may be about to close.
+        if context.progress.stored_sequence() >= self.last_request_sequence && !self.send_counts.is_awaited() {
             self.upload_sync_requests(context, uplink)?;
             self.upload_transfers(context, uplink)?;
         }
@@ -100,25 +117,20 @@ impl HistorySync {
         self.must_review = true;
     }
 
-    /// Makes the next run look for new holes in `conversation_ids`.
-    pub(super) fn record_changes(&mut self, conversation_ids: &BTreeSet<ConversationId>) {
-        self.changed_conversations.extend(conversation_ids);
-    }
-
     pub(super) fn next_review_at(&self) -> Option<Instant> {
         self.next_review_at
     }
 
     /// Prepares a new session to continue the stored transfers.
-    pub(super) fn resume_transfers(&mut self, context: &mut Context) -> Result<()> {
-        for peer in self.list_transfer_peers(context)? {
+    pub(super) fn resume_transfers(&mut self, context: &Context) -> Result<()> {
+        for peer in context.store.sync_transfers().list_peers()? {
             self.delivered_dots.add_request(peer, context.progress.olm_sequence);
         }
         Ok(())
     }
 
     /// Takes note of the Megolm messages that follow the stored cursor, before they are applied.
-    pub(super) fn record_delivered_operations(&mut self, context: &mut Context, messages: &[DecryptedMessage]) {
+    pub(super) fn record_delivered_operations(&mut self, context: &Context, messages: &[DecryptedMessage]) {
         let headers = messages.iter().flat_map(|message| {
             let headers = message.result.iter().flatten().flatten().map(|operation| &*operation.header);
             headers.filter(|header| header.device() == message.session.sender)
@@ -129,57 +141,37 @@ impl HistorySync {
     /// Starts the exchanges again whose messages were discarded with an incarnation's sends. The rest of an answer
     /// would claim to be complete, so it is dropped, and the peer's reply to a new request replaces its old request.
     pub(super) fn restart_sync_exchanges(&mut self, context: &mut Context) -> Result<()> {
-        for peer in self.list_transfer_peers(context)? {
+        for peer in context.store.sync_transfers().list_peers()? {
+            context.store.sync_transfers().delete_peer(peer)?;
             self.schedule_exchange(context, peer)?;
         }
-        context.store.execute("DELETE FROM sync_transfers", ())?;
-        peers::repeat_unanswered_requests(&context.store)
-    }
-
-    fn check_reachability(
-        &mut self,
-        context: &mut Context,
-        uplink: &mut Uplink<'_>,
-        peer: DeviceAddress,
-    ) -> Result<Reachability> {
-        let Some(list) = context.directory.resolve_device(&context.store, peer)? else {
-            return Ok(Reachability::Waiting);
-        };
-        Ok(if list.find_device(peer.device_index).is_none_or(|device| device.revoked) {
-            Reachability::Unreachable
-        } else if !uplink.prepare_channels(context, &[peer])? {
-            Reachability::Waiting
-        } else if context.open_channel(peer).can_encrypt()? {
-            Reachability::Ready
-        } else {
-            Reachability::Unreachable
-        })
+        context.store.sync_peers().repeat_unanswered_requests()
     }
 }
 
-/// Returns whose operations a device of `responder` supplies to a device of `requester`.
-fn select_filter(
-    history: &mut History<'_>,
-    conversation_id: ConversationId,
-    requester: AccountId,
-    responder: AccountId,
-) -> Result<SyncFilter, HistoryError> {
-    if requester == responder || !conversation_id.is_group() {
-        return Ok(SyncFilter::All);
-    }
-    let members = history.list_members(conversation_id)?;
-    Ok(if list_suppliers(&members).any(|account_id| account_id == responder) {
-        SyncFilter::All
-    } else if (1..=MAX_SMALL_GROUP_MEMBER_COUNT).contains(&members.len()) {
-        // A former member may have the only copy of what the requester's account wrote on a lost or restored device.
-        SyncFilter::AuthorAndRequester(responder)
+fn check_reachability(context: &mut Context, uplink: &mut Uplink<'_>, peer: DeviceAddress) -> Result<Reachability> {
+    let Some(list) = context.directory.resolve_device(&context.store, peer)? else { return Ok(Reachability::Waiting) };
+    Ok(if list.find_device(peer.device_index).is_none_or(|device| device.revoked) {
+        Reachability::Unreachable
+    } else if !uplink.prepare_channels(context, &[peer])? {
+        Reachability::Waiting
+    } else if context.open_channel(peer).can_encrypt()? {
+        Reachability::Ready
     } else {
-        SyncFilter::Author(responder)
+        Reachability::Unreachable
     })
 }
 
-/// Returns those of a group's `members` that supply other members' operations.
-fn list_suppliers(members: &[Member]) -> impl Iterator<Item = AccountId> {
-    let is_small = members.len() <= MAX_SMALL_GROUP_MEMBER_COUNT;
-    members.iter().filter(move |member| is_small || member.is_admin).map(|member| member.account_id)
+/// Returns the active devices of `account_id` other than this one, or `None` while its list is being fetched.
+fn resolve_peers(context: &mut Context, account_id: AccountId) -> Result<Option<Vec<DeviceAddress>>> {
+    Ok(context.directory.resolve_list(&context.store, account_id, 1)?.map(|list| context.list_peers(&list)))
+}
+
+/// Returns the reading of the sync clock that lies `age_ms` in the past.
+fn compute_past_time(context: &Context, age_ms: u64) -> u64 {
+    context.progress.read_sync_time(context.relay_time_ms).saturating_sub(age_ms)
+}
+
+fn advance_sync_clock(context: &mut Context) -> u64 {
+    context.progress.advance_sync_clock(context.relay_time_ms)
 }

@@ -1,21 +1,22 @@
 //! Sends this device's version vectors, and takes the operations that come back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_history::{ConversationId, Dot, History, HistoryError, MAX_OPERATION_BYTES, SyncFilter};
+use ruvo_history::{ConversationId, Dot, History, HistoryError, Lane, MAX_OPERATION_BYTES, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
-use super::HistorySync;
-use super::{Reachability, peers, select_filter};
+use super::group_suppliers::select_filter;
+use super::{HistorySync, Reachability, check_reachability, compute_past_time};
 use crate::Result;
-use crate::device::accept;
 use crate::device::context::Context;
 use crate::device::decryption::parse_operations;
 use crate::device::uplink::Uplink;
+use crate::device::{accept, parse_ids};
+use crate::store::tables::sync_peers::RequestState;
+use crate::store::tables::sync_transfers::ConversationTransfer;
 use crate::store::tables::unverified::SuppliedOperation;
-use crate::store::{bind_address, read_account_id};
 use crate::wire::{
     ConversationVersion, OperationBatch, SyncComplete, SyncRequest, SyncRequestFragment, device_message,
 };
@@ -31,15 +32,10 @@ impl HistorySync {
         if !self.has_due_requests {
             return Ok(());
         }
-        let mut due_requests = peers::list_due_requests(&context.store)?;
+        let mut due_requests = context.store.sync_peers().list_due_requests()?;
         // A reply follows a message of the peer, which the relay would have withheld.
-        due_requests.retain(|&(peer, _, is_reply)| {
-            is_reply || self.check_block(context, uplink, peer.account_id) != Some(true)
-        });
+        due_requests.retain(|&(peer, _, is_reply)| is_reply || !self.blocked_accounts.contains(peer.account_id));
         self.has_due_requests = !due_requests.is_empty();
-        if due_requests.is_empty() {
-            self.discard_blocked_accounts();
-        }
         let mut sent_count = 0;
         for (peer, request_id, is_reply) in due_requests {
             if !uplink.has_sync_capacity() {
@@ -49,44 +45,13 @@ impl HistorySync {
                 context.has_more_work = true;
                 break;
             }
-            if !is_reply && self.check_block(context, uplink, peer.account_id).is_none() {
-                continue;
-            }
-            match self.check_reachability(context, uplink, peer)? {
+            match check_reachability(context, uplink, peer)? {
                 Reachability::Waiting => continue,
-                Reachability::Ready => self.send_sync_request(context, uplink, peer, request_id, is_reply)?,
+                Reachability::Ready => send_sync_request(context, uplink, peer, request_id, is_reply)?,
                 Reachability::Unreachable => {}
             }
-            peers::mark_request_sent(&context.store, peer)?;
+            context.store.sync_peers().mark_request_sent(peer)?;
             sent_count += 1;
-        }
-        Ok(())
-    }
-
-    fn send_sync_request(
-        &mut self,
-        context: &mut Context,
-        uplink: &mut Uplink<'_>,
-        peer: DeviceAddress,
-        request_id: u64,
-        is_reply: bool,
-    ) -> Result<()> {
-        let (own_account_id, has_own_gap) = (context.account_id(), self.find_own_gap(context)?.is_some());
-        let conversations = context.history.run(&context.store, |history| {
-            let conversation_ids = history.list_shared_conversations(peer.account_id)?.into_iter();
-            conversation_ids
-                .map(|id| describe_conversation(history, id, own_account_id, peer.account_id, has_own_gap))
-                .collect()
-        })?;
-        let request = Bytes::from(SyncRequest { request_id, conversations, is_reply }.encode_to_vec());
-        for offset in (0..request.len()).step_by(MAX_OPERATION_BYTES) {
-            let end = request.len().min(offset + MAX_OPERATION_BYTES);
-            let fragment = SyncRequestFragment {
-                offset: offset as u64,
-                data: request.slice(offset..end),
-                is_last: end == request.len(),
-            };
-            uplink.send_olm_message(context, peer, device_message::Kind::SyncRequestFragment(fragment))?;
         }
         Ok(())
     }
@@ -99,37 +64,50 @@ impl HistorySync {
     ) -> Result<()> {
         let operations: Vec<_> = parse_operations(batch).into_iter().map(|operation| (peer, operation)).collect();
         accept::refresh_author_lists(context, &operations)?;
-        if peer.account_id == context.account_id() {
-            let operations = accept::authenticate_operations(context, operations)?;
-            accept::apply_operations(context, operations)
-        } else {
-            self.apply_recovered_operations(context, operations)
-        }
+        self.apply_supplied_operations(context, operations)
     }
 
-    /// Applies operations that another account supplied, and forwards the new ones to the account's other devices.
-    pub(in crate::device) fn apply_recovered_operations(
+    /// Applies operations from sync. It forwards the new ones from other accounts to the account's other devices.
+    pub(in crate::device) fn apply_supplied_operations(
         &mut self,
         context: &mut Context,
         operations: Vec<SuppliedOperation>,
     ) -> Result<()> {
+        let is_recovered = operations.iter().any(|(supplier, _)| supplier.account_id != context.account_id());
         let operations = accept::authenticate_operations(context, operations)?;
-        let own_list = context.directory.load_list(&context.store, context.account_id())?;
-        let mut dots = BTreeMap::<ConversationId, Vec<Dot>>::new();
+        let (mut recovered_dots, mut control_ids) = (BTreeMap::<ConversationId, Vec<Dot>>::new(), BTreeSet::new());
         for header in operations.iter().map(|operation| &operation.operation().header) {
-            dots.entry(header.payload.conversation_id).or_default().push(header.dot());
-        }
-        for (conversation_id, dots) in dots {
-            let old_vector = context
-                .history
-                .run(&context.store, |history| history.get_version_vector(conversation_id, own_list.account_id()))?;
-            if !dots.into_iter().all(|dot| old_vector.contains(dot)) {
-                for device in context.list_peers(&own_list) {
-                    self.schedule_transfer(context, device, conversation_id, &old_vector)?;
-                }
+            let conversation_id = header.payload.conversation_id;
+            control_ids.extend((header.payload.lane == Lane::Control).then_some(conversation_id));
+            if is_recovered {
+                recovered_dots.entry(conversation_id).or_default().push(header.dot());
             }
         }
-        accept::apply_operations(context, operations)
+        recovered_dots.into_iter().try_for_each(|(id, dots)| self.forward_operations(context, id, &dots))?;
+        accept::apply_operations(context, operations)?;
+        // They may have revealed a member, whose messages their supplier lacks too.
+        self.extend_gap_to_members(context, control_ids)
+    }
+
+    /// Plans to send the account's other devices those of `dots` that this device is about to get.
+    fn forward_operations(
+        &mut self,
+        context: &mut Context,
+        conversation_id: ConversationId,
+        dots: &[Dot],
+    ) -> Result<()> {
+        let own_list = context.directory.load_list(&context.store, context.account_id())?;
+        let (known, awaited_contents) = context.history.run(&context.store, |history| {
+            let known = history.get_version_vector(conversation_id, own_list.account_id())?;
+            Ok((known, history.list_awaited_contents(conversation_id)?))
+        })?;
+        if dots.iter().all(|&dot| known.contains(dot)) {
+            return Ok(());
+        }
+        let transfer = ConversationTransfer { conversation_id, known, awaited_contents, asks_all_authors: false };
+        self.has_transfers = true;
+        let devices = context.list_peers(&own_list);
+        devices.into_iter().try_for_each(|device| context.store.sync_transfers().insert_conversation(device, &transfer))
     }
 
     pub(in crate::device) fn handle_sync_complete(
@@ -139,39 +117,28 @@ impl HistorySync {
         complete: SyncComplete,
     ) -> Result<()> {
         let gaps = complete.gaps.unwrap_or_default();
-        let was_restored = gaps.is_restored && peers::load_reported_gaps(&context.store, peer)?.is_restored;
-        if !peers::record_answer(&context.store, peer, complete.request_id, &gaps)? {
+        let was_restored = gaps.is_restored && context.store.sync_peers().load_reported_gaps(peer)?.is_restored;
+        if !context.store.sync_peers().record_answer(peer, complete.request_id, &gaps)? {
             return Ok(());
         }
         // The answer may reveal devices that the stored list lacks. Lookups of the list wait until it has them.
         context.directory.refresh_list(&context.store, peer.account_id, gaps.device_list_version)?;
         self.must_review = true;
         context.report_gap_change();
-        if gaps.is_restored && !was_restored && self.has_gap(context, peer.account_id)? {
-            // This device's own answer may complete the peer's recovery. Asking again now saves a round.
-            self.schedule_reply(context, peer)?;
-        }
-        // Unless the peer was restored, the answer includes all that it sent before.
-        if !gaps.is_restored {
-            let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND device_index = ?";
-            context.store.execute(sql, bind_address(peer))?;
-        }
-        // It also includes all that the peer had received at the request.
-        let sql = "SELECT DISTINCT account_id FROM undecryptable_messages";
-        for account_id in context.store.query_all::<_, Vec<_>>(sql, (), read_account_id)? {
-            if [account_id, context.account_id()].contains(&peer.account_id) && !gaps.includes(account_id) {
-                let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND received_at < ?";
-                context.store.execute(sql, (account_id.0, complete.request_id))?;
+        let lost_ids = context.store.gaps().list_unrecoverable()?;
+        for id in
+            parse_ids(&gaps.complete_group_ids).filter(|id: &ConversationId| id.is_group() && lost_ids.contains(id))
+        {
+            let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
+            if members.iter().any(|member| member.account_id == peer.account_id) {
+                context.store.gaps().delete_unrecoverable(id)?;
             }
         }
+        if gaps.is_restored && !was_restored && context.store.gaps().find(peer.account_id)?.is_some() {
+            // This device's own answer may complete the peer's recovery. Asking again now saves a round.
+            self.schedule_request(context, peer, RequestState::DueAsReply)?;
+        }
         Ok(())
-    }
-
-    /// Makes a request to `peer` due that it does not answer with one of its own.
-    pub(super) fn schedule_reply(&mut self, context: &mut Context, peer: DeviceAddress) -> Result<()> {
-        self.has_due_requests = true;
-        let requested_at = context.progress.advance_sync_clock(context.relay_time_ms);
-        peers::schedule_request(&context.store, peer, requested_at, peers::RequestState::DueAsReply)
     }
 
     /// The message was a request, which an exchange in the other direction replaces, or part of an answer.
@@ -180,22 +147,54 @@ impl HistorySync {
         context: &mut Context,
         peer: DeviceAddress,
     ) -> Result<()> {
-        if peers::void_answers(&context.store, peer)? + MIN_REPAIR_INTERVAL_MS < context.relay_time_ms {
+        if context.store.sync_peers().void_answers(peer)? < compute_past_time(context, MIN_REPAIR_INTERVAL_MS) {
             self.schedule_exchange(context, peer)?;
         }
         Ok(())
     }
 }
 
+fn send_sync_request(
+    context: &mut Context,
+    uplink: &mut Uplink<'_>,
+    peer: DeviceAddress,
+    request_id: u64,
+    is_reply: bool,
+) -> Result<()> {
+    let (own_account_id, named_ids) = (context.account_id(), context.store.group_suppliers().list_groups(peer)?);
+    let has_own_gap = context.store.gaps().find(own_account_id)?.is_some();
+    let conversations = context.history.run(&context.store, |history| {
+        let mut ids = named_ids.clone();
+        ids.extend(history.list_shared_conversations(peer.account_id)?);
+        let describe = |id| {
+            describe_conversation(history, id, [own_account_id, peer.account_id], has_own_gap, named_ids.contains(&id))
+        };
+        ids.into_iter().map(describe).collect()
+    })?;
+    let has_no_gap = !context.store.gaps().has_repairable()? && context.store.holes().list_conversations()?.is_empty();
+    let request = Bytes::from(SyncRequest { request_id, conversations, is_reply, has_no_gap }.encode_to_vec());
+    for offset in (0..request.len()).step_by(MAX_OPERATION_BYTES) {
+        let end = request.len().min(offset + MAX_OPERATION_BYTES);
+        let fragment = SyncRequestFragment {
+            offset: offset as u64,
+            data: request.slice(offset..end),
+            is_last: end == request.len(),
+        };
+        uplink.send_olm_message(context, peer, device_message::Kind::SyncRequestFragment(fragment))?;
+    }
+    Ok(())
+}
+
 fn describe_conversation(
     history: &mut History<'_>,
     conversation_id: ConversationId,
-    requester: AccountId,
-    responder: AccountId,
+    [requester, responder]: [AccountId; 2],
     has_own_gap: bool,
+    asks_all_authors: bool,
 ) -> Result<ConversationVersion, HistoryError> {
     let mut vector = history.get_version_vector(conversation_id, responder)?;
-    if select_filter(history, conversation_id, requester, responder)? != SyncFilter::All {
+    let mut awaited_contents = history.list_awaited_contents(conversation_id)?;
+    if !asks_all_authors && select_filter(history, conversation_id, requester, responder, false)? != SyncFilter::All {
         for (stream, counters) in std::mem::take(&mut vector).iter() {
             let author = stream.device.account_id;
             if author == responder || (author == requester && has_own_gap) {
@@ -205,8 +204,18 @@ fn describe_conversation(
                 vector.insert(stream, [1..=Dot::MAX_COUNTER].into());
             }
         }
+        let all_contents = std::mem::take(&mut awaited_contents);
+        for (stream, counters) in all_contents.iter().filter(|entry| entry.0.device.account_id == responder) {
+            awaited_contents.insert(stream, counters.clone());
+        }
     }
     let digest =
         if requester == responder { history.compute_digest(conversation_id)?.0.to_vec().into() } else { Bytes::new() };
-    Ok(ConversationVersion { conversation_id: conversation_id.to_bytes(), version_vector: vector.encode(), digest })
+    Ok(ConversationVersion {
+        conversation_id: conversation_id.to_bytes(),
+        version_vector: vector.encode(),
+        digest,
+        awaited_contents: awaited_contents.encode(),
+        asks_all_authors,
+    })
 }

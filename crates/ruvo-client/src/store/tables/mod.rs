@@ -1,11 +1,15 @@
 //! Typed access to the device's tables. Each is reached through a method of [`Store`](super::Store).
 
 pub mod backfills;
+pub mod conversation_gaps;
 pub mod device_lists;
 pub mod failures;
+pub mod gaps;
 pub mod holds;
 pub mod outbox;
 pub mod receipts;
 pub mod sends;
+pub mod sync_peers;
+pub mod sync_transfers;
 pub mod undecryptable;
 pub mod unverified;

@@ -1,8 +1,10 @@
 //! `undecryptable_messages`: Megolm messages whose key is missing.
 
+use ruvo_protocol::DeviceAddress;
+
 use crate::Result;
 use crate::crypto::inbound_megolm::InboundSessionId;
-use crate::store::Store;
+use crate::store::{Store, bind_address};
 
 /// The messages that are kept per sending device. Sync recovers the others as well.
 const MAX_MESSAGE_COUNT: u32 = 4_096;
@@ -16,14 +18,7 @@ impl Store {
 }
 
 impl UndecryptableTable<'_> {
-    /// `received_at` is a reading of the sync clock.
-    pub fn insert(
-        &self,
-        session: InboundSessionId,
-        message_index: u32,
-        ciphertext: &[u8],
-        received_at: u64,
-    ) -> Result<()> {
+    pub fn insert(&self, session: InboundSessionId, message_index: u32, ciphertext: &[u8]) -> Result<()> {
         let (account_id, device_index, session_id) = session.bind();
         // Beyond the limit, one row without a ciphertext, with the IDs 0, stands for all further messages.
         let is_full = self.0.query_value(
@@ -35,11 +30,21 @@ impl UndecryptableTable<'_> {
         let (session_id, message_index, ciphertext) =
             if is_full { (0, 0, None) } else { (session_id, message_index, Some(ciphertext)) };
         self.0.execute(
-            "REPLACE INTO undecryptable_messages (account_id, device_index, session_id, message_index, received_at, ciphertext)
-             VALUES (?, ?, ?, ?, ?, ?)",
-            (account_id, device_index, session_id, message_index, received_at, ciphertext),
+            "REPLACE INTO undecryptable_messages (account_id, device_index, session_id, message_index, ciphertext)
+             VALUES (?, ?, ?, ?, ?)",
+            (account_id, device_index, session_id, message_index, ciphertext),
         )?;
         Ok(())
+    }
+
+    pub fn has_messages(&self, sender: DeviceAddress) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM undecryptable_messages WHERE account_id = ? AND device_index = ?)";
+        self.0.query_value(sql, bind_address(sender))
+    }
+
+    pub fn delete_sender(&self, sender: DeviceAddress) -> Result<()> {
+        let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND device_index = ?";
+        self.0.execute(sql, bind_address(sender)).map(drop)
     }
 
     /// Deletes the first message of `session` from `min_index` on, and returns its index and its ciphertext.

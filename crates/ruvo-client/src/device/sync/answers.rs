@@ -1,0 +1,111 @@
+//! The rules by which answers close a gap. Only answers to requests that were made after it opened count.
+
+use std::collections::BTreeSet;
+
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+
+use crate::Result;
+use crate::device::context::Context;
+use crate::directory::list_revoked_after;
+use crate::store::tables::gaps::GapRow;
+use crate::store::tables::sync_peers::{Peer, Peers};
+use crate::wire::ReportedGaps;
+
+impl ReportedGaps {
+    /// Whether the reporting device may lack operations of `account_id`.
+    pub(super) fn includes(&self, account_id: AccountId) -> bool {
+        self.is_unbounded || self.account_ids.iter().any(|reported| *reported == account_id.0[..])
+    }
+}
+
+impl GapRow {
+    /// Whether a device that received everything from the gap's account has answered: one of that account or one of
+    /// `own_account_id`, without such a gap itself.
+    pub(super) fn has_complete_answer(self, peers: &Peers, own_account_id: AccountId) -> bool {
+        self.is_supplied_by(peers, self.account_id) || self.is_supplied_by(peers, own_account_id)
+    }
+
+    /// Whether `correspondent` has returned everything that the gap's account sent to it.
+    pub(super) fn is_supplied_by(self, peers: &Peers, correspondent: AccountId) -> bool {
+        self.list_complete_answers(peers, correspondent).next().is_some()
+    }
+
+    /// Returns the other accounts for which [`Self::is_supplied_by`] holds.
+    pub(super) fn list_supplying_accounts(self, peers: &Peers) -> BTreeSet<AccountId> {
+        let account_ids = peers.keys().map(|address| address.account_id);
+        account_ids.filter(|&id| id != self.account_id && self.is_supplied_by(peers, id)).collect()
+    }
+
+    /// Whether each of `devices` has answered.
+    pub(super) fn is_answered_by_all(self, peers: &Peers, devices: &[DeviceAddress]) -> bool {
+        devices.iter().all(|&device| self.find_answer(peers, device).is_some())
+    }
+
+    /// Returns the other devices that may have written a missing operation and have not supplied all of their own, or
+    /// `None` while the account's device list is being fetched.
+    pub(super) fn list_unsupplied_authors(
+        self,
+        context: &mut Context,
+        peers: &Peers,
+    ) -> Result<Option<Vec<DeviceAddress>>> {
+        let build_address = |device_index| DeviceAddress { account_id: self.account_id, device_index };
+        // An earlier session may have ended before it fetched the devices that an answer revealed.
+        let reported_versions =
+            self.list_answers(peers, self.account_id).map(|peer| peer.reported_gaps.device_list_version);
+        let min_version = reported_versions.fold(1, u32::max);
+        let mut authors = if let Some(device_index) = self.device_index {
+            vec![build_address(device_index)]
+        } else if let Some(list) = context.directory.resolve_list(&context.store, self.account_id, min_version)? {
+            let revoked_indexes = list_revoked_after(&context.store, self.account_id, self.caught_up_version)?;
+            context.list_peers(&list).into_iter().chain(revoked_indexes.into_iter().map(build_address)).collect()
+        } else {
+            return Ok(None);
+        };
+        authors.retain(|&device| self.find_answer(peers, device).is_none_or(|peer| peer.reported_gaps.is_restored));
+        Ok(Some(authors))
+    }
+
+    /// Returns those of [`Self::list_answers`] that report no gap in the operations of the gap's account.
+    pub(super) fn list_complete_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
+        self.list_answers(peers, account_id).filter(move |peer| !peer.reported_gaps.includes(self.account_id))
+    }
+
+    /// Returns the devices of `account_id` that have answered.
+    pub(super) fn list_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
+        let build_address = |index| DeviceAddress { account_id, device_index: DeviceIndex(index) };
+        let devices = peers.range(build_address(0)..=build_address(u32::MAX));
+        devices.map(|(_, peer)| peer).filter(move |peer| peer.answered_at > self.opened_at)
+    }
+
+    fn find_answer(self, peers: &Peers, device: DeviceAddress) -> Option<&Peer> {
+        peers.get(&device).filter(|peer| peer.answered_at > self.opened_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::GapCause;
+
+    const OWN: AccountId = AccountId([1; 16]);
+    const AUTHOR: AccountId = AccountId([2; 16]);
+    const THIRD: AccountId = AccountId([3; 16]);
+
+    fn build_peers(account_id: AccountId, answered_at: u64, reported_gaps: ReportedGaps) -> Peers {
+        let address = DeviceAddress { account_id, device_index: DeviceIndex(1) };
+        Peers::from([(address, Peer { requested_at: answered_at, answered_at, voided_at: 0, reported_gaps })])
+    }
+
+    #[test]
+    fn only_a_later_answer_of_a_device_without_the_gap_is_complete() {
+        let gap = GapRow::new(AUTHOR, GapCause::Expiry, 10);
+        let is_complete =
+            |account_id, answered_at, gaps| gap.has_complete_answer(&build_peers(account_id, answered_at, gaps), OWN);
+        assert!(is_complete(AUTHOR, 11, ReportedGaps::default()));
+        assert!(is_complete(OWN, 11, ReportedGaps { account_ids: vec![THIRD.to_bytes()], ..Default::default() }));
+        assert!(!is_complete(AUTHOR, 9, ReportedGaps::default()));
+        assert!(!is_complete(THIRD, 11, ReportedGaps::default()));
+        assert!(!is_complete(OWN, 11, ReportedGaps { account_ids: vec![AUTHOR.to_bytes()], ..Default::default() }));
+        assert!(!is_complete(OWN, 11, ReportedGaps { is_unbounded: true, ..Default::default() }));
+    }
+}

@@ -1,0 +1,160 @@
+//! Who supplies other members' operations in a group, whose authors may never answer.
+//!
+//! In a small group every member does. In a large one a requester would get the same operations thousands of times, so
+//! only admins do, and members that the requester names. The others offer it in their answers.
+
+use std::collections::BTreeMap;
+
+use ruvo_history::{ConversationId, History, HistoryError, Member, SyncFilter};
+use ruvo_protocol::{AccountId, DeviceAddress};
+
+use super::gap_view::GapView;
+use super::{ANSWER_TIMEOUT_MS, HistorySync, RETRY_INTERVAL_MS, compute_past_time, resolve_peers};
+use crate::Result;
+use crate::device::context::Context;
+use crate::device::parse_ids;
+use crate::store::tables::sync_peers::Peers;
+
+const MAX_SMALL_GROUP_MEMBER_COUNT: usize = 32;
+/// The devices that are named for one gap in one day, although they do not offer the whole group.
+const MAX_PARTIAL_SUPPLIER_COUNT: usize = 3;
+
+/// A device that supplied only its own operations of a group.
+struct Offer {
+    device: DeviceAddress,
+    answered_at: u64,
+    /// It has everything that was addressed to this account.
+    is_complete: bool,
+}
+
+impl HistorySync {
+    /// Asks for each group that may lack operations, including the unknown ones that answers offer.
+    pub(super) fn review_group_suppliers(&mut self, context: &mut Context, peers: &mut Peers) -> Result<()> {
+        let view = GapView::load(context)?;
+        let hole_ids = context.store.holes().list_conversations()?;
+        if !view.has_repairable_gap() && hole_ids.is_empty() {
+            return Ok(());
+        }
+        let mut offers = collect_offers(peers);
+        for id in context.history.run(&context.store, |history| history.list_conversation_ids())? {
+            offers.entry(id).or_default();
+        }
+        for (id, offers) in offers.into_iter().filter(|(id, _)| id.is_group()) {
+            let (members, gap_time) = context.history.run(&context.store, |history| {
+                Ok((history.list_known_members(id)?, view.find_repair_time(history, id)?))
+            })?;
+            for account_id in list_suppliers(&members).filter(|_| gap_time.is_some()) {
+                let devices = resolve_peers(context, account_id)?.unwrap_or_default();
+                self.start_outdated_exchanges(context, peers, &devices, gap_time.unwrap_or(0))?;
+            }
+            let hole_time = context.store.holes().load(id)?.iter().map(|row| row.opened_at).max();
+            // Without its members, nothing tells which gaps concern a group.
+            let unknown_time = offers.iter().map(|_| 0).next().filter(|_| members.is_empty());
+            match gap_time.max(hole_time).max(unknown_time) {
+                Some(opened_at) => self.accept_offer(context, peers, id, offers, opened_at)?,
+                None if self.is_awaiting_supplier(context, peers, id, 0)? => {}
+                None => context.store.group_suppliers().delete_group(id)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks `device` for the operations of all authors of the group `id`.
+    pub(super) fn name_supplier(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        id: ConversationId,
+        device: DeviceAddress,
+    ) -> Result<()> {
+        self.start_exchanges(context, peers, &[device], |_| true)?;
+        context.store.group_suppliers().insert(id, device, peers[&device].requested_at)
+    }
+
+    /// Names one device that has made an offer since `opened_at`, unless the answer of another is on its way.
+    fn accept_offer(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        id: ConversationId,
+        mut offers: Vec<Offer>,
+        opened_at: u64,
+    ) -> Result<()> {
+        if self.is_awaiting_supplier(context, peers, id, opened_at)? {
+            return Ok(());
+        }
+        let outdated_at = opened_at.max(compute_past_time(context, RETRY_INTERVAL_MS));
+        let mut suppliers = context.store.group_suppliers().load(id)?;
+        suppliers.retain(|_, requested_at| *requested_at > outdated_at);
+        offers.retain(|offer| {
+            offer.answered_at > opened_at
+                && !suppliers.contains_key(&offer.device)
+                && !self.blocked_accounts.contains(offer.device.account_id)
+        });
+        // A hole that the first complete suppliers could not fill is not worth asking thousands.
+        let max_count = |offer: &Offer| MAX_PARTIAL_SUPPLIER_COUNT * (1 + usize::from(offer.is_complete));
+        match offers.iter().max_by_key(|offer| (offer.is_complete, offer.answered_at)) {
+            Some(offer) if suppliers.len() < max_count(offer) => self.name_supplier(context, peers, id, offer.device),
+            _ => Ok(()),
+        }
+    }
+
+    fn is_awaiting_supplier(
+        &self,
+        context: &Context,
+        peers: &Peers,
+        id: ConversationId,
+        opened_at: u64,
+    ) -> Result<bool> {
+        let outdated_at = opened_at.max(compute_past_time(context, ANSWER_TIMEOUT_MS));
+        Ok(context.store.group_suppliers().load(id)?.iter().any(|(device, &requested_at)| {
+            requested_at > outdated_at && peers.get(device).is_some_and(|peer| peer.answered_at < requested_at)
+        }))
+    }
+}
+
+/// Returns whose operations a device of `responder` supplies to a device of `requester`, which may ask for all authors.
+pub(super) fn select_filter(
+    history: &mut History<'_>,
+    id: ConversationId,
+    requester: AccountId,
+    responder: AccountId,
+    asks_all_authors: bool,
+) -> Result<SyncFilter, HistoryError> {
+    if requester == responder || !id.is_group() {
+        return Ok(SyncFilter::All);
+    }
+    let members = history.list_known_members(id)?;
+    let is_named = asks_all_authors && members.iter().any(|member| member.account_id == responder);
+    Ok(if is_named || list_suppliers(&members).any(|account_id| account_id == responder) {
+        SyncFilter::All
+    } else if (1..=MAX_SMALL_GROUP_MEMBER_COUNT).contains(&members.len()) {
+        // A former member may have the only copy of what the requester's account wrote on a lost or restored device.
+        SyncFilter::AuthorAndRequester(responder)
+    } else {
+        SyncFilter::Author(responder)
+    })
+}
+
+/// Returns those of a group's `members` that supply other members' operations without being named.
+pub(super) fn list_suppliers(members: &[Member]) -> impl Iterator<Item = AccountId> {
+    let is_small = is_small_group(members);
+    members.iter().filter(move |member| is_small || member.is_admin).map(|member| member.account_id)
+}
+
+pub(super) fn is_small_group(members: &[Member]) -> bool {
+    members.len() <= MAX_SMALL_GROUP_MEMBER_COUNT
+}
+
+fn collect_offers(peers: &Peers) -> BTreeMap<ConversationId, Vec<Offer>> {
+    let mut offers = BTreeMap::<_, Vec<_>>::new();
+    for (&device, peer) in peers {
+        let report = &peer.reported_gaps;
+        for (ids, is_complete) in [(&report.offered_complete_group_ids, true), (&report.offered_group_ids, false)] {
+            for id in parse_ids(ids) {
+                offers.entry(id).or_default().push(Offer { device, answered_at: peer.answered_at, is_complete });
+            }
+        }
+    }
+    offers
+}

@@ -1,0 +1,121 @@
+//! What an answer tells the requester about this device's own gaps, and the repetition of answers that had one.
+
+use std::collections::BTreeSet;
+
+use ruvo_history::{ConversationId, SyncFilter};
+use ruvo_protocol::{AccountId, DeviceAddress};
+
+use super::HistorySync;
+use super::gap_view::GapView;
+use super::group_suppliers::select_filter;
+use super::member_changes::has_current_members;
+use crate::Result;
+use crate::device::context::Context;
+use crate::wire::ReportedGaps;
+
+/// The accounts and conversations that fit in one `SyncComplete`.
+const MAX_REPORTED_ID_COUNT: usize = 6_000;
+
+impl HistorySync {
+    /// Records `peer` if the answer that is being planned for it may be incomplete. It omits the operations that wait
+    /// for a missing membership operation, and the requester would ask again only after a day.
+    pub(super) fn record_incomplete_answer(&mut self, context: &Context, peer: DeviceAddress) -> Result<()> {
+        // The account's own devices get buffered operations too, and whatever this device recovers later. They only
+        // wait for the end of a restore.
+        let is_exempt = peer.account_id == context.account_id() && !context.progress.own_gap.is_restored;
+        if is_exempt || !context.store.gaps().has_repairable()? {
+            return Ok(());
+        }
+        context.store.sync_peers().add_incomplete_answer(peer)
+    }
+
+    /// Starts one exchange with each recorded device, whose reply is a new request.
+    pub(super) fn repeat_incomplete_answers(&mut self, context: &mut Context) -> Result<()> {
+        let requesters = context.store.sync_peers().take_incomplete_answers()?;
+        requesters.into_iter().try_for_each(|peer| self.schedule_exchange(context, peer).map(drop))
+    }
+}
+
+/// Returns what a device of `requester` is told. It has asked for all authors of `named_group_ids`.
+pub(super) fn report_gaps(
+    context: &mut Context,
+    requester: AccountId,
+    named_group_ids: &BTreeSet<ConversationId>,
+) -> Result<ReportedGaps> {
+    let own_account_id = context.account_id();
+    let report = if requester == own_account_id {
+        report_to_own_device(context)?
+    } else {
+        report_to_correspondent(context, requester, named_group_ids)?
+    };
+    let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
+    Ok(ReportedGaps { device_list_version, ..report })
+}
+
+fn report_to_own_device(context: &Context) -> Result<ReportedGaps> {
+    let progress = &context.progress;
+    let account_ids: BTreeSet<_> = context.store.gaps().load_all()?.iter().map(|gap| gap.account_id).collect();
+    let lost_ids = context.store.gaps().list_unrecoverable()?;
+    let is_truncated = account_ids.len() + lost_ids.len() > MAX_REPORTED_ID_COUNT;
+    let lost_ids: Vec<_> = lost_ids.into_iter().take(MAX_REPORTED_ID_COUNT).map(ConversationId::to_bytes).collect();
+    Ok(ReportedGaps {
+        account_ids: account_ids
+            .into_iter()
+            .take(MAX_REPORTED_ID_COUNT - lost_ids.len())
+            .map(AccountId::to_bytes)
+            .collect(),
+        is_unbounded: progress.own_gap.is_unbounded || is_truncated,
+        is_restored: progress.own_gap.is_restored,
+        has_lost_private_operations: progress.has_lost_private_operations,
+        has_unknown_senders: progress.unknown_senders_at > 0,
+        unrecoverable_conversation_ids: lost_ids,
+        ..ReportedGaps::default()
+    })
+}
+
+fn report_to_correspondent(
+    context: &mut Context,
+    requester: AccountId,
+    named_group_ids: &BTreeSet<ConversationId>,
+) -> Result<ReportedGaps> {
+    let (own_account_id, own_gap) = (context.account_id(), context.progress.own_gap);
+    let (gaps, peers) = (context.store.gaps().load_all()?, context.store.sync_peers().load_all()?);
+    let mut report = ReportedGaps::default();
+    for gap in gaps.iter().filter(|gap| [own_account_id, requester].contains(&gap.account_id)) {
+        // The own gap no longer concerns a correspondent that has supplied its part, however long others take.
+        let is_own = gap.account_id == own_account_id && gap.device_index.is_none();
+        if !is_own || !(own_gap.has_shared_operations || gap.is_supplied_by(&peers, requester)) {
+            report.account_ids.push(gap.account_id.to_bytes());
+            report.is_restored |= is_own && own_gap.is_restored;
+        }
+    }
+    report.account_ids.dedup();
+
+    let (view, is_verified) = (GapView::load(context)?, context.store.unverified().is_empty()?);
+    let shared_ids = context.history.run(&context.store, |history| history.list_shared_conversations(requester))?;
+    for id in shared_ids.into_iter().filter(|id| id.is_group()).take(MAX_REPORTED_ID_COUNT) {
+        let (is_member, is_supplied, is_complete) = context.history.run(&context.store, |history| {
+            let mut is_supplier = |is_named| {
+                select_filter(history, id, requester, own_account_id, is_named).map(|filter| filter == SyncFilter::All)
+            };
+            let (is_member, is_supplied) = (is_supplier(true)?, is_supplier(named_group_ids.contains(&id))?);
+            let is_complete = is_verified
+                && !history.get_conversation(id)?.has_gap
+                && history.receives_all_messages_of(id, own_account_id, requester)?
+                && !view.affects_conversation(history, id)?;
+            Ok((is_member, is_supplied, is_complete))
+        })?;
+        let group_ids = match (is_supplied, is_complete) {
+            _ if !is_member => continue,
+            (false, true) => &mut report.offered_complete_group_ids,
+            (false, false) => &mut report.offered_group_ids,
+            (true, true) => &mut report.complete_group_ids,
+            (true, false) if is_verified && has_current_members(context, id, &gaps, &peers)? => {
+                &mut report.current_group_ids
+            }
+            (true, false) => continue,
+        };
+        group_ids.push(id.to_bytes());
+    }
+    Ok(report)
+}

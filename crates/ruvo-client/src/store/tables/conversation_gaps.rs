@@ -1,0 +1,135 @@
+//! `holes`, `group_checks` and `group_suppliers`: the state of the repair of single conversations.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruvo_history::{ConversationId, Hole};
+use ruvo_protocol::DeviceAddress;
+
+use crate::Result;
+use crate::store::{Store, bind_address, read_account_id, read_address};
+
+/// The `complete_at` of an own group whose creation no other device may have seen.
+const UNPUBLISHED: u64 = i64::MAX as u64;
+
+/// A row of `holes`.
+#[derive(Clone, Copy)]
+pub struct HoleRow {
+    pub hole: Hole,
+    /// The sync clock when it last grew.
+    pub opened_at: u64,
+}
+
+/// A row of `group_checks`, whose comments describe the fields.
+#[derive(Clone, Copy, Default)]
+pub struct GroupCheck {
+    pub complete_at: u64,
+    pub confirmed_at: u64,
+    pub block_position: i64,
+    pub block_checked_at: u64,
+}
+
+pub struct HoleTable<'a>(&'a Store);
+pub struct GroupCheckTable<'a>(&'a Store);
+pub struct GroupSupplierTable<'a>(&'a Store);
+
+impl Store {
+    pub(crate) fn holes(&self) -> HoleTable<'_> {
+        HoleTable(self)
+    }
+
+    pub(crate) fn group_checks(&self) -> GroupCheckTable<'_> {
+        GroupCheckTable(self)
+    }
+
+    pub(crate) fn group_suppliers(&self) -> GroupSupplierTable<'_> {
+        GroupSupplierTable(self)
+    }
+}
+
+impl HoleTable<'_> {
+    pub fn load(&self, id: ConversationId) -> Result<Vec<HoleRow>> {
+        let sql = "SELECT account_id, missing_count, is_control, opened_at FROM holes WHERE conversation_id = ?";
+        self.0.query_all(sql, [id.0], |row| {
+            let hole = Hole { account_id: read_account_id(row)?, missing_count: row.get(1)?, is_control: row.get(2)? };
+            Ok(HoleRow { hole, opened_at: row.get(3)? })
+        })
+    }
+
+    pub fn replace(&self, id: ConversationId, rows: &[HoleRow]) -> Result<()> {
+        self.0.execute("DELETE FROM holes WHERE conversation_id = ?", [id.0])?;
+        for HoleRow { hole, opened_at } in rows {
+            self.0.execute(
+                "INSERT INTO holes (conversation_id, account_id, opened_at, missing_count, is_control)
+                 VALUES (?, ?, ?, ?, ?)",
+                (id.0, hole.account_id.0, opened_at, hole.missing_count, hole.is_control),
+            )?;
+        }
+        Ok(())
+    }
+
+    pub fn list_conversations(&self) -> Result<BTreeSet<ConversationId>> {
+        self.0.query_all("SELECT DISTINCT conversation_id FROM holes", (), read_conversation_id)
+    }
+}
+
+impl GroupCheckTable<'_> {
+    pub fn load(&self, id: ConversationId) -> Result<GroupCheck> {
+        let sql = "SELECT complete_at, confirmed_at, block_position, block_checked_at FROM group_checks
+                   WHERE conversation_id = ?";
+        let row = self.0.query_optional(sql, [id.0], |row| row.try_into())?;
+        let (complete_at, confirmed_at, block_position, block_checked_at) = row.unwrap_or_default();
+        Ok(GroupCheck { complete_at, confirmed_at, block_position, block_checked_at })
+    }
+
+    pub fn save(&self, id: ConversationId, check: GroupCheck) -> Result<()> {
+        self.0.execute(
+            "REPLACE INTO group_checks (conversation_id, complete_at, confirmed_at, block_position, block_checked_at)
+             VALUES (?, ?, ?, ?, ?)",
+            (id.0, check.complete_at, check.confirmed_at, check.block_position, check.block_checked_at),
+        )?;
+        Ok(())
+    }
+
+    pub fn add_unpublished(&self, id: ConversationId) -> Result<()> {
+        self.save(id, GroupCheck { complete_at: UNPUBLISHED, ..GroupCheck::default() })
+    }
+
+    pub fn list_unpublished(&self) -> Result<Vec<ConversationId>> {
+        let sql = "SELECT conversation_id FROM group_checks WHERE complete_at = ?";
+        self.0.query_all(sql, [UNPUBLISHED], read_conversation_id)
+    }
+
+    pub fn load_completion_times(&self) -> Result<BTreeMap<ConversationId, u64>> {
+        let sql = "SELECT conversation_id, complete_at FROM group_checks WHERE complete_at > 0";
+        self.0.query_all(sql, (), |row| Ok((read_conversation_id(row)?, row.get(1)?)))
+    }
+}
+
+impl GroupSupplierTable<'_> {
+    pub fn insert(&self, id: ConversationId, peer: DeviceAddress, requested_at: u64) -> Result<()> {
+        self.0.execute(
+            "REPLACE INTO group_suppliers (account_id, device_index, conversation_id, requested_at) VALUES (?, ?, ?, ?)",
+            (peer.account_id.0, peer.device_index.0, id.0, requested_at),
+        )?;
+        Ok(())
+    }
+
+    /// Returns the devices that were asked for the group, each with the time of that request.
+    pub fn load(&self, id: ConversationId) -> Result<BTreeMap<DeviceAddress, u64>> {
+        let sql = "SELECT account_id, device_index, requested_at FROM group_suppliers WHERE conversation_id = ?";
+        self.0.query_all(sql, [id.0], |row| Ok((read_address(row)?, row.get(2)?)))
+    }
+
+    pub fn list_groups(&self, peer: DeviceAddress) -> Result<BTreeSet<ConversationId>> {
+        let sql = "SELECT conversation_id FROM group_suppliers WHERE account_id = ? AND device_index = ?";
+        self.0.query_all(sql, bind_address(peer), read_conversation_id)
+    }
+
+    pub fn delete_group(&self, id: ConversationId) -> Result<()> {
+        self.0.execute("DELETE FROM group_suppliers WHERE conversation_id = ?", [id.0]).map(drop)
+    }
+}
+
+fn read_conversation_id(row: &rusqlite::Row<'_>) -> rusqlite::Result<ConversationId> {
+    row.get(0).map(ConversationId)
+}

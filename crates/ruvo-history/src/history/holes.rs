@@ -1,0 +1,58 @@
+//! What the stored operations show to be missing.
+
+use std::collections::BTreeMap;
+
+use ruvo_protocol::AccountId;
+
+use super::History;
+use crate::version_vector::subtract;
+use crate::{ConversationId, HistoryError, Lane, Status, VersionVector};
+
+/// What is missing of, or for, one account's operations in a conversation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hole {
+    /// The account, which had what is missing.
+    pub account_id: AccountId,
+    /// The missing counters and contents. Missing dependencies do not count.
+    pub missing_count: u64,
+    /// Whether a membership operation may be missing.
+    pub is_control: bool,
+}
+
+impl History<'_> {
+    /// Returns the causes of the conversation's `has_gap`, by ascending account. They may include the local account.
+    pub fn list_holes(&mut self, conversation_id: ConversationId) -> Result<Vec<Hole>, HistoryError> {
+        if !self.get_conversation(conversation_id)?.has_gap {
+            return Ok(Vec::new());
+        }
+        let mut holes = BTreeMap::new();
+        let mut add_hole = |account_id, missing_count: u64, is_control| {
+            let hole = holes.entry(account_id).or_insert(Hole { account_id, missing_count: 0, is_control: false });
+            hole.missing_count = hole.missing_count.saturating_add(missing_count).min(i64::MAX as u64);
+            hole.is_control |= is_control;
+        };
+        for (stream, state) in self.list_streams(conversation_id, None)?.iter().filter(|entry| entry.1.has_hole()) {
+            let missing = subtract(&subtract(&[1..=state.last_known_counter()].into(), &state.known), &state.omitted);
+            let missing_count = missing.iter().map(|range| range.end() - range.start() + 1).sum();
+            add_hole(stream.device.account_id, missing_count, stream.lane == Lane::Control);
+        }
+        self.scan_waiting(conversation_id, |_, record| {
+            let awaits_content = record.resolution.status == Status::AwaitsContent;
+            add_hole(record.header.payload.identity.author, awaits_content.into(), record.resolution.lacks_membership);
+            Ok(())
+        })?;
+        Ok(holes.into_values().collect())
+    }
+
+    /// Returns the dots of the operations that are stored without the content that they await.
+    pub fn list_awaited_contents(&mut self, conversation_id: ConversationId) -> Result<VersionVector, HistoryError> {
+        let mut dots = VersionVector::default();
+        self.scan_waiting(conversation_id, |_, record| {
+            if record.resolution.status == Status::AwaitsContent {
+                dots.insert_dot(record.header.dot());
+            }
+            Ok(())
+        })?;
+        Ok(dots)
+    }
+}
