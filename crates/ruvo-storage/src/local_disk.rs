@@ -6,6 +6,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::IFlags;
+
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OsDirectory};
 use crate::options::StorageOptions;
@@ -14,6 +16,7 @@ use crate::storage::{Disk, STORE_NAME, Storage};
 use crate::store::{FjallCopy, FjallStore, Store, StoreView};
 
 const LOCK_NAME: &str = "lock";
+const BTRFS_MAGIC: u32 = 0x9123_683e;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 /// Returns the size of the store's files in `data_directory`. A file that vanishes meanwhile does not count.
@@ -65,6 +68,7 @@ impl Storage {
             tracing::warn!(?runtime_directory, "runtime_directory is not on tmpfs, so each start counts as a reboot");
         }
         claim.apply(&disk)?;
+        disable_copy_on_write(data_directory)?;
         Self::open_disk(&disk, options)
     }
 }
@@ -114,6 +118,21 @@ impl Disk for LocalDisk<'_> {
     fn generate_random_number(&self) -> u64 {
         rand::random()
     }
+}
+
+/// Makes btrfs overwrite later files of `directory` in place. Otherwise the WAL needs new space on a full disk.
+fn disable_copy_on_write(directory: &Path) -> Result<()> {
+    let disable = || -> io::Result<()> {
+        let file = fs::File::open(directory)?;
+        if rustix::fs::fstatfs(&file)?.f_type as u32 == BTRFS_MAGIC
+            && let flags = rustix::fs::ioctl_getflags(&file)?
+            && !flags.contains(IFlags::NOCOW)
+        {
+            rustix::fs::ioctl_setflags(&file, flags.difference(IFlags::COMPRESSED) | IFlags::NOCOW)?;
+        }
+        Ok(())
+    };
+    disable().map_err(|error| StorageError::io("disable copy-on-write (chattr +C) for", directory, error))
 }
 
 /// Creates `path` and its ancestors durably, accessible only to their owner.
