@@ -1,9 +1,9 @@
 //! One HTTP request to the gateway.
 
 use std::collections::HashSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::header::{CONTENT_TYPE, DATE, RETRY_AFTER};
 use reqwest::{Certificate, Client, Response, StatusCode, Url};
 use ruvo_protocol::Now;
 use serde::{Deserialize, Serialize};
@@ -131,6 +131,10 @@ async fn read_invalid_tokens(mut response: Response, max_bytes: usize) -> Option
     Some(serde_json::from_slice::<ResponseBody>(&body).ok()?.invalid_tokens)
 }
 
+/// Accepts seconds or a date. A date is compared with the gateway's own, so that the two clocks need not agree.
 fn parse_retry_after(response: &Response) -> Option<Duration> {
-    response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok().map(Duration::from_secs)
+    let get_header = |name| response.headers().get(name)?.to_str().ok();
+    let parse_date = |name| httpdate::parse_http_date(get_header(name)?).ok();
+    let delay = get_header(RETRY_AFTER)?.parse().ok().map(Duration::from_secs);
+    delay.or_else(|| parse_date(RETRY_AFTER)?.duration_since(parse_date(DATE).unwrap_or_else(SystemTime::now)).ok())
 }

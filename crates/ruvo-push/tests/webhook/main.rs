@@ -81,9 +81,13 @@ fn failures_are_retried_with_growing_delays_and_redirects_are_not_followed() {
     dispatcher.submit(build_wake_up(1));
     drop(gateway.receive_request());
     let mut request = gateway.receive_request();
-    for (status, headers, min_delay_ms) in
-        [(500, "", 20), (401, "", 40), (307, "Location: /other\r\n", 80), (429, "Retry-After: 1\r\n", 1_000)]
-    {
+    for (status, headers, min_delay_ms) in [
+        (500, "", 20),
+        (401, "", 40),
+        (307, "Location: /other\r\n", 80),
+        (429, "Retry-After: 1\r\n", 1_000),
+        (503, "Date: Sun, 06 Nov 1994 08:49:37 GMT\r\nRetry-After: Sun, 06 Nov 1994 08:49:38 GMT\r\n", 1_000),
+    ] {
         request.respond(status, headers, "");
         let retry = gateway.receive_request();
         assert!(retry.received_at - request.received_at >= Duration::from_millis(min_delay_ms), "status {status}");
