@@ -30,9 +30,11 @@ impl OutboundSession {
         let audience_hash: [u8; 32] =
             audience.iter().fold(Sha256::new(), |hash, account_id| hash.chain_update(account_id.0)).finalize().into();
         let oldest_time_ms = relay_time_ms.saturating_sub(MAX_SESSION_AGE_MS);
+        // A later session was created while the relay's clocks were ahead.
+        let newest_time_ms = relay_time_ms.saturating_add(MAX_SESSION_AGE_MS);
         let row: Option<(i64, Vec<u8>)> = store.query_optional(
-            "SELECT id, state FROM outbound_megolm_sessions WHERE audience_hash = ? AND created_at_ms >= ?",
-            (audience_hash, oldest_time_ms),
+            "SELECT id, state FROM outbound_megolm_sessions WHERE audience_hash = ? AND created_at_ms BETWEEN ? AND ?",
+            (audience_hash, oldest_time_ms, newest_time_ms),
             |row| row.try_into(),
         )?;
         if let Some((id, state)) = row {
@@ -133,6 +135,8 @@ mod tests {
         delete_sessions_shared_with(&store, device).unwrap();
         let next_id = load_session(&audience, 1).id;
         assert_ne!(next_id, session.id);
-        assert_ne!(load_session(&audience, MAX_SESSION_AGE_MS + 2).id, next_id);
+        let future_id = load_session(&audience, MAX_SESSION_AGE_MS + 2).id;
+        assert_ne!(future_id, next_id);
+        assert_ne!(load_session(&audience, 1).id, future_id, "the relay's clocks were corrected");
     }
 }
