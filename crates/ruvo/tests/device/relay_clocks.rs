@@ -71,6 +71,26 @@ fn a_jump_of_all_clocks_expires_nothing_and_leaves_no_fault() {
 }
 
 #[test]
+fn a_conversation_during_a_jump_of_all_clocks_continues_in_order() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    friend.send(conversation_id, "before");
+    run_sync_rounds(&[&laptop, &friend]);
+    restart_nodes(&cluster, cluster.nodes(), 365 * DAY_S);
+    run_sync_rounds(&[&laptop]);
+    laptop.send(conversation_id, "during");
+    restart_nodes(&cluster, cluster.nodes(), 0);
+    let texts = ["first answer", "question", "second answer"];
+    for (device, text) in [&friend, &laptop, &friend].into_iter().zip(texts) {
+        device.sync_once();
+        device.send(conversation_id, text);
+        run_sync_rounds(&[&laptop, &friend]);
+    }
+    assert_converged(&[&laptop, &friend], conversation_id, &[&["before", "during"], &texts[..]].concat());
+}
+
+#[test]
 fn finalizing_an_upgrade_keeps_envelopes_and_repairs_a_stored_future_time() {
     let owner = LocalCluster::create_temporary(create_options()).unwrap();
     let old_map = ClusterMap { feature_version: 1, ..owner.cluster_map().clone() };
