@@ -107,6 +107,7 @@ impl Connection {
             session_number,
             is_subscribed,
             calls: Vec::new(),
+            awaited_sequence: None,
         };
         Ok(Self { handle, task: Some(NetworkTask::spawn(worker.run())?) })
     }
@@ -195,6 +196,8 @@ struct Worker {
     session_number: u64,
     is_subscribed: bool,
     calls: Vec<PendingCall>,
+    /// The send sequence whose acceptance makes a step due.
+    awaited_sequence: Option<u64>,
 }
 
 impl Worker {
@@ -262,9 +265,10 @@ impl Worker {
             input.session_events.push(event);
         }
         input.session_events.extend(std::iter::from_fn(|| self.session.poll_event()));
-        // A request's refusal causes no event.
+        // A request's refusal and a send's acceptance cause no event.
         let has_new_refusal = self.handle.status.lock().request_refusal.as_ref() != self.session.find_request_refusal();
-        if commands.is_empty() && input.session_events.is_empty() && !has_new_refusal {
+        let is_accepted = self.awaited_sequence.is_some_and(|sequence| sequence <= self.session.accepted_sequence());
+        if commands.is_empty() && input.session_events.is_empty() && !has_new_refusal && !is_accepted {
             Poll::Pending
         } else {
             Poll::Ready(())
@@ -275,6 +279,7 @@ impl Worker {
     fn step_device(&mut self, input: StepInput) -> Result<Option<Instant>> {
         input.session_events.iter().for_each(|event| self.observe_event(event));
         self.record_refusals();
+        self.awaited_sequence = None;
         let shared = Arc::clone(&self.shared);
         let mut device = shared.device.lock();
         if device.session_number() != self.session_number {
@@ -287,6 +292,7 @@ impl Worker {
             if !self.session.is_established() {
                 self.session.set_waiting_work(!self.calls.is_empty() || device.has_unacknowledged_operations()?);
             }
+            self.awaited_sequence = device.is_waiting_for_acceptance().then(|| self.session.accepted_sequence() + 1);
             *shared.progress.lock() = device.measure_progress()?;
             Ok(device.poll_timeout(Instant::now()))
         });

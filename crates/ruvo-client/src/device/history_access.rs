@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{
     Conflict, ConversationId, History, HistoryError, Identity, LocalDevice, MembershipCache, OperationHandle,
+    OperationId,
 };
 
 use crate::Result;
@@ -27,6 +28,8 @@ pub struct HistoryChanges {
     /// Possibly with repetitions.
     pub messages: BTreeMap<ConversationId, Vec<Identity>>,
     pub conflicts: Vec<Conflict>,
+    /// The own operations that a removal has voided, possibly with repetitions.
+    pub voided: Vec<(ConversationId, OperationId)>,
     pub has_erased_content: bool,
     /// Whether the account may have a new correspondent.
     pub has_control_operation: bool,
@@ -57,6 +60,7 @@ impl HistoryAccess {
             self.changes.messages.entry(conversation_id).or_default().push(identity);
         }
         self.changes.conflicts.extend(changes.conflicts);
+        self.changes.voided.extend(changes.voided);
         self.changes.has_erased_content |= changes.has_erased_content;
         self.changes.has_control_operation |= !changes.memberships.is_empty();
         self.damaged_handles.extend(changes.damaged_handles);

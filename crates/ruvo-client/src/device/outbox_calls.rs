@@ -61,7 +61,7 @@ impl Device {
         })
     }
 
-    pub fn list_failed_operations(&self, conversation_id: Option<ConversationId>) -> Result<Vec<FailedOperation>> {
-        self.context.store.failures().list(conversation_id)
+    pub fn list_failed_operations(&mut self, conversation_id: Option<ConversationId>) -> Result<Vec<FailedOperation>> {
+        outbox::list_failed_operations(&mut self.context, conversation_id)
     }
 }

@@ -241,7 +241,7 @@ impl Device {
         let has_own_message = messages.iter().any(|message| message.author == self.context.account_id());
         let receipts = if has_own_message { load_receipts(&self.context, id)? } else { Receipts::default() };
         let (hold_reason, failures) = if has_own_message {
-            (self.find_hold_reason(Some(id))?, self.list_failed_operations(Some(id))?)
+            (self.find_hold_reason(Some(id))?, self.context.store.failures().list(Some(id))?)
         } else {
             Default::default()
         };
@@ -251,7 +251,10 @@ impl Device {
             let state = self.find_message_state(&receipts, &message)?;
             let is_held = hold_reason.is_some() && self.context.store.holds().contains_operation(message.handle)?;
             let (hold_reason, is_own) = (hold_reason.filter(|_| is_held), message.author == self.context.account_id());
-            let failure_reason = failure_reasons.get(&message.id).copied().filter(|_| is_own);
+            let failure_reason = failure_reasons
+                .get(&message.id)
+                .copied()
+                .filter(|&reason| is_own && reason == FailureReason::RecipientDeleted);
             let ruvo_history::Message { id, author, position, content, is_edited, is_unread, time_ms, .. } = message;
             Ok(Message {
                 id,

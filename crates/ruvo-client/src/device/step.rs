@@ -106,6 +106,12 @@ impl Device {
             && self.uplink_state.has_operation_capacity(session)
             && !self.context.has_more_work
             && !self.outbox.is_waiting_for_mailbox()
+            && !self.outbox.is_waiting_for_acceptance()
+    }
+
+    /// Whether a step is due when the session's `accepted_sequence` increases, which causes no event.
+    pub fn is_waiting_for_acceptance(&self) -> bool {
+        self.outbox.is_waiting_for_acceptance()
     }
 
     /// Whether the outbox has an operation. The session gets those only while it is logged in.

@@ -89,6 +89,11 @@ impl<'a> Uplink<'a> {
         self.session.completed_sequence()
     }
 
+    /// The relay has accepted every send through this sequence.
+    pub fn accepted_sequence(&self) -> u64 {
+        self.session.accepted_sequence()
+    }
+
     pub fn are_requests_rate_limited(&self) -> bool {
         self.session.find_request_refusal().is_some_and(|error| error.code() == ErrorCode::RateLimited)
     }

@@ -139,7 +139,8 @@ fn account_that_a_removed_admin_adds_learns_that_it_is_no_member() {
     admin.publish(conversation_id, Change::AddAdmins(vec![removed_admin.account_id()]));
     removed_admin.sync_once();
     admin.publish(conversation_id, Change::RemoveMembers(vec![removed_admin.account_id()]));
-    removed_admin.publish(conversation_id, Change::AddMembers(vec![guest.account_id()]));
+    let removed_admin = removed_admin.lose_mailbox(&cluster, conversation_id);
+    removed_admin.publish_despite_hold(conversation_id, Change::AddMembers(vec![guest.account_id()]));
     admin.send(conversation_id, "after the removal");
 
     run_sync_rounds(&[&guest, &removed_admin, &admin]);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ruvo_client::{Change, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt};
+use ruvo_client::{Change, Content, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt};
 use serde_json::json;
 
 use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
@@ -52,6 +52,52 @@ fn call_that_only_sends_applies_a_removal_first_even_if_it_stayed_connected() {
     run_sync_rounds(&[&removed, &admin, &sender]);
     assert_converged(&[&admin, &sender], group_id, &["after the removal"]);
     assert!(removed.read_texts(group_id).is_empty());
+}
+
+#[test]
+fn message_that_was_written_offline_reaches_a_member_that_was_added_meanwhile() {
+    let cluster = TestCluster::start();
+    let ([admin, sender, _], group_id) = create_group(&cluster);
+    let added = SdkDevice::create_account(&cluster);
+    let receipt = sender.send_text(group_id, "offline");
+    admin.publish(group_id, Change::AddMembers(vec![added.account_id()]));
+    sender.upload(receipt);
+
+    added.sync_once();
+    assert_converged(&[&added], group_id, &["offline"]);
+}
+
+#[test]
+fn message_of_a_removed_sender_fails_unless_it_was_added_again() {
+    let cluster = TestCluster::start();
+    let ([admin, readded, removed], group_id) = create_group(&cluster);
+    admin.publish(group_id, Change::RemoveMembers(vec![readded.account_id(), removed.account_id()]));
+    admin.publish(group_id, Change::AddMembers(vec![readded.account_id()]));
+    readded.send(group_id, "added again");
+    let (events, receipt) = (removed.subscribe(), removed.send_text(group_id, "removed").unwrap());
+    assert_eq!(removed.sync_once().failed_count, 1);
+    let mut events = std::iter::from_fn(|| events.wait_for_event(Duration::ZERO));
+    assert!(events.any(|event| matches!(event, Event::OperationFailed(it) if it.operation_id == receipt.operation_id)));
+
+    let removed = removed.restart();
+    expect_failure(&removed, &receipt, FailureReason::NotMember);
+    run_sync_rounds(&[&admin, &readded, &removed]);
+    assert_converged(&[&admin, &readded], group_id, &["added again"]);
+    assert!(removed.read_texts(group_id).is_empty());
+    assert_eq!(removed.sync_once().pending_count, 0);
+}
+
+#[test]
+fn acknowledged_message_that_follows_the_removal_is_reported_when_that_arrives() {
+    let cluster = TestCluster::start();
+    let ([admin, member, removed], group_id) = create_group(&cluster);
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    let restored = removed.lose_mailbox(&cluster, group_id);
+    let receipt = restored.publish_despite_hold(group_id, Change::Send(Content::from_text("too late")));
+
+    run_sync_rounds(&[&admin, &member, &restored]);
+    expect_failure(&restored, &receipt, FailureReason::NotMember);
+    assert!([admin, member, restored].iter().all(|device| device.read_texts(group_id).is_empty()));
 }
 
 #[test]
@@ -161,13 +207,16 @@ fn recipient_on_an_unavailable_shard_delays_no_other_and_gets_its_keys_later() {
             break device;
         }
     };
-    let [sender, friend, absent] = [false, false, true].map(create_account);
+    let [sender, friend, removed, absent] = [false, false, false, true].map(create_account);
     failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
 
     let absent_id = sender.open_direct_conversation(absent.account_id()).unwrap().conversation_id;
     sender.send_text(absent_id, "first").unwrap();
-    let group_id = sender.create_group(&[friend.account_id(), absent.account_id()]).unwrap().conversation_id;
+    let group_id =
+        sender.create_group(&[friend.account_id(), absent.account_id(), removed.account_id()]).unwrap().conversation_id;
     let group_receipt = sender.send_text(group_id, "second").unwrap();
+    // The second step of a removal must not wait for the unavailable member either.
+    sender.submit(group_id, Change::RemoveMembers(vec![removed.account_id()])).unwrap();
     let friend_id = sender.open_direct_conversation(friend.account_id()).unwrap().conversation_id;
     sender.wait_for_acknowledgement(&sender.send_text(friend_id, "third").unwrap(), TIMEOUT).unwrap();
     friend.connect().unwrap();
@@ -189,7 +238,7 @@ fn device_uploads_its_outbox_before_it_revokes_itself() {
     let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let laptop = phone.link_device(&cluster);
     let (conversation_id, texts) = (laptop.open_conversation(&friend), generate_texts("text", 2_000));
-    let changes = texts.iter().map(|text| Change::Send(ruvo_client::Content::from_text(text)));
+    let changes = texts.iter().map(|text| Change::Send(Content::from_text(text)));
     laptop.submit_batch(conversation_id, changes).unwrap();
     laptop.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
 

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ruvo_client::{Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, SyncReport};
+use ruvo_client::{Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, StateScope, SyncReport};
 use ruvo_cluster::Administrator;
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_for_value, wait_until};
@@ -67,6 +67,24 @@ impl SdkDevice {
             fs::copy(&path, directory.join(path.file_name().unwrap())).unwrap();
         }
         Self::open(directory)
+    }
+
+    /// Applies the mailbox, and then returns a restored backup that lacks what it held.
+    pub fn lose_mailbox(self, cluster: &TestCluster, conversation_id: ConversationId) -> Self {
+        let restored = self.copy(cluster);
+        let change = Change::SetState { scope: StateScope::Account, key: "muted".into(), value: "1".into() };
+        self.publish(conversation_id, change);
+        self.sync_once();
+        wait_for_trim(cluster, &self);
+        restored
+    }
+
+    /// Makes a change that a gap holds, and uploads it regardless.
+    pub fn publish_despite_hold(&self, conversation_id: ConversationId, change: Change) -> Receipt {
+        let receipt = self.submit(conversation_id, change).unwrap();
+        assert_eq!(self.sync_once().held_count, 1);
+        self.upload(self.release_held_operations(conversation_id));
+        receipt
     }
 
     /// Damages the store with `sql`.

@@ -1,5 +1,6 @@
 //! Takes the outcome of sends, and removes acknowledged operations from the outbox.
 
+use ruvo_history::Draft;
 use ruvo_protocol::wire::{self, SendResult};
 
 use super::failures::{FailureReason, record_entry_failure};
@@ -36,7 +37,8 @@ pub(super) fn complete_deferred_keys(context: &mut Context, completed_sequence: 
     entries.iter().try_for_each(|entry| remove_entry(context, entry))
 }
 
-/// A refused operation becomes a no-op, so that its dot leaves no hole, unless it cannot be undone; sync then supplies it.
+/// A refused operation becomes a no-op, so that its dot leaves no hole, unless it cannot be undone. A no-op then
+/// follows it, and makes the recipients get it by sync.
 fn handle_refusal(context: &mut Context, entry: &OutboxEntry, error: wire::Error) -> Result<()> {
     context.store.outbox().insert_refusal(entry.position, &error)?;
     context.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
@@ -45,7 +47,9 @@ fn handle_refusal(context: &mut Context, entry: &OutboxEntry, error: wire::Error
     if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
         context.store.outbox().mark_no_op(entry.position)
     } else {
-        context.store.outbox().delete_entry(entry.position)
+        context.store.outbox().delete_entry(entry.position)?;
+        let draft = Draft::RevealOperation { conversation_id: entry.conversation_id, handle: entry.handle };
+        super::add_draft(context, draft, context.relay_time_ms).map(drop)
     }
 }
 

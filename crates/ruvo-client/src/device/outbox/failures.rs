@@ -1,6 +1,6 @@
 //! Records and reports the own operations that did not reach their recipients.
 
-use ruvo_history::{ConversationId, OperationId};
+use ruvo_history::{ConversationId, HistoryError, Identity, OperationHandle, OperationId};
 
 use crate::device::context::Context;
 use crate::store::tables::outbox::OutboxEntry;
@@ -52,14 +52,73 @@ impl FailureReason {
     }
 }
 
-pub fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
+/// Gives the group's pending operations the current members, and reports those that can no longer take effect.
+pub(super) fn update_pending_operations(context: &mut Context, conversation_id: ConversationId) -> Result<()> {
+    let own_account_id = context.account_id();
+    for (handle, error) in
+        context.history.run(&context.store, |history| history.update_pending_operations(conversation_id))?
+    {
+        let reason = match error {
+            HistoryError::NotMember { account_id, .. } if account_id == own_account_id => FailureReason::NotMember,
+            HistoryError::NotAdmin { account_id, .. } if account_id == own_account_id => FailureReason::NotAdmin,
+            _ => FailureReason::MembersChanged,
+        };
+        record_undone_operation(context, handle, reason)?;
+    }
+    Ok(())
+}
+
+/// Reports an unsent operation that the history has replaced with a no-op.
+pub(super) fn record_undone_operation(
+    context: &mut Context,
+    handle: OperationHandle,
+    reason: FailureReason,
+) -> Result<()> {
+    let Some(entry) = context.store.outbox().find_entry(handle)? else { return Ok(()) };
+    context.store.outbox().mark_no_op(entry.position)?;
+    record_entry_failure(context, &entry, reason)
+}
+
+/// Reports the account's uploaded operations that a removal has voided.
+pub fn record_voided_operations(context: &mut Context, operations: &[(ConversationId, OperationId)]) -> Result<()> {
+    for &(conversation_id, operation_id) in operations {
+        let members = context.history.run(&context.store, |history| history.list_members(conversation_id))?;
+        let is_member = members.iter().any(|member| member.account_id == context.account_id());
+        let reason = if is_member { FailureReason::MembersChanged } else { FailureReason::NotMember };
+        record_failure(context, FailedOperation { conversation_id, operation_id, reason }, None)?;
+    }
+    Ok(())
+}
+
+/// Returns the failures of one conversation or of all, oldest first. A message that is displayed again is left out: a
+/// later operation has spared it, or the original of this restored device had sent it.
+pub fn list_failed_operations(context: &mut Context, id: Option<ConversationId>) -> Result<Vec<FailedOperation>> {
+    let (author, mut failures) = (context.account_id(), Vec::new());
+    for failure in context.store.failures().list(id)? {
+        let identity = Identity { author, id: failure.operation_id };
+        if failure.reason == FailureReason::RecipientDeleted
+            || context
+                .history
+                .run(&context.store, |history| history.find_message(failure.conversation_id, identity))?
+                .is_none()
+        {
+            failures.push(failure);
+        }
+    }
+    Ok(failures)
+}
+
+pub(super) fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
+    if entry.is_automatic || entry.is_no_op {
+        return Ok(());
+    }
     let operation_id = super::load_header(context, entry.handle)?.payload.identity.id;
     let failure = FailedOperation { conversation_id: entry.conversation_id, operation_id, reason };
     record_failure(context, failure, Some(entry.position))
 }
 
 /// Reports `failure` once. `position` is the operation's entry in the outbox, if it has one.
-pub fn record_failure(context: &mut Context, failure: FailedOperation, position: Option<i64>) -> Result<()> {
+fn record_failure(context: &mut Context, failure: FailedOperation, position: Option<i64>) -> Result<()> {
     if context.store.failures().insert(&failure, position)? {
         context.counters.failed_count += 1;
         context.events.push(Event::OperationFailed(failure));

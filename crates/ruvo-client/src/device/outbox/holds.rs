@@ -2,7 +2,7 @@
 
 use ruvo_history::{ConversationId, OperationId};
 
-use super::failures::{FailureReason, record_entry_failure};
+use super::failures::{FailureReason, record_undone_operation};
 use super::load_header;
 use crate::device::context::Context;
 use crate::{Error, Event, Result};
@@ -67,6 +67,7 @@ pub fn list_held_operations(context: &mut Context, group_id: Option<Conversation
             operations.push(HeldOperation { conversation_id, operation_id, reason: HoldReason::MembershipGap });
         }
     }
+    operations.dedup();
     Ok(operations)
 }
 
@@ -82,20 +83,13 @@ pub fn cancel_held_operations(
         if operation_id.is_some_and(|id| id != held_id) || !context.store.holds().contains_operation(held_handle)? {
             continue;
         }
-        for handle in context
-            .history
-            .run(&context.store, |history| history.replace_with_no_op(held_handle))?
-            .then_some(held_handle)
-            .into_iter()
-            .collect::<Vec<_>>()
-        {
-            if let Some(entry) = context.store.outbox().find_entry(handle)? {
-                context.store.outbox().mark_no_op(entry.position)?;
-                record_entry_failure(context, &entry, FailureReason::Cancelled)?;
-                cancelled_ids.push(load_header(context, handle)?.payload.identity.id);
-            }
+        for handle in context.history.run(&context.store, |history| history.cancel(held_handle))? {
+            record_undone_operation(context, handle, FailureReason::Cancelled)?;
+            cancelled_ids.push(load_header(context, handle)?.payload.identity.id);
         }
     }
+    // The two steps of a removal share an ID.
+    cancelled_ids.dedup();
     if cancelled_ids.is_empty() {
         return Err(Error::NotHeld { conversation_id, operation_id });
     }

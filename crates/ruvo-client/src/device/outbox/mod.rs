@@ -14,11 +14,12 @@ mod receipt;
 mod sealing;
 mod upload;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
 pub use completion::handle_send_completion;
-pub use failures::{FailedOperation, FailureReason};
+pub use failures::{FailedOperation, FailureReason, list_failed_operations, record_voided_operations};
 pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_reason, list_held_operations};
 pub use key_distribution::discard_backfill_keys;
 use key_waits::KeyWaits;
@@ -40,6 +41,10 @@ pub struct Outbox {
     key_waits: KeyWaits,
     /// Whether the last step left an operation that waits for a check of the mailbox.
     is_waiting_for_mailbox: bool,
+    /// Whether the last step left the confirmation of a removal that the relay has not accepted.
+    is_waiting_for_acceptance: bool,
+    /// The positions of the unsent confirmations whose own check of the mailbox has started.
+    checked_confirmations: BTreeSet<i64>,
     /// Whether an operation for overdue accounts alone has delayed another recipient's.
     must_bypass_overdue_accounts: bool,
 }
@@ -47,6 +52,10 @@ pub struct Outbox {
 impl Outbox {
     pub fn is_waiting_for_mailbox(&self) -> bool {
         self.is_waiting_for_mailbox
+    }
+
+    pub fn is_waiting_for_acceptance(&self) -> bool {
+        self.is_waiting_for_acceptance
     }
 
     /// Returns when an operation stops waiting for keys.
@@ -72,7 +81,7 @@ impl Outbox {
         completion::complete_deferred_keys(context, uplink.completed_sequence())?;
         self.mailbox_checks.update(passed_check_id);
         self.key_waits.start_step(now);
-        self.is_waiting_for_mailbox = false;
+        (self.is_waiting_for_mailbox, self.is_waiting_for_acceptance) = (false, false);
         UploadPass::new(self, context, uplink, sync, now).run()
     }
 
@@ -100,10 +109,15 @@ impl Outbox {
 pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Result<Receipt> {
     let (opens_direct_conversation, prerequisite) =
         (matches!(draft, Draft::OpenDirect { .. }), select_prerequisite(&draft));
+    let is_automatic = !matches!(draft, Draft::OpenDirect { .. } | Draft::CreateGroup { .. } | Draft::Change { .. });
     let created =
         context.history.run(&context.store, |history| history.create(draft, wall_time_ms, &mut rand::rng()))?;
     for &handle in &created.handles {
-        context.store.outbox().append(handle, created.conversation_id, prerequisite)?;
+        // Once a removal is sent, no gap holds its second step.
+        let is_confirmation = created.handles.len() > 1
+            && context.history.run(&context.store, |history| history.list_recipients(handle))?.is_confirmation;
+        let prerequisite = if is_confirmation { Prerequisite::Mailbox } else { prerequisite };
+        context.store.outbox().append(handle, created.conversation_id, prerequisite, is_automatic)?;
     }
     if opens_direct_conversation {
         context.history.mark_control_operation();

@@ -12,7 +12,7 @@ use ruvo_protocol::AccountId;
 
 use super::key_waits::AwaitedAccounts;
 use super::sealing::Sealer;
-use super::{Outbox, holds};
+use super::{Outbox, failures, holds};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::sync::HistorySync;
@@ -95,12 +95,20 @@ impl<'a, 'session> UploadPass<'a, 'session> {
 
     /// Returns whether the operation was sent.
     fn upload_entry(&mut self, entry: &OutboxEntry) -> Result<bool> {
-        let membership = self.check_membership(entry)?;
-        if membership == Membership::Held {
-            return Ok(false);
+        let mut membership = self.check_membership(entry)?;
+        match membership {
+            Membership::Held => return Ok(false),
+            Membership::Current if matches!(entry.prerequisite, Prerequisite::Mailbox | Prerequisite::Membership) => {
+                failures::update_pending_operations(self.context, entry.conversation_id)?;
+            }
+            _ => {}
+        }
+        let recipients =
+            self.context.history.run(&self.context.store, |history| history.list_recipients(entry.handle))?;
+        if recipients.is_confirmation && !self.outbox.checked_confirmations.contains(&entry.position) {
+            membership = self.start_confirmation_check(entry)?;
         }
         let context = &mut *self.context;
-        let recipients = context.history.run(&context.store, |history| history.list_recipients(entry.handle))?;
         // The requests of all conversations run at the same time, whatever else they wait for.
         let awaited_accounts = self.sealer.prepare(context, self.uplink, &mut self.outbox.key_waits, &recipients)?;
         let is_waiting_for_keys =
@@ -112,6 +120,9 @@ impl<'a, 'session> UploadPass<'a, 'session> {
                 self.block_accounts(entry, account_ids)?;
                 return Ok(false);
             }
+        }
+        if recipients.is_confirmation {
+            self.complete_cutoff(entry)?;
         }
         self.sealer.send(self.context, self.uplink, &mut self.outbox.key_waits, entry, recipients).map(|()| true)
     }
@@ -140,9 +151,38 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             self.outbox.mailbox_checks.invalidate(position);
             return self.check_membership(entry);
         }
+        self.wait_for_mailbox(position)?;
+        Ok(if is_held { Membership::Held } else { Membership::Unchecked })
+    }
+
+    fn wait_for_mailbox(&mut self, position: i64) -> Result<()> {
         self.outbox.mailbox_checks.request(self.uplink, position, self.context.store.outbox().find_last_position()?);
         self.outbox.is_waiting_for_mailbox = true;
-        Ok(if is_held { Membership::Held } else { Membership::Unchecked })
+        Ok(())
+    }
+
+    /// The confirmation of a removal voids what this device has not applied. Its check of the mailbox therefore starts
+    /// once the relay has accepted the removal, and covers everything that was acknowledged before.
+    fn start_confirmation_check(&mut self, entry: &OutboxEntry) -> Result<Membership> {
+        if self.context.store.outbox().has_send_after(self.uplink.accepted_sequence(), entry.conversation_id)? {
+            self.outbox.is_waiting_for_acceptance = true;
+        } else {
+            self.outbox.checked_confirmations.insert(entry.position);
+            self.outbox.mailbox_checks.invalidate(entry.position);
+            self.wait_for_mailbox(entry.position)?;
+        }
+        Ok(Membership::Unchecked)
+    }
+
+    /// Tells the history if the device lacks nothing that the removed accounts have sent.
+    fn complete_cutoff(&mut self, &OutboxEntry { position, handle, conversation_id, .. }: &OutboxEntry) -> Result<()> {
+        self.outbox.checked_confirmations.remove(&position);
+        if self.sync.may_lack_operations(self.context, conversation_id)? {
+            return Ok(());
+        }
+        self.context.history.run(&self.context.store, |history| {
+            if history.get_conversation(conversation_id)?.has_gap { Ok(()) } else { history.complete_cutoff(handle) }
+        })
     }
 
     /// Returns whether an operation for `account_ids` may be sent now, although the overdue `awaited_accounts` get its

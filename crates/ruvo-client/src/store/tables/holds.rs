@@ -8,7 +8,8 @@ use crate::store::Store;
 
 /// The entries of the held groups, as the end of a query.
 const HELD_ENTRIES: &str = "FROM held_groups JOIN outbox USING (conversation_id)
-    WHERE outbox.position >= held_groups.position AND send_sequence IS NULL AND prerequisite > 0 AND NOT is_no_op";
+    WHERE outbox.position >= held_groups.position AND send_sequence IS NULL AND prerequisite > 0
+        AND NOT is_no_op AND NOT is_automatic";
 
 pub struct HoldTable<'a>(&'a Store);
 

@@ -13,7 +13,8 @@ use crate::store::{Store, decode_message};
 macro_rules! select_entries {
     ($condition:literal) => {
         concat!(
-            "SELECT position, handle, conversation_id, is_no_op, prerequisite, key_session_id NOT NULL FROM outbox WHERE ",
+            "SELECT position, handle, conversation_id, is_no_op, prerequisite, is_automatic, key_session_id NOT NULL ",
+            "FROM outbox WHERE ",
             $condition
         )
     };
@@ -28,6 +29,8 @@ pub struct OutboxEntry {
     pub conversation_id: ConversationId,
     pub is_no_op: bool,
     pub prerequisite: Prerequisite,
+    /// Whether the device created it by itself.
+    pub is_automatic: bool,
     /// Whether it was sent before some of its recipients could get its key.
     pub has_deferred_keys: bool,
 }
@@ -57,9 +60,15 @@ impl Store {
 }
 
 impl OutboxTable<'_> {
-    pub fn append(&self, handle: OperationHandle, id: ConversationId, prerequisite: Prerequisite) -> Result<()> {
-        let sql = "INSERT INTO outbox (handle, conversation_id, prerequisite) VALUES (?, ?, ?)";
-        self.0.execute(sql, (handle.0, id.0, prerequisite as u8)).map(drop)
+    pub fn append(
+        &self,
+        handle: OperationHandle,
+        id: ConversationId,
+        prerequisite: Prerequisite,
+        is_automatic: bool,
+    ) -> Result<()> {
+        let sql = "INSERT INTO outbox (handle, conversation_id, prerequisite, is_automatic) VALUES (?, ?, ?, ?)";
+        self.0.execute(sql, (handle.0, id.0, prerequisite as u8, is_automatic)).map(drop)
     }
 
     pub fn count_entries(&self) -> Result<u64> {
@@ -89,6 +98,12 @@ impl OutboxTable<'_> {
     pub fn has_entry_before(&self, position: i64, conversation_id: ConversationId) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE position < ? AND conversation_id = ?)";
         self.0.query_value(sql, (position, conversation_id.0))
+    }
+
+    /// Whether an operation of the conversation is in a send after `send_sequence`.
+    pub fn has_send_after(&self, send_sequence: u64, conversation_id: ConversationId) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE send_sequence > ? AND conversation_id = ?)";
+        self.0.query_value(sql, (send_sequence, conversation_id.0))
     }
 
     pub fn list_handles(&self) -> Result<Vec<OperationHandle>> {
@@ -162,7 +177,8 @@ impl OutboxTable<'_> {
 }
 
 fn read_entry(row: &rusqlite::Row<'_>) -> rusqlite::Result<OutboxEntry> {
-    let (position, handle, conversation_id, is_no_op, prerequisite, has_deferred_keys) = row.try_into()?;
+    let (position, handle, conversation_id, is_no_op, prerequisite, is_automatic, has_deferred_keys) =
+        row.try_into()?;
     let prerequisite = match prerequisite {
         0 => Prerequisite::None,
         1 => Prerequisite::EarlierOperations,
@@ -170,5 +186,5 @@ fn read_entry(row: &rusqlite::Row<'_>) -> rusqlite::Result<OutboxEntry> {
         _ => Prerequisite::Membership,
     };
     let (handle, conversation_id) = (OperationHandle(handle), ConversationId(conversation_id));
-    Ok(OutboxEntry { position, handle, conversation_id, is_no_op, prerequisite, has_deferred_keys })
+    Ok(OutboxEntry { position, handle, conversation_id, is_no_op, prerequisite, is_automatic, has_deferred_keys })
 }

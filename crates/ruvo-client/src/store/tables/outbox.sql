@@ -1,5 +1,7 @@
 -- What an entry waits for if its conversation is a group: a Prerequisite.
 ALTER TABLE outbox ADD COLUMN prerequisite INTEGER NOT NULL DEFAULT 3;
+-- The device created the operation by itself, so the app is not told that it is held or has failed.
+ALTER TABLE outbox ADD COLUMN is_automatic INTEGER NOT NULL DEFAULT 0;
 -- The Megolm session of an operation that was sent before some recipients could get its key. Once its own send is
 -- complete, its send_sequence is 0 until the keys are.
 ALTER TABLE outbox ADD COLUMN key_session_id INTEGER;
