@@ -58,7 +58,7 @@ pub enum Error {
     InvalidToken(Arc<TokenError>),
     #[error(transparent)]
     InvalidConfig(Arc<TransportError>),
-    #[error("account {account_id} does not exist")]
+    #[error("account {account_id} does not exist, or was deleted")]
     UnknownAccount { account_id: AccountId },
     #[error("device {device_id} does not belong to this account")]
     UnknownDevice { device_id: DeviceId },

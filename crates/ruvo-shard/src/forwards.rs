@@ -169,9 +169,9 @@ impl Shard {
             };
             return self.append_operation(operation, item.trace_id, recipients);
         }
-        let mut results = Vec::new();
+        let (mut results, has_branch) = (Vec::new(), self.history_position().is_some());
         for recipient in recipients {
-            results.extend(check_recipient(&recipient, self.accounts.get(recipient.account_id)?));
+            results.extend(check_recipient(&recipient, self.accounts.get(recipient.account_id)?, has_branch));
         }
         Ok(results)
     }

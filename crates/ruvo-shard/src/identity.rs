@@ -223,13 +223,14 @@ impl Shard {
         Ok((record, list))
     }
 
-    fn list_device_entries(&self, request: &wire::GetDeviceList) -> RequestResult {
+    fn list_device_entries(&mut self, request: &wire::GetDeviceList) -> RequestResult {
         let account_id = AccountId::try_from(&request.account_id[..])?;
         let record = self.records.get(&Table::DeviceList.build_account_key(account_id)).map_err(Storage)?;
         let DeviceListRecord { entries } = record.ok_or_else(|| build_unknown_account_error(account_id))?;
         let version = entries.len() as u32;
         let entries = entries.into_iter().skip(request.known_version as usize).collect();
-        Ok(Some(response::Kind::DeviceList(wire::DeviceListEntries { entries, version })))
+        let is_deleted = self.accounts.get(account_id).map_err(Storage)?.is_some_and(Account::is_deleted);
+        Ok(Some(response::Kind::DeviceList(wire::DeviceListEntries { entries, version, is_deleted })))
     }
 
     /// Appends `entry`, whose signature is its only authorization. The first entry creates the account.

@@ -172,6 +172,7 @@ impl Shard {
         if recipient_count == 0 {
             return Ok(results);
         }
+        let has_branch = self.history_position().is_some();
         let is_bulk = recipient_count >= MIN_BULK_RECIPIENT_COUNT;
         let period = self.retention.assign_period();
         let address = self.envelope_log.append_operation(operation, period);
@@ -179,7 +180,7 @@ impl Shard {
         for recipient in recipients {
             let account_id = recipient.account_id;
             let account = self.accounts.modify(account_id)?;
-            results.extend(check_recipient(&recipient, account.as_deref()));
+            results.extend(check_recipient(&recipient, account.as_deref(), has_branch));
             let sender_index = (account_id.0 == operation.sender_account_id).then_some(operation.sender_device_index);
             let skipped_step = match account.filter(|account| !account.is_deleted()) {
                 None => TraceStep::Undeliverable { account_id },
@@ -239,11 +240,20 @@ fn remove_span(mut bytes: Bytes, span: Range<usize>) -> Bytes {
     bytes
 }
 
-/// Returns a result if the recipient's account does not exist or has a newer device list than the sender named.
-pub fn check_recipient(recipient: &RecipientView<'_>, account: Option<&Account>) -> Option<RecipientResult> {
+/// Returns a result if the recipient's account does not exist, has a newer device list than the sender named, or was
+/// deleted. Replicas of feature version 1 would disagree about the last, so it needs `has_branch`.
+pub fn check_recipient(
+    recipient: &RecipientView<'_>,
+    account: Option<&Account>,
+    has_branch: bool,
+) -> Option<RecipientResult> {
     let device_list_version = account.map_or(0, Account::device_list_version);
-    (account.is_none() || device_list_version > recipient.device_list_version)
-        .then(|| RecipientResult { account_id: recipient.account_id.to_bytes(), device_list_version })
+    let is_deleted = has_branch && account.is_some_and(Account::is_deleted);
+    (account.is_none() || is_deleted || device_list_version > recipient.device_list_version).then(|| RecipientResult {
+        account_id: recipient.account_id.to_bytes(),
+        device_list_version,
+        is_deleted,
+    })
 }
 
 /// Returns the send state of `device`, if it is active and `incarnation` is its current one.

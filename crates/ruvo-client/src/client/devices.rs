@@ -75,18 +75,12 @@ impl Client {
         self.wait_for_call(Call::Login, timeout)
     }
 
-    /// Fails with [`Error::UnknownAccount`] unless all of `account_ids` exist. Call it before adding accounts that a
-    /// user typed, because operations for an account that does not exist are acknowledged without reaching anyone.
+    /// Fails with [`Error::UnknownAccount`] unless all of `account_ids` exist and are not deleted. Call it before adding
+    /// accounts that a user typed, because operations for an account that never existed are acknowledged as usual.
     pub fn verify_accounts(&self, account_ids: &[AccountId], timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
         let verify_chunk = |account_ids: &[AccountId]| {
-            for &account_id in account_ids {
-                let known_version = self.shared.lock_device()?.load_device_list(account_id)?.version();
-                if known_version == 0 {
-                    self.fetch_device_list(account_id, deadline)?;
-                }
-            }
-            Ok(())
+            account_ids.iter().try_for_each(|&account_id| self.fetch_device_list(account_id, deadline).map(drop))
         };
         std::thread::scope(|scope| {
             let chunks = account_ids.chunks(account_ids.len().div_ceil(CONCURRENT_REQUEST_COUNT).max(1));
@@ -228,6 +222,7 @@ pub(super) fn fetch_list_entries(
 ) -> Result<Vec<DeviceListEntry>> {
     let request = GetDeviceList { account_id: account_id.to_bytes(), known_version: 0 };
     match send_request(request::Kind::GetDeviceList(request)) {
+        Ok(Some(response::Kind::DeviceList(list))) if list.is_deleted => Err(Error::UnknownAccount { account_id }),
         Ok(Some(response::Kind::DeviceList(list))) => Ok(list.entries),
         Ok(_) => Err(Error::InvalidResponse { name: "device list" }),
         Err(Error::Refused(error)) if error.code() == ErrorCode::UnknownAccount => {

@@ -359,7 +359,8 @@ fn version_that_the_relay_reports_is_fetched_although_it_was_once_unavailable() 
     device.receive(server_message::Kind::DeviceListChanged(DeviceListChanged { version: 2 }));
     assert_eq!(device.answer_requests(), [account_id]);
 
-    let recipients = vec![RecipientResult { account_id: account_id.to_bytes(), device_list_version: 2 }];
+    let recipients =
+        vec![RecipientResult { account_id: account_id.to_bytes(), device_list_version: 2, is_deleted: false }];
     device.acknowledge(&sends[0], vec![SendResult { send_sequence: 1, recipients, ..SendResult::default() }]);
     assert_eq!(device.answer_requests(), [account_id]);
 

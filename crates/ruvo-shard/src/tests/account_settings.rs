@@ -187,6 +187,14 @@ fn deleted_account_loses_its_data_and_cannot_return_but_its_sends_arrive() {
         events
             .contains(&ShardEvent::Traced { trace_id: 2, step: TraceStep::Undeliverable { account_id: account.id() } })
     );
+    // The sender is told only from feature version 2, which starts a branch.
+    shard.apply(command::Kind::StartBranch(1));
+    shard.apply(sender.build_send(3, &[&account], "reported"));
+    let results = shard.build_ack(&sender).results;
+    assert_eq!(
+        results.iter().map(|it| (it.send_sequence, it.recipients[0].is_deleted)).collect::<Vec<_>>(),
+        [(2, false), (3, true)]
+    );
 
     let Some(ShardEvent::ForwardApplied(ack)) = forward_outbox(&mut shard, &mut destination).pop() else {
         panic!("no ack")

@@ -95,7 +95,7 @@ fn a_send_completes_after_every_destination_and_reports_unknown_accounts_once() 
         assert_eq!(fixture.record_progress(ack), expected_pending);
     }
     let expected =
-        recipients.map(|account| RecipientResult { account_id: account.id().to_bytes(), device_list_version: 0 });
+        recipients.map(|account| RecipientResult { account_id: account.id().to_bytes(), ..RecipientResult::default() });
     assert_eq!(fixture.source.build_ack(&fixture.sender).results[0].recipients, expected);
 }
 

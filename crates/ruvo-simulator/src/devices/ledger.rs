@@ -314,9 +314,11 @@ impl Ledger {
             let account = &self.accounts[recipient.account_index];
             let reports =
                 result.recipients.iter().filter(|report| report.account_id == account.identity.account_id().0[..]);
+            let is_reported_deleted = reports.clone().any(|report| report.is_deleted);
             let versions: Vec<_> = reports.map(|report| report.device_list_version).collect();
             let is_right = match versions[..] {
                 _ if account.risk.loss_time.is_some() => true,
+                [_] if is_reported_deleted => account.deletion.is_some(),
                 [] => account.has_devices && recipient.min_version <= recipient.named_version,
                 [version] => {
                     (recipient.min_version..=account.requested_version()).contains(&version)

@@ -245,3 +245,23 @@ fn device_uploads_its_outbox_before_it_revokes_itself() {
     friend.sync_once();
     assert_eq!(friend.read_texts(conversation_id), texts);
 }
+
+#[test]
+fn message_to_a_deleted_account_fails() {
+    let cluster = TestCluster::start();
+    let [laptop, stranger, deleted] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.open_conversation(&deleted);
+    let earlier_id = laptop.send(conversation_id, "before");
+    deleted.delete_account(TIMEOUT).unwrap();
+
+    for device in [&laptop, &stranger] {
+        assert_eq!(device.verify_accounts(&[deleted.account_id()], TIMEOUT).unwrap_err().code(), "unknown_account");
+    }
+    let opening = stranger.open_direct_conversation(deleted.account_id()).unwrap();
+    expect_failure(&stranger, &opening, FailureReason::RecipientDeleted);
+    expect_failure(&laptop, &laptop.send_text(conversation_id, "after").unwrap(), FailureReason::RecipientDeleted);
+    laptop.upload(laptop.delete_message(conversation_id, earlier_id));
+    let messages = laptop.read_messages(conversation_id, ruvo_client::Direction::Forward, None, 10).unwrap();
+    let reasons: Vec<_> = messages.iter().map(|message| message.failure_reason).collect();
+    assert_eq!(reasons, [None, Some(FailureReason::RecipientDeleted)]);
+}

@@ -5,7 +5,9 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ruvo_client::{Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, StateScope, SyncReport};
+use ruvo_client::{
+    Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, StateScope, SyncReport,
+};
 use ruvo_cluster::Administrator;
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_for_value, wait_until};

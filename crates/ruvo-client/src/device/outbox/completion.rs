@@ -1,10 +1,10 @@
 //! Takes the outcome of sends, and removes acknowledged operations from the outbox.
 
-use ruvo_history::Draft;
+use ruvo_history::{Action, Draft};
 use ruvo_protocol::wire::{self, SendResult};
 
 use super::failures::{FailureReason, record_entry_failure};
-use super::key_distribution;
+use super::{key_distribution, load_header};
 use crate::device::context::Context;
 use crate::device::uplink::Uplink;
 use crate::store::tables::outbox::OutboxEntry;
@@ -24,6 +24,13 @@ pub fn handle_send_completion(
         context.store.sends().discard_payload(send)?;
     }
     let Some(entry) = context.store.outbox().find_sent_entry(send_sequence)? else { return Ok(()) };
+    // A group continues without a deleted member, and the own devices still apply a delete.
+    if result.recipients.iter().any(|recipient| recipient.is_deleted)
+        && !entry.conversation_id.is_group()
+        && !matches!(load_header(context, entry.handle)?.payload.action, Action::Delete { .. })
+    {
+        record_entry_failure(context, &entry, FailureReason::RecipientDeleted)?;
+    }
     match result.refusal {
         Some(error) if !entry.is_no_op => handle_refusal(context, &entry, error),
         _ if entry.has_deferred_keys => context.store.outbox().mark_awaiting_keys(entry.position),

@@ -173,7 +173,7 @@ pub fn plan_backfills(context: &mut Context, send: &Send, result: &SendResult) -
         let outdated = result.recipients.iter().find(|outdated| outdated.account_id == recipient.account_id);
         let (known_version, current_version) = match outdated {
             // The account does not exist.
-            Some(outdated) if outdated.device_list_version == 0 => continue,
+            Some(outdated) if outdated.device_list_version == 0 || outdated.is_deleted => continue,
             Some(outdated) => (recipient.device_list_version, outdated.device_list_version),
             None if result.refusal.is_some() && !recipient.headers.is_empty() => (0, recipient.device_list_version),
             None => continue,

@@ -69,7 +69,7 @@ impl DeviceListTable<'_> {
 }
 
 pub fn encode_entries(entries: &[DeviceListEntry]) -> Vec<u8> {
-    DeviceListEntries { entries: entries.to_vec(), version: entries.len() as u32 }.encode_to_vec()
+    DeviceListEntries { entries: entries.to_vec(), version: entries.len() as u32, is_deleted: false }.encode_to_vec()
 }
 
 fn decode_entries(bytes: Vec<u8>) -> Result<Vec<DeviceListEntry>> {
