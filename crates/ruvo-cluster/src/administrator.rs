@@ -13,7 +13,7 @@ use ruvo_relay::admin::{
     AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, DiscardedHistory, RelayStatus,
 };
 use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml_file};
-use ruvo_replication::RecoveryPlan;
+use ruvo_replication::{RecoveryPlan, RecoveryScope};
 
 use crate::error::{ClusterError, Result};
 use crate::health::{ClusterSurvey, list_leader_conflicts};
@@ -152,8 +152,10 @@ impl Administrator {
         dry_run: bool,
     ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
         let nodes = if node_ids.is_empty() { self.select_replicas(shard_id)? } else { self.select_members(node_ids)? };
-        let recover =
-            |node: &AdminNode| self.client.recover_shard(node, shard_id, dry_run).map(|plan| (node.node_id, plan));
+        let scope = self.survey_cluster(None)?.has_only_empty_children(shard_id).then_some(RecoveryScope::FormerRange);
+        let recover = |node: &AdminNode| {
+            self.client.recover_shard(node, shard_id, scope, dry_run).map(|plan| (node.node_id, plan))
+        };
         let (mut plans, mut reasons) = (Vec::new(), Vec::new());
         for result in query_nodes(&nodes, recover) {
             match result {

@@ -56,6 +56,7 @@ pub use map_store::write_restored_map;
 pub use node::{Node, NodeError};
 pub use output::MAX_PEER_FRAME_BYTES;
 pub use rate_limits::RateLimits;
+pub use reconciliation::build_configuration;
 pub use routing::Routing;
 pub use ruvo_shard::WakeUp;
 pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use ruvo_controller::{ClusterMap, ClusterMapError};
 use ruvo_protocol::{FEATURE_VERSION, NodeId, Now, ShardId};
-use ruvo_replication::{ForceRecoveryError, OpenError, RecoveryPlan, Replication};
+use ruvo_replication::{ForceRecoveryError, OpenError, RecoveryPlan, RecoveryScope, Replication};
 use ruvo_shard::ShardEvent;
 use ruvo_storage::{DiskCondition, Storage, StorageError};
 
@@ -230,10 +230,11 @@ impl Node {
     pub fn force_recovery(
         &mut self,
         shard_id: ShardId,
+        scope: RecoveryScope,
         dry_run: bool,
         now: Now,
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
-        self.replication.force_recovery(shard_id, dry_run, now)
+        self.replication.force_recovery(shard_id, scope, dry_run, now)
     }
 
     /// Handles the result of an [`Effect::RunJob`].

@@ -15,6 +15,7 @@ impl Node {
             self.reconciled_version = Some(self.cluster_map.version);
             self.needs_reconciliation = true;
             self.output.bootstrap_id = self.cluster_map.find_bootstrap_id().or(self.output.bootstrap_id);
+            self.replication.set_feature_version(self.cluster_map.feature_version);
             self.publish_map();
             self.update_routing();
             self.output.effects.push_back(Effect::UpdatePeers);

@@ -180,8 +180,10 @@ impl EventLoop {
             AdminRequest::TraceSends { trace_id } => {
                 serde_json::to_value(self.node.trace_sends(trace_id).map_err(|error| error.to_string())?)
             }
-            AdminRequest::RecoverShard { shard_id, dry_run } => serde_json::to_value(
-                self.node.force_recovery(shard_id, dry_run, now).map_err(|error| error.to_string())?,
+            AdminRequest::RecoverShard { shard_id, scope, dry_run } => serde_json::to_value(
+                self.node
+                    .force_recovery(shard_id, scope.unwrap_or_default(), dry_run, now)
+                    .map_err(|error| error.to_string())?,
             ),
             AdminRequest::DiscardHistory => serde_json::to_value(self.node.discard_conflicting_history()),
             AdminRequest::RequestCheckpoint { shard_id } => {

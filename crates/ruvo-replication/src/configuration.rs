@@ -67,6 +67,9 @@ pub(crate) struct Split {
     pub range: Range,
     #[prost(uint32, repeated, tag = "5")]
     voters: Vec<u32>,
+    /// The child is from an entry that a recovery has lost, so this history only gives up its hashes.
+    #[prost(bool, tag = "6")]
+    pub is_repeated: bool,
 }
 
 impl Configuration {
@@ -210,13 +213,34 @@ impl Configuration {
         Self { version: term.max(self.version + 1), range: logged.range, splits: logged.splits.clone(), ..self.clone() }
     }
 
+    /// Like [`Self::build_recovered`], but its entry, at `position`, also repeats the splits that `logged` lacks.
+    pub(crate) fn build_recovered_with_splits(&self, logged: &Self, position: LogPosition) -> Self {
+        let mut successor = self.build_recovered(logged, position.term);
+        let Some(logged_range) = logged.range() else { return successor };
+        let mut lost_splits = self.splits.iter().filter(|split| logged_range.contains(split.range.first)).peekable();
+        if lost_splits.peek().is_some() {
+            successor.range = self.range;
+            successor.splits.extend(lost_splits.map(|split| Split { position, is_repeated: true, ..split.clone() }));
+        }
+        successor
+    }
+
+    /// Returns a successor with the hashes that the shard had at `position`, unless it has not split since.
+    pub(crate) fn build_without_splits_after(&self, position: LogPosition) -> Option<Self> {
+        let kept_count = self.splits.iter().position(|split| split.position > position)?;
+        let mut successor = self.build_successor();
+        successor.range = self.range.map(|range| Range { last: self.splits[kept_count].range.last, ..range });
+        successor.splits.truncate(kept_count);
+        Some(successor)
+    }
+
     /// Returns the successor whose entry, at `position`, moves the hashes from `first_hash` on to `child`.
     pub(crate) fn build_split(&self, child: ShardId, first_hash: u64, position: LogPosition) -> Option<Self> {
         let Range { first, last } = self.range.filter(|range| range.first < first_hash && first_hash <= range.last)?;
         let mut successor = self.build_successor();
         successor.range = Some(Range { first, last: first_hash - 1 });
         let (version, range, voters) = (successor.version, Range { first: first_hash, last }, self.voters.clone());
-        successor.splits.push(Split { child: child.0, position, version, range, voters });
+        successor.splits.push(Split { child: child.0, position, version, range, voters, is_repeated: false });
         Some(successor)
     }
 

@@ -37,5 +37,6 @@ pub use record::CheckpointPosition;
 pub use replication::Replication;
 pub use state::{CheckpointBuilder, StateReader, StateWriter};
 pub use status::{
-    Confirmation, ConfirmationRequest, Counters, RecoveryPlan, RecoveryWaitReason, ReplicaCondition, ReplicaStatus,
+    Confirmation, ConfirmationRequest, Counters, RecoveryPlan, RecoveryScope, RecoveryWaitReason, ReplicaCondition,
+    ReplicaStatus,
 };

@@ -56,7 +56,7 @@ pub struct ReplicaStatus {
 pub enum RecoveryWaitReason {
     /// It needs a [`Confirmation`]: the controller may know of a split or a move that no replica remembers.
     UnconfirmedMap,
-    /// Every log ends before a split, so the recovery would discard the child and its descendants.
+    /// Every log ends before a split, so an operator chooses the [`RecoveryScope`].
     LostSplit {
         /// The child of the first such split.
         child: ShardId,
@@ -84,6 +84,17 @@ pub struct Confirmation {
     pub has_started: bool,
     /// The next shard in the order of hashes that exists, and its first hash.
     pub next_shard: Option<(ShardId, u64)>,
+}
+
+/// Which hashes a forced recovery gives a shard whose best log ends before one of its splits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryScope {
+    /// Those that it had last. Its children continue. Before feature version 2, it acts like `FormerRange`.
+    #[default]
+    OwnRange,
+    /// Those of that log, which supersedes the children. It suits children that have no data.
+    FormerRange,
 }
 
 /// What a forced recovery does. It always starts a new epoch.

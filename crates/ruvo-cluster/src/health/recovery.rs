@@ -2,22 +2,58 @@
 
 use itertools::Itertools;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
-use ruvo_protocol::ShardId;
+use ruvo_protocol::{HashRange, ShardId};
 use ruvo_relay::admin::RelayStatus;
 use ruvo_replication::RecoveryWaitReason;
 
 use super::ClusterSurvey;
 
 impl ClusterSurvey {
+    /// Whether `shard_id` has lost a split, and every node has answered that it has no data of the hashes that left then.
+    /// The copy from before the split is then the only one, so a forced recovery takes those hashes back.
+    pub(crate) fn has_only_empty_children(&self, shard_id: ShardId) -> bool {
+        let is_empty = |row: &ShardInfo| {
+            row.list_nodes().all(|node_id| {
+                // A bootstrapped log ends at index 1.
+                self.find_status(node_id).is_some()
+                    && self.find_replica(row, node_id).is_none_or(|it| it.last_index <= 1)
+            })
+        };
+        let Some(shard) = self.cluster_map.find_group(shard_id) else { return false };
+        self.find_former_range(shard).is_some_and(|range| {
+            let rows = self.cluster_map.shards.iter();
+            rows.filter(|row| row.shard_id != shard_id && range.contains(row.first_hash)).all(is_empty)
+        })
+    }
+
+    /// Returns the hashes that `shard` had before the first split that it has lost, if it has lost one.
+    fn find_former_range(&self, shard: &ShardInfo) -> Option<HashRange> {
+        let child_id = shard.replicas.iter().find_map(|&node_id| {
+            match self.find_replica(shard, node_id)?.recovery_wait_reason {
+                Some(RecoveryWaitReason::LostSplit { child }) => Some(child),
+                _ => None,
+            }
+        })?;
+        let configuration = ruvo_node::build_configuration(&self.cluster_map, shard)?;
+        let (_, child) = configuration.list_children().find(|&(id, _)| id == child_id)?;
+        Some(HashRange { first: shard.first_hash, last: child.range()?.last })
+    }
+
     pub(super) fn describe_recovery_wait(&self, shard: &ShardInfo, reason: RecoveryWaitReason) -> String {
         let command = format!("`ruvo admin recover-shard {}`", format_shard_argument(shard.shard_id));
         let awaited_id = shard.replicas.iter().find_map(|&node_id| self.find_status(node_id)?.node.awaited_node);
         match (reason, awaited_id.filter(|_| shard.shard_id == CONTROLLER_SHARD_ID)) {
             (RecoveryWaitReason::Conflict, _) => "its replicas have conflicting histories".to_owned(),
-            (RecoveryWaitReason::LostSplit { child }, _) => format!(
-                "every copy is from before shard {child} split off. Restore a later backup, or run {command}, which \
-                 returns the whole former range to that copy"
-            ),
+            (RecoveryWaitReason::LostSplit { child }, _) => {
+                let result = match self.has_only_empty_children(shard.shard_id) || self.cluster_map.feature_version < 2
+                {
+                    true => "returns the whole former range to that copy",
+                    false => "resumes only this shard from that copy",
+                };
+                format!(
+                    "every copy is from before shard {child} split off. Restore a later backup, or run {command}, which {result}"
+                )
+            }
             (_, Some(node_id)) => format!(
                 "it was bootstrapped or restored, and waits for node {node_id}, which may have a newer map. Start that \
                  node, or run {command}"

@@ -10,7 +10,7 @@ use rustls::pki_types::ServerName;
 use ruvo_controller::{Command, MapDelta, NodeInfo};
 use ruvo_node::{AccountStatus, ShardStatus};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
-use ruvo_replication::RecoveryPlan;
+use ruvo_replication::{RecoveryPlan, RecoveryScope};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -143,9 +143,10 @@ impl AdminClient {
         &self,
         node: &AdminNode,
         shard_id: ShardId,
+        scope: Option<RecoveryScope>,
         dry_run: bool,
     ) -> Result<RecoveryPlan, AdminError> {
-        self.send_request(node, &AdminRequest::RecoverShard { shard_id, dry_run })
+        self.send_request(node, &AdminRequest::RecoverShard { shard_id, scope, dry_run })
     }
 
     /// Makes `node` give up the data that conflicts with that of other nodes.

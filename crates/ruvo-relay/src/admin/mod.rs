@@ -12,6 +12,7 @@ use std::io::{self, BufRead, Read, Write};
 use ruvo_controller::Command;
 pub use ruvo_node::{DiscardedHistory, EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent};
 use ruvo_protocol::{AccountId, ShardId};
+use ruvo_replication::RecoveryScope;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +39,13 @@ pub enum AdminRequest {
     /// Answered with a list of [`TraceEntry`].
     TraceSends { trace_id: u64 },
     /// Answered with a [`ruvo_replication::RecoveryPlan`].
-    RecoverShard { shard_id: ShardId, dry_run: bool },
+    RecoverShard {
+        shard_id: ShardId,
+        /// A node of an earlier release refuses the field.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        scope: Option<RecoveryScope>,
+        dry_run: bool,
+    },
     /// Answered with a [`DiscardedHistory`].
     DiscardHistory,
     /// Answered with null, before the checkpoint is written.

@@ -150,17 +150,18 @@ impl Replica {
         let (shard, generation) = (self.shard, extract_generation(entry.term));
         self.applied.position = LogPosition { term: entry.term, index };
         let event = match entry.control {
-            // Several leaders of one generation may propose an epoch. The first one counts.
-            Some(control)
-                if control.epoch != 0 && (generation > self.applied.generation || self.lacks_first_epoch()) =>
-            {
-                if generation > 0 {
-                    tracing::warn!(%shard, index, control.epoch, "a new epoch starts: committed entries may have been lost");
+            Some(control) => {
+                // Several leaders of one generation may propose an epoch. The first one counts.
+                if control.epoch != 0 && (generation > self.applied.generation || self.lacks_first_epoch()) {
+                    if generation > 0 {
+                        tracing::warn!(%shard, index, control.epoch, "a new epoch starts: committed entries may have been lost");
+                    }
+                    (self.applied.epoch, self.applied.generation) = (control.epoch, generation);
+                    let event = Event::EpochChanged { shard, epoch: control.epoch };
+                    context.outputs.push_back(Output::Applied(shard, self.applied, Some(event)));
                 }
-                (self.applied.epoch, self.applied.generation) = (control.epoch, generation);
-                Some(Event::EpochChanged { shard, epoch: control.epoch })
+                self.begin_split(&control.configuration)
             }
-            Some(control) => self.begin_split(&control.configuration),
             None => (!entry.data.is_empty()).then_some(Event::Committed { shard, index, data: entry.data }),
         };
         context.outputs.push_back(Output::Applied(shard, self.applied, event));

@@ -20,7 +20,7 @@ use crate::message::{Body, RecoveryResponse};
 use crate::position::{BOOTSTRAP_POSITION, draw_first_term, start_generation};
 use crate::wal_record::Fences;
 use crate::{
-    Configuration, Confirmation, ConfirmationRequest, ForceRecoveryError, LogPosition, RecoveryPlan,
+    Configuration, Confirmation, ConfirmationRequest, ForceRecoveryError, LogPosition, RecoveryPlan, RecoveryScope,
     RecoveryWaitReason, ReplicaCondition,
 };
 
@@ -82,7 +82,12 @@ impl Recovery {
 }
 
 impl Replica {
-    pub fn force_recovery(&mut self, dry_run: bool, context: &mut Context) -> Result<RecoveryPlan, ForceRecoveryError> {
+    pub fn force_recovery(
+        &mut self,
+        scope: RecoveryScope,
+        dry_run: bool,
+        context: &mut Context,
+    ) -> Result<RecoveryPlan, ForceRecoveryError> {
         let shard = self.shard;
         let result = self.collect_reports().filter(|result| result.voters.contains(&self.node_id()));
         let result = result.ok_or(ForceRecoveryError::NotWaiting { shard })?;
@@ -95,8 +100,14 @@ impl Replica {
         if !dry_run {
             tracing::warn!(%shard, ?abandoned_nodes, "forcing a recovery");
             let highest_term = result.find_highest_term();
+            let scoped_configuration = result.build_scoped_configuration(scope, last_position);
             self.override_conflicting_removal();
             self.adopt_fence(highest_term, last_position, true, context);
+            // The operator's decision counts as committed, and any voter may be the one that logs it.
+            if let Some(configuration) = scoped_configuration {
+                self.observe_configuration(&configuration, context);
+                self.list_other_members().for_each(|node| self.send_configuration(node, context));
+            }
         }
         Ok(RecoveryPlan { shard, source, last_position, abandoned_nodes })
     }

@@ -59,7 +59,10 @@ impl Replica {
                 && split.range.first <= self.key_range.last
         })?;
         self.pending_split = Some(split.clone());
-        Some(Event::SplitCommitted { shard: self.shard, child: ShardId(split.child), child_range: split.range.into() })
+        // An entry that repeats several splits gives up the hashes of all of them.
+        let first_split = configuration.splits().iter().find(|other| other.position == split.position)?;
+        let child_range = HashRange { first: split.range.first, last: first_split.range.last };
+        Some(Event::SplitCommitted { shard: self.shard, child: ShardId(split.child), child_range })
     }
 
     /// Commits the writes of `build`, which produce the state as of `split`, with the records of both shards.
@@ -131,10 +134,10 @@ impl Replica {
         skipped_splits.filter_map(claim_empty_child).collect()
     }
 
-    /// Returns the child of `split`, unless this node is not one of its first voters, or has or had a replica of it.
+    /// Returns the child of `split`, unless it exists already or this node is not one of its first voters.
     fn claim_child(&self, split: &Split, checkpoint: Checkpoint, context: &mut Context) -> Option<NewReplica> {
         let (shard, configuration) = (ShardId(split.child), split.build_child_configuration());
-        if !configuration.has_member(self.node_id()) || context.claims.contains_key(&shard) {
+        if split.is_repeated || !configuration.has_member(self.node_id()) || context.claims.contains_key(&shard) {
             return None;
         }
         context.claims.insert(shard, ShardClaim::Present);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruvo_protocol::{NodeId, ShardId};
 
 use crate::position::{BOOTSTRAP_POSITION, extract_generation};
-use crate::{Configuration, Confirmation, LogPosition, RecoveryWaitReason, ReplicaCondition};
+use crate::{Configuration, Confirmation, LogPosition, RecoveryScope, RecoveryWaitReason, ReplicaCondition};
 
 /// A confirmation authorizes a fence for this long. Afterwards the replica requests another one.
 const CONFIRMATION_LIFETIME_TICKS: u32 = 20;
@@ -164,6 +164,24 @@ impl SurveyResult<'_> {
             Decision::Wait(RecoveryWaitReason::LostController)
         } else {
             Decision::CatchUp { target: best_position, starts_generation }
+        }
+    }
+
+    /// Returns the configuration that gives the shard the hashes of `scope`, unless the committed one does.
+    pub fn build_scoped_configuration(
+        &self,
+        scope: RecoveryScope,
+        best_position: LogPosition,
+    ) -> Option<Configuration> {
+        let configuration = &self.configurations[0];
+        match scope {
+            _ if best_position == LogPosition::default() => None,
+            RecoveryScope::FormerRange => configuration.build_without_splits_after(best_position),
+            RecoveryScope::OwnRange => {
+                // Only the controller knows of this split.
+                let (child, first_hash) = self.survey.confirmation.as_ref()?.next_shard?;
+                configuration.build_split(child, first_hash, best_position)
+            }
         }
     }
 

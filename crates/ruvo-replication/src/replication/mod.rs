@@ -10,7 +10,7 @@ use bytes::Bytes;
 use prost::Message;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
+use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId, Now, ShardId};
 use ruvo_storage::Storage;
 
 use crate::context::{Budgets, Context, Output, ShardClaim};
@@ -76,6 +76,7 @@ impl Replication {
             instant: now.instant,
             quorum_deadlines: BTreeMap::new(),
             is_shutting_down: false,
+            feature_version: FEATURE_VERSION,
             is_disk_behind: false,
             peers: Peers::default(),
             wal_writer: WalWriter::new(storage.wal.clone()),
@@ -245,6 +246,11 @@ impl Replication {
     /// state. Wait for one of them before the shard's next checkpoint.
     pub fn write_checkpoint(&mut self, shard: ShardId, position: CheckpointPosition, build: CheckpointBuilder) {
         self.update_replica(shard, |replica, context| replica.write_checkpoint(position.0, build, context));
+    }
+
+    /// Restricts the log to the entries that `feature_version` has. It is initially [`FEATURE_VERSION`].
+    pub fn set_feature_version(&mut self, feature_version: u32) {
+        self.context.feature_version = feature_version;
     }
 
     /// Transfers every leadership to another replica, and accepts no more. The node otherwise continues to work.

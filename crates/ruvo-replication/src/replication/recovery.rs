@@ -4,7 +4,7 @@ use ruvo_protocol::{Now, ShardId};
 
 use super::Replication;
 use crate::replica::Replica;
-use crate::{Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, ReplicaCondition};
+use crate::{Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, RecoveryScope, ReplicaCondition};
 
 impl Replication {
     /// Lists the replicas that may start an epoch, even their first, only after [`Self::confirm_recovery`].
@@ -26,11 +26,12 @@ impl Replication {
     pub fn force_recovery(
         &mut self,
         shard: ShardId,
+        scope: RecoveryScope,
         dry_run: bool,
         now: Now,
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
         self.context.wall_time_ms = now.wall_time_ms;
-        self.update_replica(shard, |replica, context| replica.force_recovery(dry_run, context))
+        self.update_replica(shard, |replica, context| replica.force_recovery(scope, dry_run, context))
             .unwrap_or(Err(ForceRecoveryError::UnknownShard { shard }))
     }
 

@@ -5,6 +5,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod authority;
 mod checker;
 mod cluster;
 mod controller;

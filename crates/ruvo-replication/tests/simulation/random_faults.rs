@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_replication::{Options, RecoveryWaitReason, ReplicaCondition};
+use ruvo_replication::{Options, RecoveryScope, RecoveryWaitReason, ReplicaCondition};
 use ruvo_storage::DiskImage;
 
 use crate::checker::{History, extract_hash, sum_counts};
@@ -274,8 +274,9 @@ impl Run {
     }
 
     fn force_recoveries(&mut self, node: usize) {
+        let scope = select_scope(&self.cluster);
         for shard in self.cluster.list_local_shards(node) {
-            self.cluster.update_node(node, |process, now| process.replication.force_recovery(shard, false, now));
+            self.cluster.update_node(node, |process, now| process.replication.force_recovery(shard, scope, false, now));
         }
     }
 
@@ -402,10 +403,16 @@ fn force_recovery_if_needed(cluster: &mut Cluster, shard: ShardId) {
             .any(|status| matches!(status.recovery_wait_reason, Some(RecoveryWaitReason::LostSplit { .. })))
     {
         assert!(cluster.checker.permits_epoch_change, "shard {shard} lost every entry or a split");
+        let scope = select_scope(cluster);
         for node in members {
-            cluster.update_node(node, |process, now| process.replication.force_recovery(shard, false, now));
+            cluster.update_node(node, |process, now| process.replication.force_recovery(shard, scope, false, now));
         }
     }
+}
+
+/// Varies with the time, so that it takes no random number.
+fn select_scope(cluster: &Cluster) -> RecoveryScope {
+    [RecoveryScope::OwnRange, RecoveryScope::FormerRange][cluster.time_ms as usize % 2]
 }
 
 /// Whether the store has keys that belong to no replica.

@@ -2,8 +2,8 @@
 
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{
-    BackupError, ForceRecoveryError, Options, ProposeError, RecoveryWaitReason, ReplicaCondition, restore_backup,
-    write_backup,
+    BackupError, ForceRecoveryError, Options, ProposeError, RecoveryScope, RecoveryWaitReason, ReplicaCondition,
+    restore_backup, write_backup,
 };
 use ruvo_storage::JobQueue;
 use ruvo_storage::{SimulatedDisk, WalPosition};
@@ -51,7 +51,7 @@ pub fn write_checkpoints(cluster: &mut Cluster) {
 }
 
 /// Starts every node, and returns the epoch and the number of entries on which they converge.
-fn restart_and_converge(cluster: &mut Cluster) -> (u64, usize) {
+pub fn restart_and_converge(cluster: &mut Cluster) -> (u64, usize) {
     (0..3).for_each(|node| cluster.start_node(node));
     cluster.run_until(5000, |cluster| cluster.is_converged());
     let history = cluster.find_converged_history(SHARD).unwrap();
@@ -422,7 +422,11 @@ fn a_forced_recovery_replaces_the_history_of_a_node_that_returns() {
     let mut cluster = start_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     let force_recovery = |cluster: &mut Cluster, dry_run| {
-        cluster.update_node(1, |process, now| process.replication.force_recovery(SHARD, dry_run, now)).unwrap()
+        cluster
+            .update_node(1, |process, now| {
+                process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, dry_run, now)
+            })
+            .unwrap()
     };
     assert_eq!(force_recovery(&mut cluster, false), Err(ForceRecoveryError::NotWaiting { shard: SHARD }));
     cluster.stop_node(2, true);

@@ -1,7 +1,9 @@
 //! Splits, with default timeouts, in virtual time.
 
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_replication::{Options, RecoveryWaitReason, ReplicaCondition, SplitError, restore_backup, write_backup};
+use ruvo_replication::{
+    Options, RecoveryScope, RecoveryWaitReason, ReplicaCondition, SplitError, restore_backup, write_backup,
+};
 
 use crate::checker::BUCKET_SHIFT;
 use crate::cluster::Cluster;
@@ -210,7 +212,9 @@ fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
     for node in 0..3 {
         let status = cluster.get_status(node, SHARD).unwrap();
         assert_eq!((status.leader, status.recovery_wait_reason), (None, Some(RecoveryWaitReason::LostSplit { child })));
-        let result = cluster.update_node(node, |process, now| process.replication.force_recovery(SHARD, false, now));
+        let result = cluster.update_node(node, |process, now| {
+            process.replication.force_recovery(SHARD, RecoveryScope::FormerRange, false, now)
+        });
         assert_eq!(result.unwrap().unwrap().source, NodeId(1));
     }
     cluster.run_until(5000, |cluster| {
@@ -218,6 +222,47 @@ fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
         cluster.is_converged()
     });
     assert_eq!((cluster.map.shards.len(), count_values(&cluster, SHARD)), (1, 20));
+}
+
+#[test]
+fn a_parent_that_lost_two_splits_recovers_its_own_range_beside_its_children() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    cluster.run_for(200);
+    write_checkpoints(&mut cluster);
+    let mut backup = Vec::new();
+    write_backup(&*cluster.get_process(0).storage.store.snapshot(), [SHARD], &mut backup).unwrap();
+    let children = [6, 3].map(|bucket| {
+        let child = cluster.map.request_split(SHARD, bucket << crate::checker::BUCKET_SHIFT).unwrap();
+        cluster.run_until(1000, |cluster| {
+            synchronize_maps(cluster);
+            cluster.map.shards.contains_key(&child)
+        });
+        set_target(&mut cluster, child, &[3, 4, 5]);
+        converge_with_maps(&mut cluster);
+        cluster.propose(child, 0);
+        cluster.run_for(500);
+        child
+    });
+    let get_history = |cluster: &Cluster, shard| cluster.find_converged_history(shard).unwrap().clone();
+    let expected_histories = children.map(|child| get_history(&cluster, child));
+    let expected_values = get_history(&cluster, SHARD).values;
+
+    (0..3).for_each(|node| wipe_node(&mut cluster, node));
+    restore_backup(&cluster.machines[1].disk.open().unwrap(), [Ok(&backup[..])]).unwrap();
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(1000);
+    for node in 0..3 {
+        let force_recovery = |process: &mut crate::process::Process, now| {
+            process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, false, now)
+        };
+        cluster.update_node(node, force_recovery).unwrap().unwrap();
+    }
+    converge_with_maps(&mut cluster);
+    assert_eq!(get_history(&cluster, SHARD).values, expected_values);
+    assert_eq!(children.map(|child| get_history(&cluster, child)), expected_histories);
+    cluster.run_until(1000, |cluster| count_keys(cluster, 1) == expected_values.len());
+    assert_eq!(cluster.list_local_shards(1), [SHARD]);
 }
 
 #[test]

@@ -236,7 +236,7 @@ impl Host {
                 Input::JobResult(result) => node.handle_job_result(*result, now),
                 Input::Command(command) => _ = node.change_cluster(&command, now),
                 Input::ForceRecovery(shard_id) => {
-                    let result = node.force_recovery(shard_id, false, now);
+                    let result = node.force_recovery(shard_id, ruvo_replication::RecoveryScope::OwnRange, false, now);
                     tracing::debug!(?result, "forced a recovery");
                     scheduler.add_count("forced_recoveries", u64::from(result.is_ok()));
                 }

@@ -207,6 +207,11 @@ impl SimulatedDisk {
         self.machine.lock().image.files.count_used_bytes()
     }
 
+    /// Lists the files of the data directory.
+    pub fn list_file_names(&self) -> Vec<String> {
+        self.machine.lock().image.files.names.keys().cloned().collect()
+    }
+
     /// Limits the growth of the files to `available_bytes` from now on, or removes the limit. Small values are exempt.
     pub fn set_available_bytes(&self, available_bytes: Option<usize>) {
         let mut machine = self.machine.lock();

@@ -1,0 +1,159 @@
+//! Which evidence starts an epoch or deletes a replica, and what happens when two histories meet.
+
+use ruvo_protocol::NodeId;
+use ruvo_replication::{Options, RecoveryScope, RecoveryWaitReason};
+
+use crate::cluster::Cluster;
+use crate::moves::{set_target, start_sparse_cluster, synchronize_maps};
+use crate::scenarios::{SHARD, restart_and_converge, run_load, start_cluster, wipe_node};
+
+fn count_superseded_files(cluster: &Cluster, node: usize) -> usize {
+    let names = cluster.machines[node].disk.list_file_names();
+    names.iter().filter(|name| name.starts_with("superseded-shard-0-")).count()
+}
+
+fn list_wait_reasons(cluster: &Cluster) -> [Option<RecoveryWaitReason>; 3] {
+    [0, 1, 2].map(|node| cluster.get_status(node, SHARD).and_then(|status| status.recovery_wait_reason))
+}
+
+/// Commits 5 entries on nodes 0 and 1, reverts node 1 with its sync counter, and lets it elect a leader with node 2.
+fn lose_entries_undetectably() -> Cluster {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let image = cluster.machines[1].disk.save_machine_image();
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 5);
+    cluster.run_for(1000);
+    [0, 1].into_iter().for_each(|node| cluster.stop_node(node, true));
+    cluster.machines[1].disk.restore_machine_image(&image);
+    [1, 2].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).unwrap().is_current);
+    cluster
+}
+
+/// Moves the shard to nodes 3 to 5, and returns nodes 0 to 2 to their earlier disks, on which they elect a leader.
+fn fork_shard() -> Cluster {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    cluster.run_for(1000);
+    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+    set_target(&mut cluster, SHARD, &[3, 4, 5]);
+    cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.get_status(0, SHARD).is_none());
+    synchronize_maps(&mut cluster);
+    for (node, image) in images.iter().enumerate() {
+        cluster.stop_node(node, true);
+        cluster.machines[node].disk.restore_image(image);
+        cluster.machines[node].disk.reboot();
+    }
+    (0..3).for_each(|node| cluster.start_node_without_map(node));
+    cluster.run_until(1000, |cluster| cluster.list_leaders(SHARD).len() == 2);
+    cluster.run_for(500);
+    synchronize_maps(&mut cluster);
+    cluster.run_for(500);
+    cluster
+}
+
+#[test]
+fn a_node_that_is_reverted_with_its_sync_counter_catches_up_from_its_leader() {
+    let mut cluster = start_cluster(1, Options::default());
+    let image = cluster.machines[1].disk.save_machine_image();
+    run_load(&mut cluster, 5);
+    cluster.run_for(1000);
+    cluster.stop_node(1, true);
+    cluster.machines[1].disk.restore_machine_image(&image);
+    assert_eq!(restart_and_converge(&mut cluster), (0, 25));
+}
+
+#[test]
+fn a_follower_with_entries_that_its_leader_lacks_causes_a_new_epoch_and_keeps_them() {
+    let mut cluster = lose_entries_undetectably();
+    assert!(matches!(restart_and_converge(&mut cluster), (1.., 20)));
+    assert_eq!([0, 1, 2].map(|node| count_superseded_files(&cluster, node)), [1, 0, 0]);
+}
+
+#[test]
+fn a_shard_with_proof_of_a_loss_serves_nothing_until_the_controller_confirms_it() {
+    let mut cluster = lose_entries_undetectably();
+    cluster.machines.iter_mut().for_each(|machine| machine.reaches_controller = false);
+    cluster.start_node(0);
+    cluster.run_for(10_000);
+    assert!(cluster.list_leaders(SHARD).is_empty());
+    assert_eq!(cluster.get_process(0).shards[&SHARD].history.values.len(), 25);
+}
+
+#[test]
+fn a_superseded_replica_stays_until_its_file_can_be_written() {
+    let mut cluster = lose_entries_undetectably();
+    cluster.start_node(0);
+    cluster.step_until(5000, |cluster| {
+        cluster.get_status(0, SHARD).is_some_and(|status| status.checkpoint_index == status.commit_index)
+    });
+    cluster.machines[0].disk.set_available_bytes(Some(0));
+    cluster.run_for(3000);
+    assert_eq!(
+        (cluster.get_process(0).shards[&SHARD].history.values.len(), count_superseded_files(&cluster, 0)),
+        (25, 0)
+    );
+    cluster.machines[0].disk.set_available_bytes(None);
+    cluster.run_until(30_000, |cluster| cluster.is_converged());
+    assert_eq!(count_superseded_files(&cluster, 0), 1);
+}
+
+#[test]
+fn former_voters_wait_for_the_nodes_of_a_move_that_the_controller_has_not_recorded() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.stop_node(2, true);
+    set_target(&mut cluster, SHARD, &[3, 4, 5]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    cluster.partition_nodes(&[0, 1, 2], &[3, 4, 5]);
+    cluster.start_node_without_map(2);
+    for node in [0, 1] {
+        wipe_node(&mut cluster, node);
+        cluster.start_node(node);
+    }
+    cluster.run_for(10_000);
+    assert_eq!(cluster.list_leaders(SHARD), [3]);
+    assert_eq!(cluster.get_status(0, SHARD).unwrap().waiting_for, Some(NodeId(3)));
+
+    cluster.network.cut_links.clear();
+    cluster.run_until(5000, |cluster| (0..3).all(|node| cluster.get_status(node, SHARD).is_none()));
+    assert_eq!(count_superseded_files(&cluster, 2), 0);
+}
+
+#[test]
+fn a_group_that_outlives_its_removal_stops_until_an_operator_discards_it() {
+    let mut cluster = fork_shard();
+    (0..3).for_each(|node| cluster.stop_node(node, true));
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(10_000);
+    assert_eq!(list_wait_reasons(&cluster), [Some(RecoveryWaitReason::Conflict); 3]);
+    assert_eq!(cluster.list_leaders(SHARD), [3]);
+
+    for node in 0..6 {
+        let shards = cluster.update_node(node, |process, _| process.replication.discard_conflicting_replicas());
+        assert_eq!(shards.unwrap().len(), usize::from(node < 3));
+    }
+    cluster.run_until(1000, |cluster| (0..3).all(|node| cluster.get_status(node, SHARD).is_none()));
+    assert_eq!([0, 1, 2].map(|node| count_superseded_files(&cluster, node)), [1; 3]);
+    assert_eq!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
+}
+
+#[test]
+fn a_forced_recovery_of_a_conflicting_group_supersedes_the_other() {
+    let mut cluster = fork_shard();
+    for node in 0..3 {
+        let result = cluster.update_node(node, |process, now| {
+            process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, false, now)
+        });
+        result.unwrap().unwrap();
+    }
+    cluster.run_until(1000, |cluster| cluster.get_status(0, SHARD).unwrap().is_current);
+    cluster.synchronize_map(0);
+    cluster.map.set_target(SHARD, [0, 1, 2].map(NodeId).into());
+    cluster.run_until(5000, |cluster| {
+        synchronize_maps(cluster);
+        cluster.is_converged() && (3..6).all(|node| cluster.get_status(node, SHARD).is_none())
+    });
+    assert_ne!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
+    assert_eq!([3, 4, 5].map(|node| count_superseded_files(&cluster, node)), [1; 3]);
+}
