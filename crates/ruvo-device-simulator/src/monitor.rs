@@ -150,8 +150,8 @@ fn shows_gap(client: &Client, record: &Record, conversation: ConversationNumber)
 }
 
 /// Whether the device shows that it may lack whole conversations.
-fn has_account_gap(_client: &Client) -> Result<bool> {
-    Ok(false)
+fn has_account_gap(client: &Client) -> Result<bool> {
+    Ok(!client.list_gaps()?.is_empty())
 }
 
 /// Reads everything that `device` shows.
