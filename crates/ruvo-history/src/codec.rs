@@ -239,6 +239,7 @@ impl Placement {
             omitted: (!self.omitted.is_empty()).then(|| (&self.omitted).into()),
             time_ms: self.time_ms,
             keeps_views: self.keeps_views,
+            keeps_payload: self.keeps_payload,
         }
     }
 }
@@ -260,6 +261,7 @@ impl TryFrom<wire::Header> for Placement {
             omitted: message.omitted.map(TryInto::try_into).transpose()?.unwrap_or_default(),
             time_ms: message.time_ms,
             keeps_views: message.keeps_views,
+            keeps_payload: message.keeps_payload,
         })
     }
 }

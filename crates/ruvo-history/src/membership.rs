@@ -111,9 +111,9 @@ impl Membership {
         self.list_live_grants(account_id, role, &self.current).next().is_some()
     }
 
-    /// Whether any valid operation added `account_id`.
+    /// Whether any valid operation that is not pending added `account_id`.
     pub fn was_added(&self, account_id: AccountId) -> bool {
-        self.list_grants(account_id, Role::Member).next().is_some()
+        self.list_published_adds(account_id).next().is_some()
     }
 
     /// The operations through which `account_id` is currently a member.
@@ -157,7 +157,7 @@ impl Membership {
                 let author_grants = self.grants.get(&self.nodes[add.node_index].payload().identity.author);
                 author_grants.into_iter().flatten().flat_map(|grant| &grant.removal_indexes).chain([&add.node_index])
             });
-            let copies = node_indexes.flat_map(|&index| self.nodes[index].list_sealed_copies());
+            let copies = node_indexes.flat_map(|&index| self.nodes[index].list_published_copies());
             Some((account_id, copies.map(|copy| copy.placement.timestamp).max()?))
         };
         let account_ids = self.grants.keys().filter(|account_id| self.members.binary_search(account_id).is_err());
@@ -246,7 +246,7 @@ impl Membership {
         if !header.payload.is_membership_operation() && self.list_omitted_state(account_id).any(is_omitted) {
             return false;
         }
-        if self.has_role(account_id, Role::Member) {
+        if self.list_published_adds(account_id).any(|add| self.is_live(add, &self.current)) {
             return true;
         }
         if self.is_withheld(header, account_id) {
@@ -256,9 +256,17 @@ impl Membership {
         let is_member_in = |view: &View| self.is_in_audience(std::slice::from_ref(view), account_id) == Some(true);
         let mut view = payload.audience.first().cloned().unwrap_or_default();
         is_member_in(&view) || {
-            view.extend(self.list_grants(account_id, Role::Member).map(|grant| self.get_id(grant)));
-            is_member_in(&view) || self.precedes_removals(payload, account_id)
+            view.extend(self.list_published_adds(account_id).map(|add| self.get_id(add)));
+            is_member_in(&view) || self.precedes_removals(payload, account_id) || self.precedes_add(header, account_id)
         }
+    }
+
+    /// Whether `header` is an ancestor of an add of `account_id`, which cannot apply the add without it.
+    fn precedes_add(&self, header: &Header, account_id: AccountId) -> bool {
+        let index = self.node_indexes.get(&header.compute_membership_id());
+        index.is_some_and(|&index| {
+            self.list_published_adds(account_id).any(|add| self.is_ancestor(index, add.node_index))
+        })
     }
 
     /// Whether `account_id` has an effective add of which the author of `payload` knew no removal that is in force now.
@@ -266,7 +274,7 @@ impl Membership {
     /// For a membership operation only a final removal counts, because the account must apply the confirmation.
     fn precedes_removals(&self, payload: &Payload, account_id: AccountId) -> bool {
         let Some(view) = payload.audience.first().and_then(|view| self.expand_view(view)) else { return false };
-        self.list_grants(account_id, Role::Member).any(|grant| {
+        self.list_published_adds(account_id).any(|grant| {
             self.current.is_effective[grant.node_index]
                 && !grant.removal_indexes.iter().any(|&index| {
                     self.current.is_in_force[index]
@@ -332,6 +340,12 @@ impl Membership {
         self.list_grants(account_id, role).filter(|grant| self.is_live(grant, evaluation))
     }
 
+    /// A pending add entitles its accounts to nothing, because it can still be cancelled or fail.
+    fn list_published_adds(&self, account_id: AccountId) -> impl Iterator<Item = &Grant> {
+        let adds = self.list_grants(account_id, Role::Member);
+        adds.filter(|add| self.nodes[add.node_index].is_published())
+    }
+
     fn list_grants(&self, account_id: AccountId, role: Role) -> impl Iterator<Item = &Grant> {
         self.grants.get(&account_id).into_iter().flatten().filter(move |grant| grant.role == role)
     }
@@ -352,15 +366,14 @@ impl Node {
 
     /// Whether its removals void the operations that they do not spare.
     fn is_final(&self) -> bool {
-        !self.payload().action.is_provisional() && self.list_final_copies().next().is_some()
+        !self.payload().action.is_provisional() && self.is_published()
     }
 
-    /// The copies whose view and cutoff can no longer change.
-    fn list_final_copies(&self) -> impl Iterator<Item = &Header> {
-        self.copies.iter().map(Arc::as_ref).filter(|copy| !copy.is_pending() || copy.placement.keeps_views)
+    fn is_published(&self) -> bool {
+        self.list_published_copies().next().is_some()
     }
 
-    fn list_sealed_copies(&self) -> impl Iterator<Item = &Header> {
-        self.copies.iter().map(Arc::as_ref).filter(|copy| !copy.is_pending())
+    fn list_published_copies(&self) -> impl Iterator<Item = &Header> {
+        self.copies.iter().map(Arc::as_ref).filter(|copy| copy.is_published())
     }
 }

@@ -158,6 +158,8 @@ pub struct Placement {
     pub time_ms: u64,
     /// For a pending copy, whether its views must stay because an earlier copy may have been sent.
     pub keeps_views: bool,
+    /// For a pending copy, whether it is a membership operation that was sealed before, on which others may build.
+    pub keeps_payload: bool,
 }
 
 /// An operation that [`Operation::authenticate`] accepted.
@@ -289,6 +291,11 @@ impl Header {
         self.placement.timestamp == 0
     }
 
+    /// Whether the operation is sealed, or is a membership operation that was sealed before its reissue.
+    pub(crate) fn is_published(&self) -> bool {
+        !self.is_pending() || self.placement.keeps_payload
+    }
+
     /// The position in display order.
     pub fn position(&self) -> Position {
         let Placement { timestamp, counter, .. } = self.placement;
@@ -379,6 +386,7 @@ impl Placement {
             omitted: VersionVector::default(),
             time_ms: 0,
             keeps_views: false,
+            keeps_payload: false,
         }
     }
 }

@@ -101,15 +101,16 @@ impl History<'_> {
     pub fn reissue(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
         let payload = record.header.payload.clone();
-        let Placement { ref cutoff, is_cutoff_complete, ref omitted, keeps_views, .. } = record.header.placement;
+        let Placement { ref cutoff, is_cutoff_complete, ref omitted, .. } = record.header.placement;
         // The original of a restored device may have sent it, so accounts that were added since must not get it. A
         // confirmation with an outdated view would void operations.
-        let keeps_views = keeps_views || !record.header.is_pending() || !payload.action.is_confirmation();
+        let keeps_views = record.header.is_published() || !payload.action.is_confirmation();
         let placement = Placement {
             cutoff: cutoff.clone(),
             is_cutoff_complete,
             omitted: omitted.clone(),
             keeps_views,
+            keeps_payload: record.header.is_published() && payload.is_membership_operation(),
             ..self.assign_placement(&payload)?
         };
         self.edit_conversation(payload.conversation_id)?.must_update_pending = true;

@@ -57,7 +57,7 @@ impl History<'_> {
     pub fn cancel(&mut self, handle: OperationHandle) -> Result<Vec<OperationHandle>, HistoryError> {
         let header = self.load_record(handle)?.header;
         let Payload { conversation_id, identity, lane, ref action, .. } = header.payload;
-        if !header.is_pending() || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
+        if header.is_published() || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
             return Ok(Vec::new());
         } else if !conversation_id.is_group() || lane == Lane::Private {
             return Ok(Vec::from_iter(self.replace_with_no_op(handle)?.then_some(handle)));
@@ -106,6 +106,7 @@ impl History<'_> {
                 None if cancelled_handles.contains(handle) => Ok(None),
                 None => pass.update_payload(header, records.get(index + 1).map(|next| &next.header.payload)),
             };
+            let result = result.and_then(|payload| payload.map(|payload| pass.check_views(payload)).transpose());
             let payload = result.map_err(|error| failures.push((*handle, error))).ok().flatten();
             let mut new_header = self.build_header(header, payload.unwrap_or_else(|| pass.build_no_op(header)))?;
             if let Err(error) = self.check_size(*handle, &new_header) {
@@ -136,7 +137,8 @@ impl History<'_> {
     /// Returns the copy of `header` that the original of this restored device has sent, if it is stored.
     fn find_sealed_copy(&self, header: &Header) -> Result<Option<Record>, HistoryError> {
         let Payload { identity, action, .. } = &header.payload;
-        if !(header.placement.keeps_views || action.is_confirmation()) || matches!(action, Action::Delete { .. }) {
+        let may_have_copy = header.placement.keeps_views || action.is_confirmation();
+        if !may_have_copy || header.is_published() || matches!(action, Action::Delete { .. } | Action::NoOp) {
             return Ok(None);
         }
         let classify =
@@ -162,9 +164,7 @@ impl History<'_> {
         if header.payload.content_hash.is_some() {
             check_limit("recipient_count", self.compute_recipients(&header.payload)?.len(), MAX_MEMBER_COUNT)?;
         }
-        if header.encoded.len() <= PLACEMENT_BYTES
-            || header.placement.keeps_views && header.payload.lane == Lane::Control
-        {
+        if header.encoded.len() <= PLACEMENT_BYTES || header.is_published() {
             return Ok(());
         }
         let content_bytes = self.store.get_content(handle)?.map_or(0, |content| content.len());
@@ -192,6 +192,7 @@ impl Pass {
         let message_id = payload.identity.id;
         let target_view = match payload.action {
             Action::CreateGroup { .. } => return Ok(Some(payload)),
+            _ if header.is_published() => return Ok(Some(header.payload.clone())),
             Action::NoOp if payload.lane == Lane::Message || keeps_views => return Ok(Some(payload)),
             Action::NoOp => return Ok(None),
             Action::Delete { target } => {
@@ -207,7 +208,7 @@ impl Pass {
             _ if payload.action.is_confirmation() => {
                 let removal = self.new_payloads.get(&message_id).unwrap_or(&payload);
                 let action = Action::from_removals(removal.action.removals().to_vec(), false);
-                let audience = if keeps_views { payload.audience.clone() } else { vec![self.list_heads()] };
+                let audience = vec![self.list_heads()];
                 return Ok(action.is_confirmation().then(|| Payload { action, audience, ..removal.clone() }));
             }
             Action::ChangeMembers { .. } if !keeps_views => {
@@ -245,6 +246,12 @@ impl Pass {
             let account_ids: Vec<_> = removals.iter().map(|removal| removal.account_id).collect();
             author.plan_change(MemberChange::Remove(role), &account_ids)
         }
+    }
+
+    /// Fails if a view of `payload` depends on an operation that this pass has replaced.
+    fn check_views(&self, payload: Payload) -> Result<Payload, HistoryError> {
+        let is_complete = payload.audience.iter().flatten().all(|id| self.membership.contains(id));
+        is_complete.then_some(payload).ok_or(HistoryError::MissingMembership { conversation_id: self.conversation_id })
     }
 
     /// Returns the no-op that fills the dot of `header`. In the message lane, it goes to no other account.

@@ -31,7 +31,7 @@ impl History<'_> {
     /// sent to it. The confirmation then also voids their other operations that claim an earlier timestamp.
     pub fn complete_cutoff(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
-        if record.header.is_pending() && !record.header.placement.keeps_views {
+        if !record.header.is_published() {
             let placement = Placement { is_cutoff_complete: true, ..record.header.placement.clone() };
             self.replace_header(&record, Header::new(record.header.payload.clone(), placement))?;
         }
@@ -80,7 +80,7 @@ impl History<'_> {
     /// Returns the placement of the pending operation `header` with what depends on the time of its upload.
     pub(super) fn complete_placement(&mut self, header: &Header, relay_time_ms: u64) -> Result<Placement, StoreError> {
         let (conversation_id, action) = (header.payload.conversation_id, &header.payload.action);
-        let mut placement = Placement { keeps_views: false, ..header.placement.clone() };
+        let mut placement = Placement { keeps_views: false, keeps_payload: false, ..header.placement.clone() };
         placement.timestamp = self.issue_timestamp(conversation_id, relay_time_ms)?;
         if placement.timestamp >> Position::LOGICAL_BITS > relay_time_ms.saturating_add(MAX_IMPLICIT_LEAD_MS) {
             placement.time_ms = relay_time_ms;
@@ -89,7 +89,7 @@ impl History<'_> {
         let max_dot_count = (MAX_OPERATION_BYTES - FIXED_BYTES - header.encoded_payload.len()) / MAX_DOT_BYTES;
         if !add_members.is_empty() {
             placement.omitted = self.list_overwritten_state(conversation_id, max_dot_count)?;
-        } else if !(header.placement.keeps_views && action.is_confirmation()) {
+        } else if !header.is_published() {
             placement.cutoff.clear();
             for removal in action.list_member_removals() {
                 placement.cutoff.extend(self.build_cutoff(conversation_id, removal)?);

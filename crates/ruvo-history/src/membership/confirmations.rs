@@ -86,11 +86,11 @@ impl Membership {
                     && grant.witness_indexes.is_empty()
             }
         };
-        if !is_unconfirmed || removals.iter().any(|removal| removal.list_sealed_copies().next().is_none()) {
+        if !is_unconfirmed || removals.iter().any(|removal| !removal.is_published()) {
             return None;
         }
         let is_final = !own.is_empty() || !others.is_empty();
-        let times_ms = removals.iter().flat_map(|removal| removal.list_sealed_copies()).filter_map(Header::time_ms);
+        let times_ms = removals.iter().flat_map(|removal| removal.list_published_copies()).filter_map(Header::time_ms);
         Some(UnconfirmedGrant {
             account_id,
             role,

@@ -107,7 +107,7 @@ impl Membership {
     /// because it could otherwise lift its removal by leaving with an unlimited cutoff.
     pub(super) fn list_deciding_removals(&self, account_id: AccountId, grant: &Grant) -> Vec<&Header> {
         let list_copies = |indexes: Vec<usize>| -> Vec<_> {
-            indexes.into_iter().flat_map(|index| self.nodes[index].list_final_copies()).collect()
+            indexes.into_iter().flat_map(|index| self.nodes[index].list_published_copies()).collect()
         };
         let (own, others) = self.split_removals(account_id, grant, &self.current);
         Some(list_copies(others)).filter(|copies| !copies.is_empty()).unwrap_or_else(|| list_copies(own))

@@ -63,7 +63,7 @@ impl Membership {
             })
         };
         let nodes = old.nodes.iter().enumerate();
-        let nodes = nodes.filter(|(_, node)| node.author() == author && node.list_sealed_copies().next().is_some());
+        let nodes = nodes.filter(|(_, node)| node.author() == author && node.is_published());
         nodes.filter(is_voided).map(|(_, node)| node.payload().identity.id).collect()
     }
 }

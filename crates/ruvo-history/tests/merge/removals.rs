@@ -173,6 +173,15 @@ fn cancelled_changes_of_members_leave_no_trace_and_no_gap() {
 }
 
 #[test]
+fn pending_add_entitles_its_account_to_nothing() {
+    let ([mut admin, mut former, mut outsider], id) = create_group(2);
+    former.receive(&admin.publish(id, build_removal(1), 10));
+    admin.publish(id, Change::AddMembers(derive_account_ids([3])), 20);
+    create_pending(&mut admin, id, Change::AddMembers(derive_account_ids([1, 2])));
+    assert_eq!([former.sync_from(&mut admin), outsider.sync_from(&mut admin)], [0, 0]);
+}
+
+#[test]
 fn reissued_add_does_not_undo_a_removal() {
     let ([mut admin, mut member], id) = create_group(2);
     let [add] = create_steps(&mut admin, id, Change::AddMembers(derive_account_ids([2])));
