@@ -44,6 +44,10 @@ impl Users {
     fn repair_accounts(&mut self) {
         // A device that a restored relay does not list needs one that does to connect first.
         for is_last_round in [false, false, true] {
+            // A device may have been revoked before it completes its link.
+            if is_last_round {
+                self.complete_links();
+            }
             for device in self.list_devices() {
                 let result = self.call(device, |client| client.flush(CALL_TIMEOUT));
                 if is_last_round && matches!(result, Err(Error::DeviceUnlisted | Error::DeviceRevoked)) {
@@ -51,7 +55,6 @@ impl Users {
                 }
             }
         }
-        self.complete_links();
         for account in 0..self.scenario.active_account_count {
             let device = self.list_account_devices(account).first().copied().or_else(|| self.recover_account(account));
             let Some(device) = device else { continue };

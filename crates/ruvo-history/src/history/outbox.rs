@@ -192,7 +192,10 @@ impl History<'_> {
         self.load_membership(conversation_id)?;
         self.update_totals(old, -1)?;
         self.store.replace_header(old.handle, subject.key(), &header)?;
-        if let Subject::Message(.., identity) = old_subject {
+        // The subject of a no-op is its own identity, which may be that of an undone edit.
+        if let Subject::Message(.., identity) = old_subject
+            && old.header.payload.action != Action::NoOp
+        {
             self.changes.messages.push((conversation_id, identity));
         }
 
