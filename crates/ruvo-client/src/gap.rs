@@ -14,8 +14,7 @@ pub struct Gap {
 
 /// Why operations may be missing.
 // Stores persist the discriminants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum GapCause {
     /// They precede the device's link or recovery.
@@ -41,4 +40,18 @@ impl GapCause {
         use GapCause::*;
         [NewDevice, Restore, RelayLoss, Expiry, Block, EndedBlock, Undecryptable, UnknownFormat]
     };
+
+    /// A stable identifier, such as `expiry`.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::NewDevice => "new_device",
+            Self::Restore => "restore",
+            Self::RelayLoss => "relay_loss",
+            Self::Expiry => "expiry",
+            Self::Block => "block",
+            Self::EndedBlock => "ended_block",
+            Self::Undecryptable => "undecryptable",
+            Self::UnknownFormat => "unknown_format",
+        }
+    }
 }

@@ -10,6 +10,7 @@ mod conversations;
 mod enrollment;
 mod error;
 mod events;
+mod gaps;
 mod notifications;
 mod outbox;
 mod records;

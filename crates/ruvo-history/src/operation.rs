@@ -21,8 +21,6 @@ pub struct Operation {
     pub header: Arc<Header>,
     /// The result of [`Content::encode`].
     pub content: Option<Bytes>,
-    /// Whether the content is absent because the supplier has pruned it.
-    pub is_pruned: bool,
 }
 
 /// One copy of an operation, without its content. The fields always match the encoded bytes.
@@ -177,7 +175,7 @@ impl Operation {
     /// Returns the operation as it is sent to an account from which it is withheld.
     #[must_use]
     pub fn strip_content(&self) -> Self {
-        Self { header: self.header.clone(), content: None, is_pruned: false }
+        Self { header: self.header.clone(), content: None }
     }
 
     /// Returns the encoded `Operation` message.
@@ -205,9 +203,7 @@ impl Operation {
             check_field(is_intact, "content_hash", "the hash of content")?;
             Content::decode(content.clone())?;
         }
-        let has_absent_content = content.is_none() && header.payload.content_hash.is_some();
-        check_field(!message.is_pruned || has_absent_content, "is_pruned", "false, unless the content is absent")?;
-        Ok(Self { header: Arc::new(header), content, is_pruned: message.is_pruned })
+        Ok(Self { header: Arc::new(header), content })
     }
 
     /// Whether [`Self::authenticate`] needs the signing key of [`Header::device`].
@@ -239,8 +235,7 @@ impl Operation {
                 return Err(OperationError::InvalidSignature { device });
             }
         }
-        // What another account has pruned is still missing.
-        Ok(AuthenticOperation(Self { is_pruned: self.is_pruned && supplier == local_account_id, ..self }))
+        Ok(AuthenticOperation(self))
     }
 
     fn to_message(&self) -> wire::Operation {
@@ -248,7 +243,6 @@ impl Operation {
             header: self.header.encoded.clone(),
             signature: self.header.signature.clone(),
             content: self.content.clone().unwrap_or_default(),
-            is_pruned: self.is_pruned,
         }
     }
 }

@@ -149,7 +149,7 @@ pub struct Resolution {
     pub lacks_membership: bool,
     /// Whether another operation with the same dot has a lower hash.
     pub is_outranked: bool,
-    /// Whether this device or another of its account has erased the content to save space.
+    /// Whether this device has erased the content to save space, or has stopped waiting for it.
     pub is_pruned: bool,
     /// For a displayed or pruned record, the message's contribution to the digest.
     pub digest_term: u128,

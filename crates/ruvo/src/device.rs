@@ -10,6 +10,7 @@ mod views;
 mod watch;
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -21,7 +22,7 @@ use command_lock::CommandLock;
 use lists::{ConversationRow, DeviceRow, MemberRow, OperationRow, Row};
 use progress::{print_notice, show_progress};
 use ruvo_client::{
-    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, FailureReason, Receipt,
+    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, FailureReason, Gap, Receipt,
     StoreOptions,
 };
 use ruvo_protocol::{Now, format_time};
@@ -312,7 +313,7 @@ impl Invocation {
             QueryCommand::ListConversations { limit } => {
                 let conversations = client.list_recent_conversations(limit.unwrap_or(usize::MAX))?;
                 let rows = conversations.into_iter().map(|entry| ConversationRow::load(&client, entry));
-                self.print_rows(rows.collect::<Result<_, _>>()?)
+                self.print_conversations(rows.collect::<Result<_, _>>()?, &client.list_gaps()?)
             }
             QueryCommand::ListMembers { conversation_id } => {
                 self.print_rows(client.list_members(conversation_id)?.into_iter().map(MemberRow::from).collect())
@@ -358,6 +359,20 @@ impl Invocation {
             result["error"] = json!({"code": code, "message": message});
         }
         self.print_fields(&result)
+    }
+
+    /// Any gap may hide a whole conversation, so the list ends with them.
+    fn print_conversations(&self, rows: Vec<ConversationRow>, gaps: &[Gap]) -> Result<(), Failure> {
+        if gaps.is_empty() {
+            return self.print_rows(rows);
+        }
+        let gap_rows: Vec<_> =
+            gaps.iter().map(|gap| json!({"account_id": gap.account_id, "cause": gap.cause.code()})).collect();
+        self.output.print_result(&json!({ConversationRow::FIELD: rows, "has_gap": true, "gaps": gap_rows}), || {
+            let table = text::format_table(ConversationRow::HEADER, rows.iter().map(Row::format_cells));
+            let causes: BTreeSet<_> = gaps.iter().map(|gap| gap.cause.code()).collect();
+            format!("{}\nConversations may be missing: {}", table.trim_end(), Vec::from_iter(causes).join(", "))
+        })
     }
 
     fn print_rows<T: Row>(&self, rows: Vec<T>) -> Result<(), Failure> {

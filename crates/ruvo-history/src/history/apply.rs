@@ -66,10 +66,6 @@ impl History<'_> {
                 self.store.put_resolution(record.handle, Resolution { is_pruned: false, ..record.resolution })?;
                 self.resolve_subject(&subject)
             }
-            (Some(record), None) if record.resolution.status == Status::AwaitsContent && operation.is_pruned => {
-                self.prune_record(record)?;
-                self.resolve_subject(&subject)
-            }
             (Some(_), _) => Ok(()),
             (None, _) => {
                 self.register_header(header)?;
@@ -293,7 +289,7 @@ fn build_new_record(operation: &Operation) -> Record {
         handle: OperationHandle::default(),
         header: operation.header.clone(),
         has_content: operation.content.is_some(),
-        resolution: Resolution { is_pruned: operation.is_pruned, ..Resolution::default() },
+        resolution: Resolution::default(),
     }
 }
 

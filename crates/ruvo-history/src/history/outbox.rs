@@ -125,7 +125,7 @@ impl History<'_> {
         content: Option<Bytes>,
     ) -> Result<OperationHandle, StoreError> {
         let subject = Subject::from_payload(&payload);
-        let operation = Operation { header: Arc::new(Header::new(payload, placement)), content, is_pruned: false };
+        let operation = Operation { header: Arc::new(Header::new(payload, placement)), content };
         self.register_header(&operation.header)?;
         let records = self.update_subject(&subject, [&operation])?;
         Ok(records[records.len() - 1].handle)

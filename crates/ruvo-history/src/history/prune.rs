@@ -5,7 +5,9 @@
 
 use super::History;
 use crate::merge::Subject;
-use crate::{ConversationId, Direction, HistoryError, OperationHandle, Position, Record, Resolution, StoreError};
+use crate::{
+    ConversationId, Direction, HistoryError, OperationHandle, Position, Record, Resolution, Status, StoreError,
+};
 
 /// The messages that one call examines.
 const PAGE_LENGTH: usize = 32;
@@ -31,6 +33,9 @@ impl History<'_> {
         is_in_outbox: impl Fn(OperationHandle) -> Result<bool, StoreError>,
     ) -> Result<PrunedPage, HistoryError> {
         self.require_conversation(conversation_id)?;
+        if after.is_none() {
+            self.prune_awaited_contents(conversation_id, before_ms)?;
+        }
         let mut messages = self.store.list_displayed(conversation_id, Direction::Forward, after, PAGE_LENGTH)?;
         messages.retain(|record| record.header.time_ms().is_some_and(|time_ms| time_ms < before_ms));
         let mut message_count = 0;
@@ -56,8 +61,24 @@ impl History<'_> {
         Ok(PrunedPage { message_count, next_position })
     }
 
+    /// Stops waiting for the old contents that other devices have pruned, which ends their gap.
+    fn prune_awaited_contents(&mut self, conversation_id: ConversationId, before_ms: u64) -> Result<(), StoreError> {
+        self.scan_waiting(conversation_id, |history, record| {
+            // Resolving an earlier record's subject may have changed this one.
+            let record = history.store.get_record(record.handle)?;
+            let is_old = |record: &Record| record.header.time_ms().is_some_and(|time_ms| time_ms < before_ms);
+            match record.filter(|record| record.resolution.status == Status::AwaitsContent && is_old(record)) {
+                Some(record) => {
+                    history.prune_record(&record)?;
+                    history.resolve_subject(&Subject::from_payload(&record.header.payload))
+                }
+                None => Ok(()),
+            }
+        })
+    }
+
     /// Erases the content of a message or an edit, without asking for it again. Resolve its subject afterwards.
-    pub(super) fn prune_record(&mut self, record: &Record) -> Result<(), StoreError> {
+    fn prune_record(&mut self, record: &Record) -> Result<(), StoreError> {
         if record.has_content {
             self.store.erase_content(record.handle)?;
             self.changes.has_erased_content = true;

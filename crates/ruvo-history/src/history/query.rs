@@ -162,7 +162,7 @@ impl History<'_> {
 
     pub(super) fn build_operation(&self, record: Record) -> Result<Operation, StoreError> {
         let content = self.load_content(&record)?;
-        Ok(Operation { header: record.header, content, is_pruned: record.resolution.is_pruned })
+        Ok(Operation { header: record.header, content })
     }
 
     fn summarize(

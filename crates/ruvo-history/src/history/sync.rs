@@ -209,8 +209,7 @@ impl History<'_> {
                         let position = SyncCursor { dot: record.header.dot(), handle: record.handle };
                         if !record.header.is_pending() && self.may_read(&record.header, account_id, &membership) {
                             let has_content = record.has_content && !membership.is_withheld(&record.header, account_id);
-                            let mut operation = self.build_operation(Record { has_content, ..record })?;
-                            operation.is_pruned &= account_id == self.local_account_id();
+                            let operation = self.build_operation(Record { has_content, ..record })?;
                             page_bytes += operation.encoded_size() + FIELD_OVERHEAD_BYTES;
                             if page_bytes > max_bytes && !page.operations.is_empty() {
                                 return Ok(page);

@@ -174,7 +174,6 @@ impl<S: HistoryStore> Simulation<S> {
         Operation {
             header: Arc::new(Header::new(payload, placement).sign(|text| signing_key.sign(text).to_bytes())),
             content,
-            is_pruned: false,
         }
     }
 

@@ -14,7 +14,7 @@ fn alter(operation: &Operation, change: impl FnOnce(&mut Payload, &mut Placement
     let content = operation.content.clone().filter(|_| payload.content_hash.is_some());
     let header = Header::new(payload, placement);
     let signing_key = TestDevice::derive_signing_key(header.device());
-    Operation { header: Arc::new(header.sign(|text| signing_key.sign(text).to_bytes())), content, is_pruned: false }
+    Operation { header: Arc::new(header.sign(|text| signing_key.sign(text).to_bytes())), content }
 }
 
 #[test]

@@ -52,31 +52,23 @@ fn pruned_messages_are_no_gap_and_take_later_edits_and_deletes() {
 }
 
 #[test]
-fn new_device_inherits_the_pruning_until_a_device_supplies_the_contents() {
-    let ([mut phone, mut laptop, _], id, messages) = create_conversation();
-    prune(&mut phone, id, 30);
-    let mut tablet = TestDevice::new(1, 3);
-    tablet.sync_from(&mut phone);
-    assert_texts(&mut tablet, id, &["c"]);
-    assert_equal_digests(&mut tablet, &mut laptop, id);
-    tablet.receive(&messages);
-    assert_eq!(tablet.take_snapshots(), laptop.take_snapshots());
-}
-
-#[test]
-fn another_accounts_pruning_is_an_explicit_gap() {
-    let ([mut phone, mut laptop, mut friend], id, messages) = create_conversation();
+fn pruning_of_any_supplier_is_a_gap_until_the_contents_arrive_or_are_pruned() {
+    let ([mut phone, mut laptop, mut friend], id, _) = create_conversation();
     prune(&mut friend, id, 30);
     prune(&mut phone, id, 30);
-    for (supplier, expected_texts) in [(&mut laptop, &["a", "b", "c"][..]), (&mut phone, &["c"])] {
+    for (supplier, is_repaired) in [(&mut friend, true), (&mut phone, false)] {
         let mut tablet = TestDevice::new(1, 3);
-        tablet.sync_from(&mut friend);
-        // Another account cannot claim that this one has pruned a message.
-        tablet.receive([&Operation { content: None, is_pruned: true, ..messages[0].clone() }]);
-        assert_eq!(get_summary(&mut tablet, id).buffered_count, 2);
         tablet.sync_from(supplier);
-        assert_texts(&mut tablet, id, expected_texts);
-        assert_equal_digests(&mut tablet, supplier, id);
+        assert_texts(&mut tablet, id, &["c"]);
+        let summary = get_summary(&mut tablet, id);
+        assert_eq!((summary.buffered_count, summary.has_gap), (2, true));
+        if is_repaired {
+            tablet.sync_from(&mut laptop);
+            assert_texts(&mut tablet, id, &["a", "b", "c"]);
+        } else {
+            assert_eq!(prune(&mut tablet, id, 30), 0);
+        }
+        assert_equal_digests(&mut tablet, &mut laptop, id);
     }
 }
 
@@ -110,13 +102,21 @@ fn random_pruning_changes_no_digest_vector_or_gap() {
             }
         }
         linked.sync_from(&mut pruning);
+        linked.sync_from(&mut complete);
         let expected_snapshots = complete.take_snapshots();
-        for device in [&mut pruning, &mut linked] {
+        for (device, is_pruned) in [(&mut pruning, true), (&mut linked, false)] {
             for (actual, expected) in device.take_snapshots().iter().zip(&expected_snapshots) {
+                assert!(actual.messages.iter().all(|message| expected.messages.contains(message)), "seed {seed}");
+                let [awaited_contents, lost_contents] = [&mut *device, &mut complete]
+                    .map(|device| device.open_history().list_awaited_contents(expected.summary.id).unwrap());
+                // Pruning also ends the wait for a content that no device has.
+                if is_pruned && !lost_contents.is_empty() && awaited_contents != lost_contents {
+                    assert!(actual.summary.buffered_count < expected.summary.buffered_count, "seed {seed}");
+                    continue;
+                }
                 assert_eq!(actual.digest, expected.digest, "seed {seed}");
                 assert_eq!(actual.version_vector, expected.version_vector, "seed {seed}");
                 assert_eq!(actual.summary.has_gap, expected.summary.has_gap, "seed {seed}");
-                assert!(actual.messages.iter().all(|message| expected.messages.contains(message)), "seed {seed}");
             }
         }
     }

@@ -138,7 +138,7 @@ impl Scenario {
 
     /// Returns an altered operation that its claimed author signed, or `None` if the result is malformed.
     fn forge_operation(&mut self) -> Option<Operation> {
-        let Operation { header, mut content, is_pruned } = self.choose_operation();
+        let Operation { header, mut content } = self.choose_operation();
         let (mut payload, mut placement) = (header.payload.clone(), header.placement.clone());
         for _ in 0..self.rng.random_range(0..3) {
             self.alter_payload(&mut payload, &mut content);
@@ -153,7 +153,7 @@ impl Scenario {
         let header = Header::new(payload, placement);
         let signing_key = TestDevice::derive_signing_key(header.device());
         let header = Arc::new(header.sign(|text| signing_key.sign(text).to_bytes()));
-        Operation::decode(Operation { header, content, is_pruned }.encode()).ok()
+        Operation::decode(Operation { header, content }.encode()).ok()
     }
 
     fn alter_payload(&mut self, payload: &mut Payload, content: &mut Option<Bytes>) {

@@ -43,7 +43,7 @@ pub fn generate_graph(rng: &mut StdRng, account_count: u32, operation_count: usi
         let headers = operations.iter().map(|operation| &*operation.header).chain([&*header]);
         // Most invalid operations are discarded, so that a graph has several ranks of admins.
         if Membership::new(headers).contains_valid(header.compute_membership_id()) || rng.random_bool(0.1) {
-            operations.extend(Operation::decode(Operation { header, content: None, is_pruned: false }.encode()).ok());
+            operations.extend(Operation::decode(Operation { header, content: None }.encode()).ok());
         }
     }
     operations
