@@ -68,7 +68,7 @@ impl SendLoad {
 
     /// Whether a connection with `unaccepted_count` sends may submit another. It may not have more than the window has
     /// free, so a busy device is refused before the others are.
-    pub fn has_room(&self, unaccepted_count: usize, outbox_count: usize) -> bool {
+    pub fn has_capacity(&self, unaccepted_count: usize, outbox_count: usize) -> bool {
         ((self.count_in_flight(outbox_count) + unaccepted_count) as f64) < self.compute_target_count() + self.allowance
     }
 
@@ -128,7 +128,7 @@ mod tests {
         let mut outbox_count = load.outbox_count;
         for _ in 0..100 {
             outbox_count = outbox_count.saturating_sub(completions_per_s / 20);
-            while load.has_room(0, outbox_count) {
+            while load.has_capacity(0, outbox_count) {
                 outbox_count += 1;
                 load.accepted_count += 1;
             }
@@ -163,17 +163,17 @@ mod tests {
     #[test]
     fn busy_connection_is_refused_first() {
         let mut load = SendLoad::new(4_096, Instant::now());
-        assert!(load.has_room(1_024, 1_024));
+        assert!(load.has_capacity(1_024, 1_024));
         let outbox_count = saturate_shard(&mut load, 3_000) - 10;
-        assert!(load.has_room(0, outbox_count) && !load.has_room(20, outbox_count));
+        assert!(load.has_capacity(0, outbox_count) && !load.has_capacity(20, outbox_count));
     }
 
     #[test]
-    fn operations_for_an_unavailable_shard_leave_room_for_others() {
+    fn operations_for_an_unavailable_shard_leave_capacity_for_others() {
         let mut load = SendLoad::new(4_096, Instant::now());
         let outbox_count = saturate_shard(&mut load, 0);
-        assert!(!load.has_room(0, outbox_count));
+        assert!(!load.has_capacity(0, outbox_count));
         load.record_counts(outbox_count, outbox_count, load.updated_at + TICK_INTERVAL);
-        assert!(load.has_room(0, outbox_count));
+        assert!(load.has_capacity(0, outbox_count));
     }
 }

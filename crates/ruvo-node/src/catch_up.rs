@@ -30,7 +30,7 @@ pub enum Priority {
     Backlog,
 }
 
-/// The connections whose next envelopes are in the store. Those of one priority take turns, one page each.
+/// The connections whose next envelopes are in the store. Those of one priority are served round-robin, one page each.
 pub struct CatchUpQueue {
     /// By priority. A promoted connection leaves a stale entry behind.
     waiting_ids: [VecDeque<ConnectionId>; 2],
@@ -74,20 +74,20 @@ impl CatchUpQueue {
     }
 
     /// Returns the connections that read a page in this round, each with the page's size as a multiple of `page_bytes`.
-    /// Each turn lasts until [`Self::end_turn`].
-    pub fn start_turns(&mut self, now: Instant) -> Vec<(ConnectionId, usize)> {
-        let urgent_ids = std::iter::from_fn(|| self.start_turn(Priority::Urgent));
-        let mut turns: Vec<_> = urgent_ids.map(|connection_id| (connection_id, 1)).collect();
+    /// Each read lasts until [`Self::finish_page_read`].
+    pub fn start_page_reads(&mut self, now: Instant) -> Vec<(ConnectionId, usize)> {
+        let urgent_ids = std::iter::from_fn(|| self.start_page_read(Priority::Urgent));
+        let mut page_reads: Vec<_> = urgent_ids.map(|connection_id| (connection_id, 1)).collect();
         if (self.round_time <= MAX_ROUND_TIME || now >= self.last_backlog_page_at + MAX_BACKLOG_PAGE_INTERVAL)
-            && let Some(connection_id) = self.start_turn(Priority::Backlog)
+            && let Some(connection_id) = self.start_page_read(Priority::Backlog)
         {
-            turns.push((connection_id, BACKLOG_PAGE_FACTOR));
+            page_reads.push((connection_id, BACKLOG_PAGE_FACTOR));
             self.last_backlog_page_at = now;
         }
-        turns
+        page_reads
     }
 
-    pub fn end_turn(&mut self, connection_id: ConnectionId) {
+    pub fn finish_page_read(&mut self, connection_id: ConnectionId) {
         if let Some(State::Reading(priority)) = self.states.remove(&connection_id) {
             self.page_counts[priority as usize] -= 1;
         }
@@ -110,7 +110,7 @@ impl CatchUpQueue {
         self.round_time <= MAX_ROUND_TIME && self.page_counts == [0, 0] && !self.states.is_empty()
     }
 
-    fn start_turn(&mut self, priority: Priority) -> Option<ConnectionId> {
+    fn start_page_read(&mut self, priority: Priority) -> Option<ConnectionId> {
         let index = priority as usize;
         while self.page_counts[index] < MAX_PAGE_COUNTS[index] {
             let connection_id = self.waiting_ids[index].pop_front()?;
@@ -135,19 +135,19 @@ mod tests {
         queue
     }
 
-    fn start_turns(queue: &mut CatchUpQueue, now: Instant) -> Vec<u64> {
-        queue.start_turns(now).into_iter().map(|(connection_id, _)| connection_id.0).collect()
+    fn start_page_reads(queue: &mut CatchUpQueue, now: Instant) -> Vec<u64> {
+        queue.start_page_reads(now).into_iter().map(|(connection_id, _)| connection_id.0).collect()
     }
 
     #[test]
     fn long_rounds_slow_backlogs_but_not_urgent_catch_ups() {
         let now = Instant::now();
         let mut queue = queue_backlogs(100, now);
-        assert_eq!(start_turns(&mut queue, now), [0]);
+        assert_eq!(start_page_reads(&mut queue, now), [0]);
         queue.record_round_time(10 * MAX_ROUND_TIME);
         queue.request_page(ConnectionId(100), Priority::Urgent);
-        assert_eq!(start_turns(&mut queue, now), [100]);
-        assert_eq!(start_turns(&mut queue, now + MAX_BACKLOG_PAGE_INTERVAL), [1]);
+        assert_eq!(start_page_reads(&mut queue, now), [100]);
+        assert_eq!(start_page_reads(&mut queue, now + MAX_BACKLOG_PAGE_INTERVAL), [1]);
     }
 
     #[test]
@@ -155,17 +155,17 @@ mod tests {
         let now = Instant::now();
         let mut queue = queue_backlogs(3, now);
         queue.request_page(ConnectionId(1), Priority::Urgent);
-        assert_eq!(start_turns(&mut queue, now), [1, 0]);
+        assert_eq!(start_page_reads(&mut queue, now), [1, 0]);
         queue.request_page(ConnectionId(0), Priority::Urgent);
-        assert_eq!(start_turns(&mut queue, now), [2]);
+        assert_eq!(start_page_reads(&mut queue, now), [2]);
     }
 
     #[test]
     fn pages_in_progress_are_limited() {
         let now = Instant::now();
         let mut queue = queue_backlogs(100, now);
-        assert_eq!((0..10).flat_map(|_| start_turns(&mut queue, now)).collect::<Vec<_>>(), [0, 1, 2]);
-        queue.end_turn(ConnectionId(0));
-        assert_eq!(start_turns(&mut queue, now), [3]);
+        assert_eq!((0..10).flat_map(|_| start_page_reads(&mut queue, now)).collect::<Vec<_>>(), [0, 1, 2]);
+        queue.finish_page_read(ConnectionId(0));
+        assert_eq!(start_page_reads(&mut queue, now), [3]);
     }
 }

@@ -171,20 +171,20 @@ impl Node {
     /// Writes the pages that were read, and starts reading the next ones. It follows the live traffic of a round.
     pub(crate) fn advance_catch_up(&mut self) -> Result<(), StorageError> {
         for (connection_id, page) in self.catch_up.take_pages() {
-            self.catch_up.end_turn(connection_id);
+            self.catch_up.finish_page_read(connection_id);
             if self.connections.by_id.get(&connection_id).is_some_and(|connection| !connection.is_blocked) {
                 self.write_envelopes(connection_id, Some(page))?;
                 self.output.finish_device_frame(connection_id);
             }
         }
-        for (connection_id, page_factor) in self.catch_up.start_turns(self.now.instant) {
+        for (connection_id, page_factor) in self.catch_up.start_page_reads(self.now.instant) {
             let Some(Session {
                 shard_id,
                 delivery: Delivery { subscription: Subscription::Active(reader), credit_bytes, .. },
                 ..
             }) = self.connections.get_session(connection_id)
             else {
-                self.catch_up.end_turn(connection_id);
+                self.catch_up.finish_page_read(connection_id);
                 continue;
             };
             let max_bytes = (self.options.page_bytes * page_factor).min((*credit_bytes).max(1) as usize);
@@ -205,12 +205,12 @@ impl Node {
         let max_bytes = self.options.page_bytes + page.as_ref().map_or(0, Page::size_bytes);
         let mut written_bytes = 0;
         let status = shard.read_mailbox(reader, page, |envelope| {
-            let has_room = delivery.credit_bytes > 0 && written_bytes < max_bytes;
-            if has_room {
+            let has_capacity = delivery.credit_bytes > 0 && written_bytes < max_bytes;
+            if has_capacity {
                 delivery.credit_bytes -= envelope.credit_bytes() as i64;
                 written_bytes = self.output.write_envelope(envelope);
             }
-            has_room
+            has_capacity
         })?;
         let position = shard.history_position().map(|position| match position.branch_id {
             branch_id if branch_id == delivery.welcome_branch_id => HistoryPosition { branch_id: 0, ..position },

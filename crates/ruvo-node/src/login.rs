@@ -84,8 +84,8 @@ impl Node {
             return Err(Error::new(ErrorCode::Malformed, "incarnation must not be 0"));
         }
         let account_id = AccountId::try_from(&login.account_id[..])?;
-        let has_room = !self.is_shutting_down && connection_count <= self.options.max_connection_count;
-        if has_room && self.hold_login(connection_id, nonce, &login, account_id.shard_hash()) {
+        let has_capacity = !self.is_shutting_down && connection_count <= self.options.max_connection_count;
+        if has_capacity && self.hold_login(connection_id, nonce, &login, account_id.shard_hash()) {
             return Ok(());
         }
         let can_serve = |shard_id: &ShardId| {
@@ -94,7 +94,7 @@ impl Node {
             let awaits_election = |since| {
                 self.now.instant < since + ELECTION_TIMEOUT && self.replication.replica_status(*shard_id).is_current
             };
-            has_room
+            has_capacity
                 && replica.unavailable_since.is_none_or(awaits_election)
                 && (replica.is_leader || login.redirect_count > 0)
         };

@@ -12,9 +12,9 @@ use ruvo_protocol::NodeId;
 use crate::grid::Grid;
 
 /// A pair of nodes tries its preferred hop again after this long.
-const DETOUR_LIFETIME: Duration = Duration::from_secs(10);
+const FALLBACK_ROUTE_LIFETIME: Duration = Duration::from_secs(10);
 /// After a change of a pair's hop, messages that were already in flight on the old one do not change it back.
-const DETOUR_HOLD_TIME: Duration = Duration::from_millis(500);
+const FALLBACK_ROUTE_HOLD_TIME: Duration = Duration::from_millis(500);
 /// The least time between two attempts to open a link that is down.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A link that is down is forgotten once no message has needed it for this long.
@@ -30,27 +30,27 @@ pub struct Paths {
     /// The peers whose link failed and has not been opened since, each with the earliest time of its next probe.
     down_links: BTreeMap<NodeId, Instant>,
     /// By destination.
-    detours: BTreeMap<NodeId, Detour>,
+    fallback_routes: BTreeMap<NodeId, FallbackRoute>,
     /// The links that are down and that a message should try to open.
     pub due_probes: Vec<NodeId>,
 }
 
-struct Detour {
+struct FallbackRoute {
     hop: NodeId,
     since: Instant,
     expires_at: Instant,
 }
 
-impl Detour {
+impl FallbackRoute {
     fn new(hop: NodeId, now: Instant) -> Self {
-        Self { hop, since: now, expires_at: now + DETOUR_LIFETIME }
+        Self { hop, since: now, expires_at: now + FALLBACK_ROUTE_LIFETIME }
     }
 }
 
 impl Paths {
     pub fn new(node_id: NodeId) -> Self {
-        let (grid, direct_peers, down_links, detours, due_probes) = Default::default();
-        Self { node_id, grid, direct_peers, down_links, detours, due_probes }
+        let (grid, direct_peers, down_links, fallback_routes, due_probes) = Default::default();
+        Self { node_id, grid, direct_peers, down_links, fallback_routes, due_probes }
     }
 
     pub fn set_topology(&mut self, grid: Option<Grid>, direct_peers: BTreeSet<NodeId>) {
@@ -64,15 +64,15 @@ impl Paths {
     /// Returns the first hop toward `destination`.
     pub fn select_hop(&mut self, destination: NodeId, now: Instant) -> NodeId {
         let hops = self.list_hops(destination).into_iter().flatten();
-        let detour = self.detours.get(&destination).map(|detour| detour.hop);
-        detour.into_iter().chain(hops).find(|&hop| self.check_link(hop, now)).unwrap_or(destination)
+        let fallback_hop = self.fallback_routes.get(&destination).map(|route| route.hop);
+        fallback_hop.into_iter().chain(hops).find(|&hop| self.check_link(hop, now)).unwrap_or(destination)
     }
 
-    /// Whether messages to `destination` take a detour that does not use the link to it.
+    /// Whether messages to `destination` take a fallback route that does not use the link to it.
     pub fn bypasses_link(&self, destination: NodeId) -> bool {
-        self.detours
+        self.fallback_routes
             .get(&destination)
-            .is_some_and(|detour| !self.down_links.contains_key(&detour.hop) && detour.hop != destination)
+            .is_some_and(|route| !self.down_links.contains_key(&route.hop) && route.hop != destination)
     }
 
     /// Returns false if the link to `peer` is down, and then schedules a probe if one is due.
@@ -92,24 +92,24 @@ impl Paths {
             let next_index = hops.iter().position(|&listed| listed == hop).map_or(0, |index| index + 1);
             let mut later_hops = hops.iter().cycle().skip(next_index).take(hops.len());
             let hop = later_hops.find(|hop| !self.down_links.contains_key(hop)).map_or(destination, |&hop| hop);
-            self.detours.insert(destination, Detour::new(hop, now));
+            self.fallback_routes.insert(destination, FallbackRoute::new(hop, now));
         }
     }
 
     /// Records that a message from `origin` arrived through `hop`, which thus works. Returns whether that changes the
     /// hop toward it. The first message of an `origin` that was silent does so at once.
     pub fn record_arrival(&mut self, origin: NodeId, hop: NodeId, was_silent: bool, now: Instant) -> bool {
-        let is_held = |detour: &Detour| !was_silent && now < detour.since + DETOUR_HOLD_TIME;
-        let is_changed = self.select_hop(origin, now) != hop && !self.detours.get(&origin).is_some_and(is_held);
+        let is_held = |route: &FallbackRoute| !was_silent && now < route.since + FALLBACK_ROUTE_HOLD_TIME;
+        let is_changed = self.select_hop(origin, now) != hop && !self.fallback_routes.get(&origin).is_some_and(is_held);
         if is_changed {
-            self.detours.insert(origin, Detour::new(hop, now));
+            self.fallback_routes.insert(origin, FallbackRoute::new(hop, now));
         } else if hop != origin
             && self.list_hops(origin).is_none()
             && !self.check_link(origin, now)
-            && let Some(detour) = self.detours.get_mut(&origin)
+            && let Some(route) = self.fallback_routes.get_mut(&origin)
         {
             // No other path exists until the link opens.
-            detour.expires_at = now + DETOUR_LIFETIME;
+            route.expires_at = now + FALLBACK_ROUTE_LIFETIME;
         }
         is_changed
     }
@@ -123,11 +123,11 @@ impl Paths {
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        self.detours.retain(|_, detour| now < detour.expires_at);
+        self.fallback_routes.retain(|_, route| now < route.expires_at);
         self.down_links.retain(|_, &mut probe_at| now < probe_at + DOWN_LINK_LIFETIME);
     }
 
-    /// Returns `None` if `destination` is reached directly, except on a detour.
+    /// Returns `None` if `destination` is reached directly, except on a fallback route.
     fn list_hops(&self, destination: NodeId) -> Option<impl Iterator<Item = NodeId> + use<>> {
         let grid = self.grid.as_ref().filter(|_| destination != self.node_id && !self.is_direct_peer(destination))?;
         Some(grid.list_hops(self.node_id, destination))
@@ -169,7 +169,7 @@ mod tests {
             (0..2).for_each(|_| paths.avoid_hop(DESTINATION, hops[index % 3], now));
             assert_eq!(paths.select_hop(DESTINATION, now), hops[(index + 1) % 3]);
         }
-        paths.remove_expired(now + DETOUR_LIFETIME);
+        paths.remove_expired(now + FALLBACK_ROUTE_LIFETIME);
         assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
     }
 
@@ -179,19 +179,19 @@ mod tests {
         paths.record_arrival(DESTINATION, hops[1], false, now);
         paths.record_arrival(DESTINATION, hops[0], false, now);
         assert_eq!(paths.select_hop(DESTINATION, now), hops[1]);
-        paths.record_arrival(DESTINATION, hops[0], false, now + DETOUR_HOLD_TIME);
+        paths.record_arrival(DESTINATION, hops[0], false, now + FALLBACK_ROUTE_HOLD_TIME);
         assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
-        assert!(paths.record_arrival(DESTINATION, hops[1], true, now + DETOUR_HOLD_TIME));
+        assert!(paths.record_arrival(DESTINATION, hops[1], true, now + FALLBACK_ROUTE_HOLD_TIME));
     }
 
     #[test]
-    fn detour_without_a_grid_lasts_until_the_link_opens() {
+    fn fallback_route_without_a_grid_lasts_until_the_link_opens() {
         let (mut paths, follower, start) = (Paths::new(ORIGIN), NodeId(7), Instant::now());
         paths.handle_link_down(DESTINATION, start);
         let select_hop_at = |paths: &mut Paths, second| {
             let now = start + Duration::from_secs(second);
             paths.record_arrival(DESTINATION, follower, false, now);
-            paths.remove_expired(now + DETOUR_LIFETIME / 2);
+            paths.remove_expired(now + FALLBACK_ROUTE_LIFETIME / 2);
             paths.select_hop(DESTINATION, now)
         };
         assert!((0..30).all(|second| select_hop_at(&mut paths, second) == follower));

@@ -220,7 +220,7 @@ impl Node {
         if disk_level != DiskLevel::Normal {
             let error = Error::new(ErrorCode::DiskFull, format!("a disk of shard {shard_id} is almost full"));
             Err(error.with_retry_delay(DISK_RETRY_DELAY))
-        } else if !load.has_room(unaccepted_count, outbox.operation_count()) {
+        } else if !load.has_capacity(unaccepted_count, outbox.operation_count()) {
             let error = build_overload_error("too many sends of the shard are in flight");
             Err(error.with_retry_delay(load.schedule_retry(self.now.instant)))
         } else if load.unaccepted_bytes

@@ -8,7 +8,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, Socket, Type};
 
-/// The pause after `accept` fails or the caller has no room. Connections wait in the kernel's backlog meanwhile.
+/// The pause after `accept` fails or the caller has no capacity. Connections wait in the kernel's backlog meanwhile.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The unsent bytes that the kernel holds per socket. Without this limit, it would hold 4 MiB for each slow reader.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 256 << 10;
@@ -65,10 +65,10 @@ impl Listener {
         self.accept_time
     }
 
-    /// Returns the next connection and its remote address. If `has_room` is false, leaves the backlog alone for a short time.
-    pub fn accept(&mut self, has_room: bool, now: Instant) -> Option<(TcpStream, SocketAddr)> {
+    /// Returns the next connection and its remote address. If `has_capacity` is false, leaves the backlog alone for a short time.
+    pub fn accept(&mut self, has_capacity: bool, now: Instant) -> Option<(TcpStream, SocketAddr)> {
         self.accept_time.filter(|&accept_time| accept_time <= now)?;
-        match has_room.then(|| self.socket.accept()) {
+        match has_capacity.then(|| self.socket.accept()) {
             Some(Ok(accepted)) => return Some(accepted),
             Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {
                 (self.accept_time, self.has_logged_failure) = (None, false)

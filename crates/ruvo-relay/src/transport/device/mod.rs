@@ -154,8 +154,8 @@ impl Devices {
             Servers::Threads { threads, .. } => threads.iter_mut().for_each(|thread| thread.receive_events(events)),
         }
         for _ in 0..MAX_ROUND_ACCEPT_COUNT {
-            let has_room = Arc::strong_count(&self.permit.0) <= self.max_socket_count;
-            let Some((socket, client_address)) = self.listener.accept(has_room, now) else { break };
+            let has_capacity = Arc::strong_count(&self.permit.0) <= self.max_socket_count;
+            let Some((socket, client_address)) = self.listener.accept(has_capacity, now) else { break };
             self.counters.device_accept_count.add(1);
             let accepted = AcceptedSocket { socket, permit: self.permit.clone(), client_address, input: Vec::new() };
             match &self.ingress {
