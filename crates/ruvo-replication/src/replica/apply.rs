@@ -95,8 +95,7 @@ impl Replica {
             context.budgets.apply_bytes = context.budgets.apply_bytes.saturating_sub(entry.size_bytes());
             self.apply_entry(index, entry, context);
         }
-        // raft-rs broadcasts every commit until it has seen the entries of earlier terms applied.
-        self.raft.commit_apply(self.applied.position.index.min(self.raft.raft_log.persisted));
+        self.raft.mark_applied(self.applied.position.index);
         true
     }
 
@@ -139,7 +138,7 @@ impl Replica {
                     self.replayed_entries = entries.into();
                 }
             }
-            EntryReader::Follower { node, term } if term == self.raft.term => {
+            EntryReader::Follower { node, term } if term == self.raft.term() => {
                 self.send_fetched_entries(node, first_index, entries, context);
             }
             EntryReader::Follower { .. } => {}

@@ -53,7 +53,7 @@ impl Replica {
     pub fn handle_late_quorum(&mut self, context: &mut Context) {
         let last_index = self.log().last_index();
         for node in Vec::from_iter(self.list_other_members()) {
-            let matched_index = self.get_progress(node).matched;
+            let matched_index = self.raft.get_progress(node).matched;
             let Some(follower) = self.find_follower(node) else { return };
             if !follower.is_deferred && (matched_index < last_index || follower.silent_ticks > 0) {
                 follower.timeout_count += 1;
@@ -107,7 +107,7 @@ impl Replica {
         let Some(leadership) = &self.leadership else { return Vec::new() };
         let request_count = leadership.deferral.request_counts.into_iter().fold(0, u32::max);
         // Then this leader is not part of its own quorum.
-        let is_disk_behind = self.raft.raft_log.persisted < self.commit_index();
+        let is_disk_behind = self.raft.persisted_index() < self.commit_index();
         if request_count >= context.options.max_deferring_requests_per_tick
             || self.is_changing_members()
             || is_disk_behind
@@ -122,7 +122,7 @@ impl Replica {
         });
         let quorum = raft::majority(leadership.followers.len() + 1);
         let can_wait = |node: &NodeId| {
-            let progress = self.get_progress(*node);
+            let progress = self.raft.get_progress(*node);
             !leadership.followers[node].needs_commit_notification
                 && progress.state == ProgressState::Replicate
                 && progress.matched >= self.log().base().index

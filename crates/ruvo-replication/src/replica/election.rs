@@ -8,7 +8,7 @@ use rand::RngExt;
 use ruvo_protocol::NodeId;
 
 use super::Replica;
-use super::raft_adapter::build_raft_message;
+use super::raft_core::{Transition, build_raft_message};
 use crate::context::Context;
 use crate::message::{Body, VoteRequest, VoteResponse};
 
@@ -41,7 +41,7 @@ impl Replica {
         if self.leader().is_none() && !self.is_durable(context) {
             return;
         }
-        self.raft.election_elapsed += 1;
+        self.raft.increment_election_ticks();
         // Candidates start in order of preference, so that they rarely split the vote.
         let stagger_ticks = self.find_rank(self.leader()) + context.random.random_range(0..2);
         let timeout_ticks = if self.election_timer.is_leader_missing {
@@ -50,20 +50,20 @@ impl Replica {
         } else {
             LEASE_TICKS + 1 + stagger_ticks
         };
-        if self.raft.election_elapsed >= timeout_ticks {
-            self.forget_leader(context);
+        if self.raft.election_ticks() >= timeout_ticks {
+            self.run_transition(Transition::ForgetLeader, context);
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
-            if !self.can_campaign() && self.raft.election_elapsed >= LEASE_TICKS {
+            if !self.can_campaign() && self.raft.election_ticks() >= LEASE_TICKS {
                 // A vote request would tell it whether it has been removed.
-                self.raft.election_elapsed = 0;
+                self.raft.reset_election_ticks();
                 self.list_other_members().for_each(|node| self.send_now(node, Body::ConfigurationRequest(()), context));
             }
         }
     }
 
     pub(super) fn handle_unreachable_leader(&mut self, leader: NodeId, context: &mut Context) {
-        self.forget_leader(context);
-        self.raft.election_elapsed = 0;
+        self.run_transition(Transition::ForgetLeader, context);
+        self.raft.reset_election_ticks();
         self.campaign_if_first_candidate(Some(leader), context);
     }
 
@@ -87,22 +87,19 @@ impl Replica {
             return;
         }
         self.election_timer.is_leader_missing = true;
-        self.raft.election_elapsed = 0;
+        self.raft.reset_election_ticks();
         if self.is_only_voter() {
             // raft-rs would win at once, and send entries to learners in a term that a crash can forget.
-            self.raft.become_candidate();
+            self.run_transition(Transition::BecomeCandidate, context);
         } else {
-            self.raft.campaign(campaign_type);
+            self.run_transition(Transition::Campaign(campaign_type), context);
         }
-        self.collect_raft_output(context);
     }
 
     /// Makes the only voter the leader, once its term is durable.
     pub(super) fn finish_uncontested_election(&mut self, context: &mut Context) {
-        if self.raft.state == StateRole::Candidate && self.is_only_voter() && self.is_durable(context) {
-            self.raft.become_leader();
-            self.raft.bcast_append();
-            self.collect_raft_output(context);
+        if self.raft.role() == StateRole::Candidate && self.is_only_voter() && self.is_durable(context) {
+            self.run_transition(Transition::BecomeLeader, context);
         }
     }
 
@@ -111,14 +108,14 @@ impl Replica {
         if !self.recovery.permits_vote(last_position) || self.snapshot_receiver.is_installing() {
             return;
         }
-        if is_pre_vote && term > self.raft.term && self.leader().is_none() {
+        if is_pre_vote && term > self.raft.term() && self.leader().is_none() {
             if last_position < self.log().last_position() {
                 // That candidate cannot get this vote, and this replica can get the candidate's.
-                if self.raft.state == StateRole::Follower {
+                if self.raft.role() == StateRole::Follower {
                     self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
                 }
-            } else if self.raft.state == StateRole::PreCandidate && self.is_preferred_to_self(from) {
-                self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            } else if self.raft.role() == StateRole::PreCandidate && self.is_preferred_to_self(from) {
+                self.step_down(self.raft.term(), context);
             }
         }
         let message_type = if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
@@ -140,7 +137,7 @@ impl Replica {
     ) {
         let VoteResponse { is_granted, is_pre_vote } = response;
         // A vote that arrives before this replica's own is durable answers a request from before a restart.
-        let expected_term = self.raft.term + u64::from(is_pre_vote);
+        let expected_term = self.raft.term() + u64::from(is_pre_vote);
         if is_granted && (term != expected_term || !(is_pre_vote || self.is_durable(context))) {
             return;
         }
@@ -164,12 +161,6 @@ impl Replica {
 
     fn list_preferred_voters(&self) -> impl Iterator<Item = NodeId> {
         self.membership.active.list_voters().take_while(|&node| node != self.node_id())
-    }
-
-    /// Ends the leader's lease on this replica. Its next message renews it.
-    pub(super) fn forget_leader(&mut self, context: &mut Context) {
-        self.raft.leader_id = raft::INVALID_ID;
-        self.collect_raft_output(context);
     }
 
     /// The number of replicas, other than `excluded_node`, that are preferred to this one.

@@ -5,7 +5,7 @@ use raft::eraftpb::{Message, MessageType};
 use ruvo_protocol::NodeId;
 
 use super::Replica;
-use super::raft_adapter::{build_raft_message, to_raft_id};
+use super::raft_core::{Transition, build_raft_message};
 use crate::context::Context;
 use crate::message::{Append, Body, Heartbeat, HeartbeatResponse};
 
@@ -20,7 +20,7 @@ impl Replica {
 
     pub(super) fn handle_append(&mut self, from: NodeId, term: u64, append: Append, context: &mut Context) {
         let Append { previous, commit_index, entries } = append;
-        if term >= self.raft.term {
+        if term >= self.raft.term() {
             if !self.follow_leader(from, term, context)
                 || self.snapshot_receiver.is_installing()
                 || context.is_wal_overloaded()
@@ -45,7 +45,7 @@ impl Replica {
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeId, term: u64, heartbeat: Heartbeat, context: &mut Context) {
-        if term >= self.raft.term {
+        if term >= self.raft.term() {
             // A heartbeat commits only the entries that this replica has acknowledged in that term.
             if heartbeat.commit_index > self.log().last_index() {
                 context.is_disk_behind = true;
@@ -80,17 +80,15 @@ impl Replica {
 
     /// Accepts `leader` for `term`, which is not below the current one. Returns false if this replica led that term.
     fn follow_leader(&mut self, leader: NodeId, term: u64, context: &mut Context) -> bool {
-        if term == self.raft.term && self.is_leader() {
+        if term == self.raft.term() && self.is_leader() {
             // Only groups that recovered from different losses, without a common voter, can share a term.
-            self.raft.become_follower(term + 1, raft::INVALID_ID);
-            self.collect_raft_output(context);
+            self.step_down(term + 1, context);
             return false;
         }
-        if (term, Some(leader)) != (self.raft.term, self.leader()) {
-            self.raft.become_follower(term, to_raft_id(leader));
-            self.collect_raft_output(context);
+        if (term, Some(leader)) != (self.raft.term(), self.leader()) {
+            self.run_transition(Transition::BecomeFollower { term, leader: Some(leader) }, context);
         }
-        self.raft.election_elapsed = 0;
+        self.raft.reset_election_ticks();
         true
     }
 }

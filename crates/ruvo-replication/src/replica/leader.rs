@@ -8,7 +8,7 @@ use raft::eraftpb::{Message, MessageType};
 use ruvo_protocol::NodeId;
 
 use super::deferral::Deferral;
-use super::raft_adapter::{build_raft_message, to_raft_id};
+use super::raft_core::{Transition, build_raft_message};
 use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
 use super::{EntryReader, LEASE_TICKS, Replica};
 use crate::context::Context;
@@ -79,7 +79,7 @@ impl Replica {
         if !self.is_leader() {
             return Err(ProposeError::NotLeader);
         }
-        if self.raft.lead_transferee.is_some()
+        if self.raft.is_transferring_leadership()
             || self.log().count_bytes_after(self.commit_index()) > context.options.max_uncommitted_bytes
             || context.is_wal_overloaded()
         {
@@ -87,7 +87,6 @@ impl Replica {
         }
         self.request_quorum(context, |replica, context| {
             replica.append_entry(LogEntry { data, ..LogEntry::default() }, context);
-            replica.collect_raft_output(context);
         });
         Ok(())
     }
@@ -95,7 +94,9 @@ impl Replica {
     /// Starts a transfer to any current replica at shutdown, to any stable one if this node's disk cannot keep up, or
     /// else to a stable one that is preferred.
     pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
-        let Some(leadership) = self.leadership.as_ref().filter(|_| self.raft.lead_transferee.is_none()) else { return };
+        let Some(leadership) = self.leadership.as_ref().filter(|_| !self.raft.is_transferring_leadership()) else {
+            return;
+        };
         let active = &self.membership.active;
         let list_candidates = || active.list_voters().filter_map(|node| Some((node, leadership.followers.get(&node)?)));
         let successor = if context.is_shutting_down {
@@ -130,11 +131,11 @@ impl Replica {
         if self.has_lost_configuration() {
             return self.handle_lost_entries(context);
         }
-        tracing::debug!(shard = %self.shard, term = self.raft.term, "this replica is the leader");
+        tracing::debug!(shard = %self.shard, term = self.raft.term(), "this replica is the leader");
         context.counters.won_election_count += 1;
         self.leadership = Some(Leadership::default());
         self.update_followers();
-        let epoch = if self.has_current_epoch() { 0 } else { generate_epoch(self.raft.term, &mut context.random) };
+        let epoch = if self.has_current_epoch() { 0 } else { generate_epoch(self.raft.term(), &mut context.random) };
         self.append_recovery_entry(epoch, context);
     }
 
@@ -172,7 +173,7 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         for (&node, follower) in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
-            let matched_index = self.raft.prs().get(to_raft_id(node)).map_or(0, |progress| progress.matched);
+            let matched_index = self.raft.get_progress(node).matched;
             let is_stable = follower.can_lead && follower.is_responsive() && matched_index >= follower.required_index;
             let sent_index = if follower.is_deferred { follower.requested_index.max(matched_index) } else { u64::MAX };
             follower.required_index = follower.required_index.max(commit_index.min(sent_index));
@@ -181,10 +182,11 @@ impl Replica {
         }
         leadership.deferral.tick();
         leadership.overloaded_ticks = if context.is_wal_overloaded() { leadership.overloaded_ticks + 1 } else { 0 };
-        leadership.transfer_ticks = if self.raft.lead_transferee.is_some() { leadership.transfer_ticks + 1 } else { 0 };
+        leadership.transfer_ticks =
+            if self.raft.is_transferring_leadership() { leadership.transfer_ticks + 1 } else { 0 };
         if leadership.transfer_ticks >= TRANSFER_TIMEOUT_TICKS {
-            let transferee = self.raft.lead_transferee.take();
-            let followers = leadership.followers.iter_mut().filter(|(node, _)| Some(to_raft_id(**node)) == transferee);
+            let transferee = self.raft.abort_transfer();
+            let followers = leadership.followers.iter_mut().filter(|(node, _)| Some(**node) == transferee);
             followers.for_each(|(_, follower)| (follower.stable_ticks, follower.can_lead) = (0, false));
         }
         let active = &self.membership.active;
@@ -195,12 +197,10 @@ impl Replica {
         leadership.isolated_ticks = if has_quorum { 0 } else { leadership.isolated_ticks + 1 };
         // raft-rs checks once per lease, so it takes up to two to notice. Devices wait on this node until then.
         if leadership.isolated_ticks + HEARTBEAT_TICKS as usize >= LEASE_TICKS {
-            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-            return self.collect_raft_output(context);
+            return self.step_down(self.raft.term(), context);
         }
-        self.replicated_index = self.raft.prs().iter().map(|(_, progress)| progress.matched).min().unwrap_or(0);
-        self.raft.tick();
-        self.collect_raft_output(context);
+        self.replicated_index = self.raft.find_replicated_index();
+        self.run_transition(Transition::Tick, context);
         self.notify_deferred_followers(context);
         self.tick_outgoing_snapshots(context);
         self.transfer_leadership_if_needed(context);
@@ -214,7 +214,7 @@ impl Replica {
         context: &mut Context,
     ) {
         let hint = response.rejection_hint.unwrap_or_default();
-        if term == self.raft.term {
+        if term == self.raft.term() {
             let is_valid = response.index <= self.log().last_index() && hint.index <= response.index;
             let Some(follower) = self.find_follower(from).filter(|_| is_valid) else { return };
             follower.silent_ticks = 0;
@@ -239,11 +239,11 @@ impl Replica {
         follower.silent_ticks = 0;
         follower.can_lead = response.can_lead;
         follower.needs_commit_notification = response.needs_commit_notification;
-        let message = build_raft_message(MessageType::MsgHeartbeatResponse, from, self.raft.term);
+        let message = build_raft_message(MessageType::MsgHeartbeatResponse, from, self.raft.term());
         self.step_raft(Message { context: response.read_context, ..message }, context);
 
         // raft-rs detects lost appends by sending the next one, which it cannot do while that entry is evicted.
-        let progress = self.get_progress(from);
+        let progress = self.raft.get_progress(from);
         if self.needs_wal_read(progress) && progress.ins.count() >= MAX_INFLIGHT_WAL_APPENDS {
             let previous = self.log().get_position(progress.next_idx - 1);
             self.send_now(from, Body::Append(Append { previous, commit_index: 0, entries: Vec::new() }), context);
@@ -253,7 +253,7 @@ impl Replica {
     pub(super) fn handle_already_committed(&mut self, from: NodeId, position: LogPosition, context: &mut Context) {
         if self.log().contains(position) {
             let response = AppendResponse { index: position.index, rejection_hint: None };
-            self.handle_append_response(from, self.raft.term, response, context);
+            self.handle_append_response(from, self.raft.term(), response, context);
         } else if self.is_leader() {
             self.handle_unknown_committed_position(from, position, context);
         }
@@ -277,7 +277,7 @@ impl Replica {
         let Some(mut leadership) = self.leadership.take() else { return };
         let mut reads = Vec::new();
         for (&node, follower) in leadership.followers.iter_mut().filter(|(_, follower)| follower.is_responsive()) {
-            let progress = self.get_progress(node);
+            let progress = self.raft.get_progress(node);
             if follower.needs_commit_notification
                 && let Some(notification) = self.build_commit_notification(follower, progress)
             {
@@ -293,7 +293,7 @@ impl Replica {
         }
         self.leadership = Some(leadership);
         for (node, first_index) in reads {
-            self.read_entries(EntryReader::Follower { node, term: self.raft.term }, first_index, context);
+            self.read_entries(EntryReader::Follower { node, term: self.raft.term() }, first_index, context);
         }
     }
 
@@ -306,10 +306,7 @@ impl Replica {
     ) {
         let Some(follower) = self.find_follower(node) else { return };
         follower.is_wal_read_running = false;
-        self.raft.mut_store().fetched = Some((first_index, entries));
-        self.raft.send_append(to_raft_id(node));
-        self.raft.mut_store().fetched = None;
-        self.collect_raft_output(context);
+        self.run_transition(Transition::SendFetchedEntries { node, first_index, entries }, context);
     }
 
     pub(super) fn has_rebuilding_follower(&self) -> bool {
@@ -323,15 +320,11 @@ impl Replica {
         self.leadership.as_mut()?.followers.get_mut(&node)
     }
 
-    pub(super) fn get_progress(&self, node: NodeId) -> &raft::Progress {
-        self.raft.prs().get(to_raft_id(node)).expect("every member has a progress")
-    }
-
     /// A heartbeat commits only acknowledged entries, so deferred ones would otherwise wait for a second heartbeat.
     fn notify_deferred_followers(&mut self, context: &mut Context) {
         let Some(mut leadership) = self.leadership.take() else { return };
         for (&node, follower) in leadership.followers.iter_mut().filter(|(_, follower)| follower.is_deferred) {
-            if let Some(notification) = self.build_commit_notification(follower, self.get_progress(node)) {
+            if let Some(notification) = self.build_commit_notification(follower, self.raft.get_progress(node)) {
                 context.peers.defer_message(node, self.build_message(notification));
             }
         }
@@ -361,9 +354,8 @@ impl Replica {
     }
 
     fn append_entry(&mut self, entry: LogEntry, context: &mut Context) {
-        assert!(self.raft.append_entry(&mut [entry.into_raft_entry(0)]), "raft-rs has no limit on uncommitted entries");
         // A configuration takes effect first, so that it is not sent to a member that it removes.
-        self.store_unstable_entries(context);
-        self.raft.bcast_append();
+        self.run_transition(Transition::AppendEntry(entry), context);
+        self.run_transition(Transition::BroadcastAppend, context);
     }
 }

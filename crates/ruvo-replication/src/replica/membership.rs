@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ruvo_protocol::NodeId;
 
 use super::Replica;
-use super::raft_adapter::set_raft_members;
+use super::raft_core::Transition;
 use super::removal::Removal;
 use crate::configuration::Target;
 use crate::context::Context;
@@ -91,12 +91,10 @@ impl Replica {
         } else if !self.is_leader() || configuration.version() > self.membership.active.version() {
             if self.is_leader() {
                 // It was deposed, or its history replaced a lost one without a recovery and may overlap another shard.
-                self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-                self.collect_raft_output(context);
+                self.step_down(self.raft.term(), context);
             }
             (self.membership.observed, self.membership.removal) = (Some(Arc::new(configuration.clone())), None);
             self.update_active_configuration(context);
-            self.collect_raft_output(context);
             if std::mem::take(&mut self.recovery.fences.has_conflict) {
                 // The other history has added this node again, so its leader now gets the proof of the conflict.
                 self.require_write(context);
@@ -128,28 +126,25 @@ impl Replica {
         }
         self.membership.active = Arc::clone(active);
         context.have_members_changed = true;
-        if !self.is_leader() && self.raft.state != raft::StateRole::Follower {
-            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-        }
         self.update_followers();
-        set_raft_members(&mut self.raft, &self.membership.active);
+        self.run_transition(Transition::SetMembers(Arc::clone(&self.membership.active)), context);
     }
 
     /// Whether the log lacks a committed configuration, although no recovery has started an epoch since.
     pub(super) fn has_lost_configuration(&self) -> bool {
         let logged = self.find_configuration(self.log().last_index());
         !Arc::ptr_eq(&self.membership.active, logged)
-            && extract_generation(logged.version()) == extract_generation(self.raft.term)
+            && extract_generation(logged.version()) == extract_generation(self.raft.term())
     }
 
     /// Makes a new leader log an epoch if its generation has none, and the members if its log has older ones.
     pub(super) fn append_recovery_entry(&mut self, epoch: u64, context: &mut Context) {
         let (active, logged) = (&self.membership.active, self.find_configuration(self.log().last_index()));
         let configuration = if is_recovered_epoch(epoch) && context.feature_version >= REPEATED_SPLIT_FEATURE_VERSION {
-            let position = LogPosition { term: self.raft.term, index: self.log().last_index() + 1 };
+            let position = LogPosition { term: self.raft.term(), index: self.log().last_index() + 1 };
             active.build_recovered_with_splits(logged, position)
         } else if is_recovered_epoch(epoch) || !Arc::ptr_eq(active, logged) {
-            active.build_recovered(logged, self.raft.term)
+            active.build_recovered(logged, self.raft.term())
         } else if epoch != 0 {
             Configuration::clone(logged)
         } else {
@@ -161,8 +156,8 @@ impl Replica {
     /// Whether this is a leader that may append a configuration.
     pub(super) fn can_change_configuration(&self) -> bool {
         self.is_leader()
-            && self.raft.lead_transferee.is_none()
-            && self.raft.commit_to_current_term()
+            && !self.raft.is_transferring_leadership()
+            && self.raft.has_committed_in_current_term()
             && self.is_configuration_committed()
             && self.find_removal().is_none()
     }
@@ -195,7 +190,6 @@ impl Replica {
             if let Some(configuration) = successor {
                 tracing::info!(shard = %self.shard, ?configuration, "changing the members");
                 self.append_control_entry(Control { epoch: 0, configuration }, context);
-                self.collect_raft_output(context);
             }
         }
     }
@@ -216,7 +210,7 @@ impl Replica {
     /// Only a leader invites: a replica that was removed without knowing it cannot be elected.
     pub(super) fn handle_missing_replica(&self, node: NodeId, context: &mut Context) {
         let configuration = self.newest_committed_configuration();
-        if self.is_leader() && self.raft.commit_to_current_term() && configuration.has_member(node) {
+        if self.is_leader() && self.raft.has_committed_in_current_term() && configuration.has_member(node) {
             self.send_now(node, Body::Invitation(Box::new(Configuration::clone(configuration))), context);
         }
     }
@@ -228,8 +222,7 @@ impl Replica {
             for node in previous.list_members().filter(|&node| !self.membership.committed.has_member(node)) {
                 self.send_configuration(node, context);
             }
-            self.raft.bcast_append();
-            self.collect_raft_output(context);
+            self.run_transition(Transition::BroadcastAppend, context);
         }
     }
 

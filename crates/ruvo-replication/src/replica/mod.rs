@@ -1,4 +1,4 @@
-//! One replica of one shard. raft-rs decides elections and commits; the submodules do everything around it.
+//! One replica of one shard. [`RaftCore`] decides elections and commits; the submodules do everything around it.
 
 mod apply;
 mod deferral;
@@ -9,6 +9,7 @@ mod membership;
 mod persistence;
 mod preservation;
 mod raft_adapter;
+mod raft_core;
 mod read_index;
 mod recovery;
 mod removal;
@@ -20,8 +21,8 @@ mod survey;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use raft::StateRole;
 use raft::eraftpb::HardState;
-use raft::{Raft, StateRole};
 use ruvo_protocol::{HashRange, NodeId, ShardId};
 use ruvo_storage::{JobQueue, Storage, StorageError};
 
@@ -32,7 +33,7 @@ use self::leader::Leadership;
 use self::membership::Membership;
 use self::persistence::Persistence;
 use self::preservation::Preservation;
-use self::raft_adapter::{create_raft, to_node_id};
+use self::raft_core::{RaftCore, Transition};
 use self::read_index::ReadQueue;
 use self::recovery::Recovery;
 use self::snapshot_receiver::SnapshotReceiver;
@@ -51,7 +52,7 @@ pub(crate) struct Replica {
     shard: ShardId,
     pub replica_id: u64,
     membership: Membership,
-    raft: Raft<Log>,
+    raft: RaftCore,
     /// Whether the next flush visits this replica.
     pub is_touched: bool,
     persistence: Persistence,
@@ -84,10 +85,8 @@ pub(crate) struct Replica {
     recovery: Recovery,
     preservation: Preservation,
     snapshot_receiver: SnapshotReceiver,
-    /// The term and the leader after the last step of raft-rs.
-    observed_leader: (u64, u64),
     /// The term, the leader and `is_current` of the last [`Event::StatusChanged`].
-    reported_status: Option<(u64, u64, bool)>,
+    reported_status: Option<(u64, Option<NodeId>, bool)>,
 }
 
 impl Replica {
@@ -98,7 +97,7 @@ impl Replica {
         let mut replica = Self {
             shard,
             persistence: Persistence::new(&hard_state, log.last_index(), hard_state_record),
-            raft: create_raft(
+            raft: RaftCore::new(
                 &record.configuration,
                 log,
                 HardState { term, vote, commit, ..HardState::default() },
@@ -127,7 +126,6 @@ impl Replica {
             recovery: Recovery::new(hard_state.condition(), hard_state.fences),
             preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),
-            observed_leader: (term, raft::INVALID_ID),
             reported_status: None,
         };
         replica.load_state(record, context);
@@ -158,7 +156,7 @@ impl Replica {
 
     pub fn status(&self) -> ReplicaStatus {
         ReplicaStatus {
-            term: self.raft.term,
+            term: self.raft.term(),
             leader: self.leader(),
             is_leader: self.is_leader(),
             is_current: self.is_current(),
@@ -175,7 +173,7 @@ impl Replica {
 
     /// Handles a message that [`Body::validate`] accepted, from another node.
     pub fn handle_message(&mut self, from: NodeId, term: u64, body: Body, context: &mut Context) {
-        let (is_current_term, is_member) = (term == self.raft.term, self.has_member(from));
+        let (is_current_term, is_member) = (term == self.raft.term(), self.has_member(from));
         match body {
             Body::RecoveryRequest(nonce) => self.handle_recovery_request(from, nonce, context),
             Body::RecoveryResponse(response) => self.handle_recovery_response(from, term, *response, context),
@@ -220,7 +218,7 @@ impl Replica {
             Body::SnapshotRequest(request) => self.handle_snapshot_request(from, request, context),
 
             _ if self.leader() != Some(from) => {}
-            Body::CommitNotification(position) => _ = self.raft.raft_log.maybe_commit(position.index, position.term),
+            Body::CommitNotification(position) => self.raft.commit_if_present(position),
             Body::TimeoutNow(()) => self.handle_timeout_now(context),
             Body::ReadIndexResponse(response) => self.confirm_read_batch(response.batch_id, response.index, context),
             Body::SnapshotOffer(offer) => self.handle_snapshot_offer(offer, context),
@@ -230,10 +228,9 @@ impl Replica {
 
     pub fn handle_peer_connected(&mut self, node: NodeId, context: &mut Context) {
         self.send_recovery_requests(context);
-        self.raft.ping();
-        self.collect_raft_output(context);
+        self.run_transition(Transition::BroadcastHeartbeat, context);
         let is_first_candidate = self.membership.active.list_voters().next() == Some(node);
-        if self.leader().is_none() && self.raft.state != StateRole::Candidate && !is_first_candidate {
+        if self.leader().is_none() && self.raft.role() != StateRole::Candidate && !is_first_candidate {
             self.campaign_if_first_candidate(None, context);
         }
     }
@@ -289,7 +286,7 @@ impl Replica {
         self.complete_reads(context);
         self.evict_entries(context);
         self.report_configuration(context);
-        let status = Some((self.raft.term, self.raft.leader_id, self.is_current()));
+        let status = Some((self.raft.term(), self.leader(), self.is_current()));
         if std::mem::replace(&mut self.reported_status, status) != status {
             context.emit(Event::StatusChanged { shard: self.shard });
         }
@@ -297,11 +294,11 @@ impl Replica {
     }
 
     fn log(&self) -> &Log {
-        self.raft.store()
+        self.raft.log()
     }
 
     fn commit_index(&self) -> u64 {
-        self.raft.raft_log.committed
+        self.raft.commit_index()
     }
 
     fn committed_position(&self) -> LogPosition {
@@ -309,15 +306,15 @@ impl Replica {
     }
 
     fn is_leader(&self) -> bool {
-        self.raft.state == StateRole::Leader
+        self.raft.role() == StateRole::Leader
     }
 
     fn leader(&self) -> Option<NodeId> {
-        (self.raft.leader_id != raft::INVALID_ID).then(|| to_node_id(self.raft.leader_id))
+        self.raft.leader()
     }
 
     fn node_id(&self) -> NodeId {
-        to_node_id(self.raft.id)
+        self.raft.node_id()
     }
 
     fn region(&self) -> StateRegion {
@@ -325,9 +322,8 @@ impl Replica {
     }
 
     fn handle_opened_child(&mut self, context: &mut Context) {
-        self.raft.ping();
-        self.collect_raft_output(context);
-        if self.raft.state == StateRole::PreCandidate {
+        self.run_transition(Transition::BroadcastHeartbeat, context);
+        if self.raft.role() == StateRole::PreCandidate {
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
     }
@@ -347,7 +343,7 @@ impl Replica {
 
     /// Whether the epoch of the current term's generation has been applied.
     fn has_current_epoch(&self) -> bool {
-        self.applied.generation == extract_generation(self.raft.term) && !self.lacks_first_epoch()
+        self.applied.generation == extract_generation(self.raft.term()) && !self.lacks_first_epoch()
     }
 
     /// A group without a range has no cursors or watermarks, and needs no epoch before its first loss.
@@ -369,6 +365,6 @@ impl Replica {
     }
 
     fn build_message(&self, body: Body) -> ShardMessage {
-        ShardMessage { shard: self.shard.0, term: self.raft.term, body: Some(body) }
+        ShardMessage { shard: self.shard.0, term: self.raft.term(), body: Some(body) }
     }
 }

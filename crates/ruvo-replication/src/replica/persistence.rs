@@ -7,11 +7,12 @@ use ruvo_protocol::NodeId;
 use ruvo_storage::WalPosition;
 
 use super::Replica;
+use super::raft_core::Transition;
 use crate::context::Context;
 use crate::log::EntryLocation;
 use crate::message::{AppendResponse, Body, ShardMessage};
 use crate::wal_record::{EntryHeader, ReplicaUpdate};
-use crate::{Event, ReplicaCondition};
+use crate::{Event, LogPosition, ReplicaCondition};
 
 /// The messages of one replica that wait for a stalled disk. Raft tolerates the loss of further ones.
 const MAX_HELD_MESSAGES: usize = 256;
@@ -25,8 +26,6 @@ const REBUILD_RETENTION_FACTOR: usize = 8;
 const COMMIT_WRITE_DELAY_TICKS: u32 = 5;
 
 pub(super) struct Persistence {
-    /// The term and the vote that the WAL has or will get.
-    recorded_vote: (u64, u64),
     /// The entries up to this index are in an append that has started.
     written_index: u64,
     /// The commit index in the last append that has started, and the ticks for which it has been outdated.
@@ -53,7 +52,6 @@ struct HeldMessage {
 impl Persistence {
     pub fn new(hard_state: &ReplicaUpdate, last_index: u64, hard_state_record: Option<WalPosition>) -> Self {
         Self {
-            recorded_vote: (hard_state.term, hard_state.vote),
             written_index: last_index,
             written_commit_index: hard_state.commit_index,
             outdated_commit_ticks: 0,
@@ -70,7 +68,7 @@ impl Persistence {
 impl Replica {
     /// Builds this replica's part of an append, and adds the data of its entries to `parts`.
     pub fn build_update(&mut self, parts: &mut Vec<Bytes>) -> ReplicaUpdate {
-        let log = self.raft.store();
+        let log = self.raft.log();
         let previous = log.get_position(self.persistence.written_index);
         let entries = (previous.index + 1..=log.last_index()).map(|index| {
             let entry = log.get_cached_entry(index).expect("an unwritten entry is not evicted");
@@ -84,8 +82,8 @@ impl Replica {
         ReplicaUpdate {
             shard: self.shard.0,
             state_id: self.checkpoint.state_id,
-            term: self.raft.term,
-            vote: self.raft.vote,
+            term: self.raft.term(),
+            vote: self.raft.vote(),
             commit_index: self.commit_index(),
             condition: self.recovery.condition.into(),
             previous,
@@ -107,17 +105,16 @@ impl Replica {
         self.persistence.durable_condition = update.condition();
         // A conflict or a snapshot may have replaced entries since the append started.
         let is_same_log = update.state_id == self.checkpoint.state_id;
-        let mut durable_index = None;
+        let mut durable_position = None;
         for ((index, entry), location) in (update.previous.index + 1..).zip(&update.entries).zip(locations) {
             context.counters.wal_entry_bytes += u64::from(entry.length);
             if is_same_log && index <= self.persistence.written_index {
-                self.raft.mut_store().set_location(index, location);
-                durable_index = Some((index, entry.term));
+                self.raft.log_mut().set_location(index, location);
+                durable_position = Some(LogPosition { term: entry.term, index });
             }
         }
-        if let Some((index, term)) = durable_index {
-            self.raft.on_persist_entries(index, term);
-            self.collect_raft_output(context);
+        if let Some(position) = durable_position {
+            self.run_transition(Transition::MarkPersisted(position), context);
             self.finish_recovery_if_caught_up(context);
         }
         let durable_sequence = context.wal_writer.durable_sequence();
@@ -143,21 +140,13 @@ impl Replica {
 
     /// The entries up to this index may be evicted or compacted, if they are committed.
     pub(super) fn durable_index(&self) -> u64 {
-        self.raft.raft_log.persisted.min(self.persistence.written_index)
+        self.raft.persisted_index().min(self.persistence.written_index)
     }
 
     /// Writes the hard state, and holds later messages until it is durable.
     pub(super) fn require_write(&mut self, context: &mut Context) {
         self.persistence.required_sequence = context.wal_writer.next_sequence();
         self.schedule_write(context);
-    }
-
-    /// Writes the term and the vote if they have changed.
-    pub(super) fn record_hard_state(&mut self, context: &mut Context) {
-        let vote = (self.raft.term, self.raft.vote);
-        if std::mem::replace(&mut self.persistence.recorded_vote, vote) != vote {
-            self.require_write(context);
-        }
     }
 
     pub(super) fn tick_commit_write(&mut self, context: &mut Context) {
@@ -203,7 +192,7 @@ impl Replica {
     pub(super) fn compact_log(&mut self, context: &mut Context) {
         let Context { options, budgets, storage, .. } = &*context;
         let is_older_than = |record, distance_bytes| storage.wal.count_bytes_from(record) > distance_bytes;
-        let log = self.raft.store();
+        let log = self.raft.log();
 
         let factor = if self.has_rebuilding_follower() { REBUILD_RETENTION_FACTOR } else { 1 };
         let max_wal_bytes = options.max_retained_wal_bytes.saturating_mul(factor as u64);
@@ -223,7 +212,7 @@ impl Replica {
         let has_old_uncommitted_entry = is_entry_old(self.commit_index() + 1) && self.is_durable(context);
         let needs_rewrite = has_old_uncommitted_entry || self.persistence.hard_state_record.is_some_and(is_old);
 
-        self.raft.mut_store().compact_through(index);
+        self.raft.log_mut().compact_through(index);
         self.update_oldest_record();
         if has_old_uncommitted_entry {
             self.persistence.written_index = self.persistence.written_index.min(self.commit_index());
@@ -247,7 +236,7 @@ impl Replica {
         let evictable_index = self.commit_index().min(self.durable_index());
         let unneeded_index = evictable_index.min(self.replicated_index).min(self.applied.position.index);
         let Context { options, budgets, .. } = context;
-        let log = self.raft.mut_store();
+        let log = self.raft.log_mut();
         log.evict_through(unneeded_index, 0);
         let other_bytes = budgets.cached_bytes - self.accounted_cache_bytes;
         let fair_bytes = options.max_cached_bytes / budgets.replica_count as u64;
@@ -257,7 +246,7 @@ impl Replica {
     }
 
     fn update_oldest_record(&mut self) {
-        let log = self.raft.store();
+        let log = self.raft.log();
         match log.get_location(log.base().index + 1) {
             Some(location) => self.persistence.oldest_record = location.record,
             None if log.entry_count() == 0 => {

@@ -9,7 +9,7 @@ use rand::RngExt;
 use ruvo_protocol::NodeId;
 
 use super::Replica;
-use super::raft_adapter::build_raft_message;
+use super::raft_core::build_raft_message;
 use crate::Event;
 use crate::context::Context;
 use crate::message::{Body, ReadIndexResponse};
@@ -89,7 +89,8 @@ impl Replica {
         let Some(leader) = self.leader() else { return };
         // raft-rs would drop the request. An index before the epoch's entry would leave followers waiting for a heartbeat.
         if self.is_leader()
-            && !(self.raft.commit_to_current_term() && (self.has_current_epoch() || self.is_configuration_committed()))
+            && !(self.raft.has_committed_in_current_term()
+                && (self.has_current_epoch() || self.is_configuration_committed()))
         {
             return;
         }
@@ -119,11 +120,9 @@ impl Replica {
     }
 
     /// Handles the batch that a quorum has confirmed to this leader.
-    pub(super) fn confirm_leader_reads(&mut self, context: &mut Context) {
-        while let Some(state) = self.raft.read_states.pop() {
-            let batch_id = state.request_ctx.try_into().expect("the context is a batch ID");
-            self.confirm_read_batch(u64::from_le_bytes(batch_id), state.index, context);
-        }
+    pub(super) fn confirm_leader_read(&mut self, state: raft::ReadState, context: &mut Context) {
+        let batch_id = state.request_ctx.try_into().expect("the context is a batch ID");
+        self.confirm_read_batch(u64::from_le_bytes(batch_id), state.index, context);
     }
 
     pub(super) fn confirm_read_batch(&mut self, batch_id: u64, index: u64, context: &mut Context) {

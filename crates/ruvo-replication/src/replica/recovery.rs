@@ -134,8 +134,7 @@ impl Replica {
     pub fn start_recovery(&mut self, condition: ReplicaCondition, context: &mut Context) {
         (self.recovery.condition, self.recovery.target) = (self.recovery.condition.max(condition), None);
         self.reads.verify_state();
-        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-        self.collect_raft_output(context);
+        self.step_down(self.raft.term(), context);
         self.require_write(context);
         self.start_recovery_if_needed(context);
     }
@@ -143,15 +142,14 @@ impl Replica {
     /// Handles a leader's proof that its log lacks an entry which was committed in its generation.
     pub(super) fn handle_lost_entries(&mut self, context: &mut Context) {
         tracing::error!(shard = %self.shard, "a majority has lost committed entries, so the shard needs a new epoch");
-        self.recovery.loss_term = Some(self.raft.term);
+        self.recovery.loss_term = Some(self.raft.term());
         self.start_recovery(ReplicaCondition::Recovering, context);
     }
 
     /// Gives a bootstrapped replica a random term. The shard's first fence is above those of all of its replicas.
     pub(super) fn draw_term_if_bootstrapped(&mut self, context: &mut Context) {
-        if self.recovery.condition == ReplicaCondition::Bootstrapped && self.raft.term == BOOTSTRAP_POSITION.term {
-            self.raft.become_follower(draw_first_term(&mut context.random), raft::INVALID_ID);
-            self.collect_raft_output(context);
+        if self.recovery.condition == ReplicaCondition::Bootstrapped && self.raft.term() == BOOTSTRAP_POSITION.term {
+            self.step_down(draw_first_term(&mut context.random), context);
         }
     }
 
@@ -230,7 +228,7 @@ impl Replica {
 
     pub(super) fn finish_recovery_if_caught_up(&mut self, context: &mut Context) {
         let Some(target) = self.recovery.target else { return };
-        if self.log().get_position(self.raft.raft_log.persisted) >= target {
+        if self.log().get_position(self.raft.persisted_index()) >= target {
             tracing::info!(shard = %self.shard, condition = ?self.recovery.condition, "the replica has recovered");
             self.recovery = Recovery::new(ReplicaCondition::Intact, self.recovery.fences);
             self.require_write(context);
@@ -239,23 +237,22 @@ impl Replica {
 
     /// Whether `term` precedes a fence after which no leader has been elected yet.
     pub(super) fn is_fenced(&self, term: u64) -> bool {
-        term < self.raft.term && self.raft.term == self.recovery.fences.recovery_term && self.leader().is_none()
+        term < self.raft.term() && self.raft.term() == self.recovery.fences.recovery_term && self.leader().is_none()
     }
 
     /// Moves to the fence. A leader is elected again at once, without waiting for its followers' leases.
     pub(super) fn handle_term_fence(&mut self, term: u64, context: &mut Context) {
-        if term > self.raft.term && (self.is_leader() || self.leader().is_none()) {
+        if term > self.raft.term() && (self.is_leader() || self.leader().is_none()) {
             // Several replicas may recover at once, so the next fence can interrupt that election.
-            let was_leader = self.is_leader() || self.raft.state == raft::StateRole::Candidate;
-            let was_pre_candidate = self.raft.state == raft::StateRole::PreCandidate;
-            self.raft.become_follower(term, raft::INVALID_ID);
-            self.collect_raft_output(context);
+            let was_leader = self.is_leader() || self.raft.role() == raft::StateRole::Candidate;
+            let was_pre_candidate = self.raft.role() == raft::StateRole::PreCandidate;
+            self.step_down(term, context);
             if was_leader {
                 self.campaign(raft::CAMPAIGN_TRANSFER, context);
             } else if was_pre_candidate {
                 self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
             }
-        } else if self.raft.state == raft::StateRole::PreCandidate {
+        } else if self.raft.role() == raft::StateRole::PreCandidate {
             // The sender ignored candidates until now.
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
@@ -332,8 +329,7 @@ impl Replica {
             ReplicaCondition::Intact | ReplicaCondition::Recovering => {}
         }
         self.recovery = Recovery { target: Some(target), ..Recovery::new(condition, fences) };
-        self.raft.become_follower(fence_term, raft::INVALID_ID);
-        self.collect_raft_output(context);
+        self.step_down(fence_term, context);
         if starts_empty && !self.snapshot_receiver.is_installing() {
             self.install_empty_state(target, context);
         }
@@ -352,7 +348,7 @@ impl Replica {
         let Recovery { condition, target, .. } = self.recovery;
         let active_configuration = Configuration::clone(&self.membership.active);
         Report {
-            term: self.raft.term,
+            term: self.raft.term(),
             condition,
             last_position: self.log().last_position(),
             target,

@@ -15,6 +15,7 @@ use ruvo_protocol::NodeId;
 use ruvo_storage::WriteBatch;
 
 use super::Replica;
+use super::raft_core::Transition;
 use crate::context::{Context, ShardClaim};
 use crate::message::Body;
 use crate::position::extract_generation;
@@ -44,7 +45,7 @@ impl Replica {
         let is_superseded = *evidence == Evidence::Discarded || self.is_superseded_by(configuration.version());
         let needs_copy = is_superseded
             || *evidence == Evidence::Unverified
-            || extract_generation(configuration.version()) < extract_generation(self.raft.term);
+            || extract_generation(configuration.version()) < extract_generation(self.raft.term());
         let removal = configuration.clone();
         (is_superseded || (self.leader().is_none() && !self.recovery.has_conflict()))
             && !self.snapshot_receiver.is_installing()
@@ -111,7 +112,7 @@ impl Replica {
             && !configuration.has_member(self.node_id())
         {
             self.membership.removal.iter_mut().for_each(|removal| removal.evidence = Evidence::OwnHistory);
-            self.forget_leader(context);
+            self.run_transition(Transition::ForgetLeader, context);
             context.removable_shards.insert(self.shard);
         }
     }

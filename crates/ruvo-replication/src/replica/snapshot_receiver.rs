@@ -4,14 +4,11 @@
 //! that, the new state is garbage; after it, the old one is.
 
 use bytes::Bytes;
-use raft::eraftpb::HardState;
 use ruvo_storage::JobQueue;
 
 use super::Replica;
-use super::raft_adapter::create_raft;
 use crate::context::{Context, NewReplica};
 use crate::event::ReplicaCompletion;
-use crate::log::Log;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::{KeyValue, StateId, StateRegion};
@@ -62,7 +59,7 @@ impl SnapshotReceiver {
 
 impl Replica {
     pub(super) fn handle_snapshot_offer(&mut self, offer: SnapshotOffer, context: &mut Context) {
-        let (term, receiver) = (self.raft.term, &mut self.snapshot_receiver);
+        let (term, receiver) = (self.raft.term(), &mut self.snapshot_receiver);
         if receiver.is_installing() || (term, offer.snapshot_id) < receiver.latest_offer {
             return;
         }
@@ -100,7 +97,7 @@ impl Replica {
         transfer.ticks_since_offer += 1;
         match &mut transfer.phase {
             Phase::Installing => {}
-            _ if transfer.term != self.raft.term || transfer.ticks_since_offer > OFFER_TIMEOUT_TICKS => {
+            _ if transfer.term != self.raft.term() || transfer.ticks_since_offer > OFFER_TIMEOUT_TICKS => {
                 self.snapshot_receiver.latest_offer = (0, 0);
                 self.cancel_incoming_snapshot(context);
             }
@@ -119,14 +116,14 @@ impl Replica {
         let is_covered = checkpoint.position.index <= committed.index || self.log().contains(checkpoint.position);
         let Some(transfer) = self.snapshot_receiver.transfer.as_mut().filter(|transfer| {
             (transfer.term, transfer.offer.snapshot_id, &transfer.next_key)
-                == (self.raft.term, request.snapshot_id, &request.start_key)
+                == (self.raft.term(), request.snapshot_id, &request.start_key)
                 && matches!(transfer.phase, Phase::Requested { .. })
         }) else {
             return;
         };
         // Installing would discard acknowledged entries, which is only right if they continue a lost history.
         if is_covered && transfer.offer.lost_position != Some(committed) {
-            self.raft.raft_log.maybe_commit(checkpoint.position.index, checkpoint.position.term);
+            self.raft.commit_if_present(checkpoint.position);
             self.cancel_incoming_snapshot(context);
             return self.report_committed_position(context);
         }
@@ -152,7 +149,7 @@ impl Replica {
     pub(super) fn install_empty_state(&mut self, position: LogPosition, context: &mut Context) {
         self.cancel_incoming_snapshot(context);
         context.budgets.incoming_snapshot_count += 1;
-        let (term, state_id) = (self.raft.term, context.allocate_state_id());
+        let (term, state_id) = (self.raft.term(), context.allocate_state_id());
         let (offer, next_key, phase) = (SnapshotOffer::default(), Bytes::new(), Phase::Installing);
         self.snapshot_receiver.transfer =
             Some(IncomingSnapshot { term, offer, state_id, next_key, phase, ticks_since_offer: 0 });
@@ -193,10 +190,7 @@ impl Replica {
         context.garbage.add_region(self.region());
 
         self.retain_committed_configuration();
-        let (hard_state, leader_id) = (self.raft.hard_state(), self.raft.leader_id);
-        let hard_state = HardState { commit: checkpoint.position.index, ..hard_state };
-        self.raft = create_raft(&self.membership.active, Log::new(checkpoint.position), hard_state, context);
-        self.raft.leader_id = leader_id;
+        self.raft.reset_log(checkpoint.position, &self.membership.active, context);
         self.load_state(record, context);
         self.record_new_log(context);
         self.finish_recovery_if_caught_up(context);
@@ -207,7 +201,7 @@ impl Replica {
         let leader = self.leader().filter(|_| context.budgets.snapshot_bytes >= 0);
         let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
         transfer.phase = Phase::Throttled;
-        if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term) {
+        if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term()) {
             transfer.phase = Phase::Requested { elapsed_ticks: 0 };
             let request =
                 SnapshotRequest { snapshot_id: transfer.offer.snapshot_id, start_key: transfer.next_key.clone() };

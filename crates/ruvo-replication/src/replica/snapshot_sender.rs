@@ -32,7 +32,7 @@ impl Replica {
     /// Ends finished transfers, and offers a snapshot to each follower that needs entries which were compacted.
     pub(super) fn tick_outgoing_snapshots(&mut self, context: &mut Context) {
         for node in Arc::clone(&self.membership.active).list_members() {
-            let (progress, base_index) = (self.get_progress(node), self.log().base().index);
+            let (progress, base_index) = (self.raft.get_progress(node), self.log().base().index);
             let (matched_index, needs_compacted_entry) = (progress.matched, progress.next_idx <= base_index);
             let Some(follower) = self.find_follower(node) else { continue };
             follower.snapshot.take_if(|snapshot| {
@@ -57,7 +57,7 @@ impl Replica {
         position: LogPosition,
         context: &mut Context,
     ) {
-        let matched_index = self.get_progress(node).matched;
+        let matched_index = self.raft.get_progress(node).matched;
         let is_compacted = position.index < self.log().base().index;
         // A follower that has matched this log once is consistent with it, so its message is stale.
         if matched_index > 0 && (!is_compacted || position.index < matched_index) {
@@ -65,7 +65,7 @@ impl Replica {
         }
         // The terms of one history never decrease.
         let is_missing = !is_compacted || position.term > self.log().base().term;
-        if is_missing && extract_generation(position.term) == extract_generation(self.raft.term) {
+        if is_missing && extract_generation(position.term) == extract_generation(self.raft.term()) {
             return self.handle_lost_entries(context);
         }
         let lost_position = (!is_compacted).then_some(position);
@@ -80,7 +80,7 @@ impl Replica {
     }
 
     pub(super) fn handle_snapshot_request(&mut self, node: NodeId, request: SnapshotRequest, context: &mut Context) {
-        let (shard, term, max_bytes) = (self.shard, self.raft.term, context.options.snapshot_chunk_bytes);
+        let (shard, term, max_bytes) = (self.shard, self.raft.term(), context.options.snapshot_chunk_bytes);
         let Some(snapshot) = self.find_outgoing_snapshot(node, request.snapshot_id) else { return };
         snapshot.idle_ticks = 0;
         if std::mem::replace(&mut snapshot.is_read_running, true) {
@@ -98,7 +98,7 @@ impl Replica {
     }
 
     pub(super) fn handle_read_chunk(&mut self, node: NodeId, term: u64, chunk: SnapshotChunk, context: &mut Context) {
-        let (is_current_term, base_index) = (term == self.raft.term, self.log().base().index);
+        let (is_current_term, base_index) = (term == self.raft.term(), self.log().base().index);
         let snapshot = self.find_outgoing_snapshot(node, chunk.request.snapshot_id);
         let Some(snapshot) = snapshot.filter(|_| is_current_term) else { return };
         (snapshot.is_read_running, snapshot.index) = (false, Some(chunk.checkpoint.position.index));
@@ -112,7 +112,7 @@ impl Replica {
     }
 
     fn offer_new_snapshot(&mut self, node: NodeId, lost_position: Option<LogPosition>, context: &mut Context) {
-        let initial_matched_index = self.get_progress(node).matched;
+        let initial_matched_index = self.raft.get_progress(node).matched;
         let Some(leadership) = &mut self.leadership else { return };
         leadership.last_snapshot_id += 1;
         let offer = SnapshotOffer { snapshot_id: leadership.last_snapshot_id, lost_position };

@@ -38,11 +38,10 @@ impl Replica {
         if context.claims.contains_key(&child) {
             return Err(SplitError::ChildExists { child });
         }
-        let position = LogPosition { term: self.raft.term, index: self.log().last_index() + 1 };
+        let position = LogPosition { term: self.raft.term(), index: self.log().last_index() + 1 };
         let configuration = active.build_split(child, first_hash, position);
         let configuration = configuration.ok_or(SplitError::InvalidHash { first_hash, range: active.range() })?;
         self.append_control_entry(Control { epoch: 0, configuration }, context);
-        self.collect_raft_output(context);
         Ok(())
     }
 
@@ -99,7 +98,6 @@ impl Replica {
             }
         }
         self.load_state(parent, context);
-        self.collect_raft_output(context);
     }
 
     /// Prepares to discard the state and the log in favor of the committed `configuration`. Returns false if a split
@@ -109,7 +107,7 @@ impl Replica {
         let mut positions = configuration.splits().iter().map(|split| split.position);
         let unapplied = positions.rfind(|&position| position.index > checkpoint_index && log.contains(position));
         if let Some(position) = unapplied {
-            self.raft.raft_log.maybe_commit(position.index, position.term);
+            self.raft.commit_if_present(position);
         }
         unapplied.is_none() && !self.is_splitting()
     }
