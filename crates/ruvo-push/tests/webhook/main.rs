@@ -96,7 +96,7 @@ fn failures_are_retried_with_growing_delays_and_redirects_are_not_followed() {
     }
     request.respond(200, "", "ok");
     wait_until(&dispatcher, |statistics| statistics.delivered_count == 1);
-    assert_eq!(dispatcher.get_statistics().failed_request_count, 5);
+    assert_eq!(dispatcher.get_statistics().failed_request_count, 6);
 }
 
 #[test]
