@@ -203,8 +203,19 @@ impl Invocation {
         if let Change::AddMembers(account_ids) = &change {
             self.verify_accounts(&client, account_ids)?;
         }
-        let receipt = client.submit(conversation_id, change)?;
-        self.finish_change(&client, Some(receipt), json!({}))
+        let receipt = self.submit_changes(&client, conversation_id, &[change])?.pop();
+        self.finish_change(&client, receipt, json!({}))
+    }
+
+    /// Syncs before it reports a missing membership or role, because the mailbox may grant it.
+    fn submit_changes(&self, client: &Client, id: ConversationId, changes: &[Change]) -> Result<Vec<Receipt>, Error> {
+        let submit_batch = || client.submit_batch(id, changes.iter().cloned());
+        submit_batch().or_else(|error| match error.code() {
+            "not_member" | "not_admin" if !self.is_offline && client.sync(self.compute_remaining_time()).is_ok() => {
+                submit_batch()
+            }
+            _ => Err(error),
+        })
     }
 
     fn create_conversation(&self, is_group: bool, account_ids: &[AccountId]) -> Result<ExitCode, Failure> {
@@ -231,8 +242,8 @@ impl Invocation {
         if texts.is_empty() {
             client.get_conversation(conversation_id)?;
         }
-        let receipts = client
-            .submit_batch(conversation_id, texts.into_iter().map(|text| Change::Send(build_content(content, text))))?;
+        let changes = Vec::from_iter(texts.into_iter().map(|text| Change::Send(build_content(content, text))));
+        let receipts = self.submit_changes(&client, conversation_id, &changes)?;
         let message_ids: Vec<_> = receipts.iter().map(|receipt| receipt.operation_id).collect();
         let result =
             if reads_input { json!({"message_ids": message_ids}) } else { json!({"message_id": message_ids[0]}) };

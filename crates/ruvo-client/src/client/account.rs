@@ -3,6 +3,7 @@
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{DeleteAccount, ListBlockedAccounts, SetBlocked, SetPushToken, request, response};
 
+use super::connection::Call;
 use super::{Client, Deadline};
 use crate::{Error, Result};
 
@@ -40,8 +41,12 @@ impl Client {
 
     /// Deletes the account from the relay for good; the recovery key cannot undo it. Its devices then fail with
     /// [`Error::AccountDeleted`], and keep their directories until the app removes them. The call may be repeated.
+    ///
+    /// It first waits until this device's outbox is empty, so release or cancel held operations.
     pub fn delete_account(&self, timeout: impl Into<Deadline>) -> Result<()> {
-        match self.send_request(request::Kind::DeleteAccount(DeleteAccount {}), &timeout.into()) {
+        let deadline = &timeout.into();
+        let upload = self.wait_for_operations(Call::EmptyOutbox, None, deadline);
+        match upload.and_then(|()| self.send_request(request::Kind::DeleteAccount(DeleteAccount {}), deadline)) {
             Ok(_) | Err(Error::AccountDeleted) => Ok(()),
             Err(error) => Err(error),
         }

@@ -139,6 +139,13 @@ fn conversation_commands_have_their_documented_results() {
     friend.run(&["sync"]);
     assert_eq!(friend.run(&["get-state", group_id, "title"]), json!({"value": "Friday"}));
     assert_eq!(friend.run(&["list-members", group_id])["members"].as_array().unwrap().len(), 2);
+
+    // The mailbox has the operation that adds the account again.
+    friend.run(&["remove-member", group_id, &friend_id]);
+    friend.expect_failure(&["send", group_id, "left"], "not_member");
+    laptop.run(&["sync"]);
+    laptop.run(&["add-member", group_id, &friend_id]);
+    assert_eq!(friend.run(&["send", group_id, "added"])["state"], "acknowledged");
 }
 
 #[test]

@@ -247,6 +247,18 @@ fn device_uploads_its_outbox_before_it_revokes_itself() {
 }
 
 #[test]
+fn device_uploads_its_outbox_before_it_deletes_its_account() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (conversation_id, texts) = (phone.open_conversation(&friend), generate_texts("text", 2_000));
+    phone.submit_batch(conversation_id, texts.iter().map(|text| Change::Send(Content::from_text(text)))).unwrap();
+    phone.delete_account(TIMEOUT).unwrap();
+
+    friend.sync_once();
+    assert_eq!(friend.read_texts(conversation_id), texts);
+}
+
+#[test]
 fn message_to_a_deleted_account_fails() {
     let cluster = TestCluster::start();
     let [laptop, stranger, deleted] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
