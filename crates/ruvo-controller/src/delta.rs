@@ -31,6 +31,11 @@ pub struct MapDelta {
 impl ClusterMap {
     /// Returns the changes after `base_version`. With 0, they apply to every earlier map of the cluster.
     pub fn build_delta(&self, base_version: u64) -> MapDelta {
+        let groups = Vec::from_iter(self.list_groups().filter(|group| group.version > base_version).cloned());
+        // A controller that resumed from old disks reuses versions, so the receiver may lack nodes below `base_version`.
+        let named_ids = std::collections::BTreeSet::from_iter(groups.iter().flat_map(ShardInfo::list_nodes));
+        let is_included =
+            |node: &&NodeInfo| node.version > base_version || (node.version > 0 && named_ids.contains(&node.node_id));
         MapDelta {
             base_version,
             version: self.version,
@@ -41,8 +46,8 @@ impl ClusterMap {
             controller_term: self.controller_term,
             controller_epoch: self.controller_epoch,
             policy: self.policy.clone(),
-            nodes: self.nodes.iter().filter(|node| node.version > base_version).cloned().collect(),
-            groups: self.list_groups().filter(|group| group.version > base_version).cloned().collect(),
+            nodes: self.nodes.iter().filter(is_included).cloned().collect(),
+            groups,
         }
     }
 

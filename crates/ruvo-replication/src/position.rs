@@ -35,6 +35,11 @@ pub struct LogPosition {
 }
 
 impl LogPosition {
+    /// Whether a log that ends here has had an entry. A bootstrap and a forced empty start both begin at index 1.
+    pub(crate) fn has_entries(self) -> bool {
+        self.index > BOOTSTRAP_POSITION.index
+    }
+
     /// Whether a log can continue from here. Only a decoded position can be invalid.
     pub(crate) fn is_valid(self) -> bool {
         self.index <= MAX_INDEX

@@ -97,6 +97,7 @@ impl Replica {
             self.update_active_configuration(context);
             if std::mem::take(&mut self.recovery.fences.has_conflict) {
                 // The other history has added this node again, so its leader now gets the proof of the conflict.
+                self.recovery.is_discard_requested = false;
                 self.require_write(context);
             }
             self.restart_survey(context);

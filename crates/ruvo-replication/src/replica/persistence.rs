@@ -38,6 +38,8 @@ pub(super) struct Persistence {
     held_messages: VecDeque<HeldMessage>,
     /// The condition that the replica would have after a crash.
     pub durable_condition: ReplicaCondition,
+    /// Whether it would have a conflict after a crash.
+    pub has_durable_conflict: bool,
     /// The latest record with the hard state, once there is one.
     hard_state_record: Option<WalPosition>,
     oldest_record: WalPosition,
@@ -59,6 +61,7 @@ impl Persistence {
             required_sequence: 0,
             held_messages: VecDeque::new(),
             durable_condition: hard_state.condition(),
+            has_durable_conflict: hard_state.fences.has_conflict,
             hard_state_record,
             oldest_record: WalPosition::default(),
         }
@@ -103,6 +106,7 @@ impl Replica {
     ) {
         self.persistence.hard_state_record = Some(record);
         self.persistence.durable_condition = update.condition();
+        self.persistence.has_durable_conflict = update.fences.has_conflict;
         // A conflict or a snapshot may have replaced entries since the append started.
         let is_same_log = update.state_id == self.checkpoint.state_id;
         let mut durable_position = None;

@@ -5,7 +5,7 @@ use ruvo_storage::JobQueue;
 use super::Replica;
 use crate::context::Context;
 use crate::event::ReplicaCompletion;
-use crate::position::{BOOTSTRAP_POSITION, extract_generation};
+use crate::position::extract_generation;
 use crate::{BackupError, LogPosition, write_backup};
 
 /// The wait after a copy has failed, as on a full disk.
@@ -45,7 +45,7 @@ impl Replica {
     /// Returns whether a file has every committed entry. Otherwise it takes the next step toward that: call it again.
     pub(super) fn preserve_state(&mut self, context: &mut Context) -> bool {
         let (shard, position) = (self.shard, self.committed_position());
-        if position.index <= BOOTSTRAP_POSITION.index || self.preservation == Preservation::Written(position) {
+        if !position.has_entries() || self.preservation == Preservation::Written(position) {
             return true;
         }
         if self.checkpoint.position.index < position.index {

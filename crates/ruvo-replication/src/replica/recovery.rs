@@ -37,6 +37,8 @@ pub(super) struct Recovery {
     has_seen_entries: bool,
     /// The term in which this replica led without a committed entry. After a restart, the next leader gets that proof.
     loss_term: Option<u64>,
+    /// Whether an operator has discarded the conflict. After a restart, the removal that caused it may arrive later.
+    pub is_discard_requested: bool,
     pub fences: Fences,
 }
 
@@ -49,6 +51,7 @@ impl Recovery {
             leaderless_ticks: 0,
             has_seen_entries: false,
             loss_term: None,
+            is_discard_requested: false,
             fences,
         }
     }
@@ -263,7 +266,8 @@ impl Replica {
     }
 
     pub(super) fn find_recovery_wait_reason(&self) -> Option<RecoveryWaitReason> {
-        let conflict = self.recovery.has_conflict().then_some(RecoveryWaitReason::Conflict);
+        let conflict = (self.recovery.has_conflict() && self.persistence.has_durable_conflict)
+            .then_some(RecoveryWaitReason::Conflict);
         conflict.or_else(|| self.recovery.survey.as_ref()?.wait_reason)
     }
 

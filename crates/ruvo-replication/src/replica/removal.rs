@@ -72,7 +72,9 @@ impl Replica {
     /// Lets the configuration that conflicts with this replica remove it. Returns false if there is none.
     pub fn discard_conflicting_history(&mut self) -> bool {
         let removal = self.membership.removal.as_mut().filter(|_| self.recovery.has_conflict());
-        removal.map(|removal| removal.evidence = Evidence::Discarded).is_some()
+        removal.into_iter().for_each(|removal| removal.evidence = Evidence::Discarded);
+        self.recovery.is_discard_requested = self.recovery.has_conflict();
+        self.recovery.is_discard_requested
     }
 
     /// Makes the replica ignore the configuration that conflicts with it, if there is one.
@@ -98,6 +100,7 @@ impl Replica {
         let is_unverified = self.leader().is_some() || self.recovery.fences.has_unverified_majority;
         let evidence = if is_unverified { Evidence::Unverified } else { Evidence::OwnHistory };
         let evidence = self.find_removal().map_or(evidence, |removal| removal.evidence);
+        let evidence = if self.recovery.is_discard_requested { Evidence::Discarded } else { evidence };
         self.membership.removal = Some(Removal { configuration, evidence });
         if self.find_removal().is_some() {
             self.reads.verify_state();

@@ -76,8 +76,11 @@ impl Replica {
         self.cancel_incoming_snapshot(context);
         self.reads.verify_state();
         // Only a recovery permits the loss of committed entries, and even then a file keeps them.
-        let is_replaceable =
-            if self.is_superseded_by(term) { self.preserve_state(context) } else { offer.lost_position.is_none() };
+        let is_replaceable = if self.is_superseded_by(term) {
+            self.preserve_state(context)
+        } else {
+            !offer.lost_position.is_some_and(LogPosition::has_entries)
+        };
         if !is_replaceable {
             return;
         }

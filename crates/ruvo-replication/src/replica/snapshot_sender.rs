@@ -65,7 +65,10 @@ impl Replica {
         }
         // The terms of one history never decrease.
         let is_missing = !is_compacted || position.term > self.log().base().term;
-        if is_missing && extract_generation(position.term) == extract_generation(self.raft.term()) {
+        if is_missing
+            && position.has_entries()
+            && extract_generation(position.term) == extract_generation(self.raft.term())
+        {
             return self.handle_lost_entries(context);
         }
         let lost_position = (!is_compacted).then_some(position);

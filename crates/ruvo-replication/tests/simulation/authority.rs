@@ -157,3 +157,19 @@ fn a_forced_recovery_of_a_conflicting_group_supersedes_the_other() {
     assert_ne!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
     assert_eq!([3, 4, 5].map(|node| count_superseded_files(&cluster, node)), [1; 3]);
 }
+
+#[test]
+fn two_empty_replicas_that_are_forced_together_start_without_the_dead_third() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    (0..3).for_each(|node| wipe_node(&mut cluster, node));
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.run_for(1000);
+    for node in 0..2 {
+        let result = cluster.update_node(node, |process, now| {
+            process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, false, now)
+        });
+        result.unwrap().unwrap();
+    }
+    cluster.run_until(5000, |cluster| (0..2).all(|node| cluster.get_status(node, SHARD).unwrap().is_current));
+}

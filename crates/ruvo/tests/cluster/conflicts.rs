@@ -108,6 +108,8 @@ async fn former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas(
         let shards = (0..3).filter_map(|index| cluster.get_node_state(index)).flat_map(|node| node.shards);
         shards.filter(|it| it.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)).count() == 3 * 7
     });
+    kill_nodes(first_nodes);
+    start_nodes(first_nodes);
     cluster.wait_for_advice("`ruvo admin discard-history 0 1 2`");
     cluster.run_admin(&["discard-history", "0", "1", "2"]);
     assert_rejoined(&cluster, conversation).await;
