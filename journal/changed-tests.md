@@ -180,3 +180,9 @@ All three pass on 2 cores. They would miss a delivery that stalls only under loa
 the device is told so. Asserting that needs a benchmark that counts expired envelopes separately.
 
 A second reader, who did not write these three tests, accepted the replacement with that limit.
+
+## Recovery without a timeout
+
+These asserted behavior that [recovery-authority.md](recovery-authority.md) removed. The tests in `reinstallation.rs` now
+run `recover-shard controller`, and count elections instead of sleeping. A parent that is bootstrapped again must now
+leave its child intact, where it retired it. The random faults force a recovery only for a lost split or empty logs.
