@@ -72,6 +72,8 @@ pub enum Error {
     OperationFailed(FailedOperation),
     #[error("conversation {conversation_id} has no held operation{}", operation_id.map(|id| format!(" {id}")).unwrap_or_default())]
     NotHeld { conversation_id: ConversationId, operation_id: Option<OperationId> },
+    #[error("held operation {operation_id} cannot be cancelled: it is a delete, or it may have been uploaded before")]
+    NotCancellable { operation_id: OperationId },
     #[error("this device was revoked")]
     DeviceRevoked,
     #[error("this account was deleted")]
@@ -147,6 +149,7 @@ impl Error {
             Self::Send(_) => "limit_exceeded",
             Self::OperationFailed(failure) => failure.reason.code(),
             Self::NotHeld { .. } => "not_held",
+            Self::NotCancellable { .. } => "not_cancellable",
             Self::DeviceRevoked => "device_revoked",
             Self::AccountDeleted => "account_deleted",
             Self::DeviceSuperseded => "device_superseded",

@@ -54,7 +54,16 @@ impl TestSender {
     pub fn encrypt(&mut self, operation: &Operation) -> Envelope {
         let plaintext = OperationBatch::from_operations(std::slice::from_ref(operation)).encode_to_vec();
         let ciphertext = self.megolm.encrypt(plaintext).to_bytes().into();
-        let kind = Some(body::Kind::Megolm(MegolmCiphertext { session_id: self.session_id, ciphertext }));
+        self.build_envelope(Some(body::Kind::Megolm(MegolmCiphertext { session_id: self.session_id, ciphertext })))
+    }
+
+    /// Returns a page of a sync answer.
+    pub fn supply_operation(&mut self, operation: &Operation) -> Envelope {
+        let page = device_message::Kind::Operations(OperationBatch::from_operations(std::slice::from_ref(operation)));
+        self.build_envelope(self.open_channel().encrypt(page).unwrap().map(body::Kind::Olm))
+    }
+
+    fn build_envelope(&mut self, kind: Option<body::Kind>) -> Envelope {
         Envelope {
             sender_account_id: self.history.account_id().to_bytes(),
             sender_device_index: 1,

@@ -61,8 +61,10 @@ impl Monitor {
                 Event::OperationFailed(failure) => {
                     tracing::info!("{failure}");
                     // A change of members may have internal parts, which the user did not create.
-                    record.operations.iter_mut().filter(|it| it.id == failure.operation_id).for_each(Operation::fail);
+                    let operations = record.operations.iter_mut().filter(|it| it.id == failure.operation_id);
+                    operations.for_each(|operation| operation.fail(self.device));
                 }
+                Event::ConversationChanged(id) => self.record_withdrawn_failures(client, record, id)?,
                 Event::Stopped(error) => tracing::info!("stopped: {error}"),
                 Event::ResyncRequired => count_event("resync_required"),
                 Event::RestoreDetected => count_event("restore_detected"),
@@ -82,6 +84,20 @@ impl Monitor {
                     tracing::info!("#{} is held", operation.number);
                     world::increment_counter("held_operations");
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// An operation that was uploaded may take effect after its failure. It then binds like any acknowledged one.
+    fn record_withdrawn_failures(&self, client: &Client, record: &mut Record, id: ConversationId) -> Result<()> {
+        let conversation = record.find_conversation(id);
+        for operation in record.operations.iter_mut().filter(|it| Some(it.conversation) == conversation) {
+            if operation.failing_devices.contains(&self.device)
+                && (operation.acknowledged_at != NEVER || operation.is_restored)
+                && client.list_failed_operations(id)?.iter().all(|failure| failure.operation_id != operation.id)
+            {
+                operation.withdraw_failure(self.device);
             }
         }
         Ok(())

@@ -31,6 +31,7 @@ pub struct Record {
     pub reorderings: Vec<Reordering>,
     /// The last time at which the relay may have dropped an acknowledged envelope.
     pub last_loss_at: Time,
+    pub was_relay_restored: bool,
     /// Those that need no oracle, such as an unexpected error.
     pub violations: Vec<Violation>,
 }
@@ -106,11 +107,16 @@ pub struct Operation {
     pub acknowledged_at: Time,
     /// When its user was told that it has failed, or cancelled it.
     pub failed_at: Time,
+    /// The devices that have reported its failure, and have not withdrawn that.
+    pub failing_devices: BTreeSet<DeviceNumber>,
     /// No copy of it reaches the relay after this time. A restored outbox can postpone it beyond `acknowledged_at`.
     pub settled_at: Time,
     /// When its device was lost, or restored from a backup that lacks it.
     pub discarded_at: Time,
     pub was_held: bool,
+    pub is_cancelled: bool,
+    /// Whether an earlier copy of its store may have uploaded it.
+    pub is_restored: bool,
     /// Whether its user accepted that it may be sealed with an outdated membership.
     pub is_released: bool,
 }
@@ -208,7 +214,18 @@ impl Operation {
         self.acknowledged_at = self.acknowledged_at.min(self.settled_at);
     }
 
-    pub fn fail(&mut self) {
+    pub fn withdraw_failure(&mut self, device: DeviceNumber) {
+        tracing::info!("#{} is no longer listed as failed", self.number);
+        self.failing_devices.remove(&device);
+        if self.failing_devices.is_empty() && std::mem::replace(&mut self.failed_at, NEVER) != NEVER {
+            crate::world::increment_counter("withdrawn_failures");
+            // It may have been hidden until now.
+            (self.acknowledged_at, self.settled_at) = (system::get_time(), system::get_time());
+        }
+    }
+
+    pub fn fail(&mut self, device: DeviceNumber) {
+        self.failing_devices.insert(device);
         tracing::info!("#{} has failed", self.number);
         self.failed_at = system::get_time();
         self.settled_at = self.settled_at.min(self.failed_at);

@@ -113,6 +113,8 @@ define_errors! {
     OperationCancelled = "operation_cancelled",
     /// The operation is not held, or no longer.
     NotHeld = "not_held",
+    /// The held operation is a delete, or may have been uploaded before.
+    NotCancellable = "not_cancellable",
     /// A size or a count is above its limit.
     LimitExceeded = "limit_exceeded",
 }

@@ -76,6 +76,9 @@ pub struct Changes {
     pub conflicts: Vec<Conflict>,
     /// The local account's sealed operations that a removal has voided, possibly with repetitions.
     pub voided: Vec<(ConversationId, OperationId)>,
+    /// Operations of the local account that take effect although they may have been reported as failed: they are no
+    /// longer voided, or another copy of this device has sent them. One that is also in `voided` was voided later.
+    pub reinstated: Vec<(ConversationId, OperationId)>,
     /// Whether content was erased, so that the store's log must be truncated after the commit.
     pub has_erased_content: bool,
     /// The operations that were returned without their content, because it is damaged. Such a message looks deleted:

@@ -90,6 +90,11 @@ impl OlmChannel<'_> {
         Ok(result.and_then(|(plaintext, ..)| self.parse_plaintext(plaintext)))
     }
 
+    /// Like [`Self::peek`], but does not load the identity, and so returns `None` for a message that starts a session.
+    pub fn peek_in_stored_session(&self, ciphertext: &OlmCiphertext) -> Result<Option<DeviceMessage>> {
+        Ok(self.decrypt_in_session(ciphertext, |_| None)?.and_then(|(plaintext, ..)| self.parse_plaintext(plaintext)))
+    }
+
     fn parse_plaintext(&self, plaintext: Vec<u8>) -> Option<DeviceMessage> {
         let message = DeviceMessage::decode(bytes::Bytes::from(plaintext)).ok();
         message.filter(|message| message.route == encode_route(self.peer, self.own_address))
@@ -100,6 +105,19 @@ impl OlmChannel<'_> {
         identity: &mut Identity,
         peer_keys: &PublicKeys,
         ciphertext: &OlmCiphertext,
+    ) -> Result<Option<Decrypted>> {
+        self.decrypt_in_session(ciphertext, |message| {
+            let identity_key = Curve25519PublicKey::from_bytes(peer_keys.identity_key);
+            let result = identity.account.create_inbound_session(SessionConfig::version_1(), identity_key, message);
+            result.ok().map(|result| (result.plaintext, result.session, None))
+        })
+    }
+
+    /// Tries the stored sessions, and calls `start_session` for a prekey message that belongs to none.
+    fn decrypt_in_session(
+        &self,
+        ciphertext: &OlmCiphertext,
+        start_session: impl FnOnce(&PreKeyMessage) -> Option<Decrypted>,
     ) -> Result<Option<Decrypted>> {
         let Ok(message) = &OlmMessage::from_parts(ciphertext.message_type as usize, &ciphertext.ciphertext) else {
             return Ok(None);
@@ -122,9 +140,7 @@ impl OlmChannel<'_> {
             }
         }
         let OlmMessage::PreKey(message) = message else { return Ok(None) };
-        let identity_key = Curve25519PublicKey::from_bytes(peer_keys.identity_key);
-        let result = identity.account.create_inbound_session(SessionConfig::version_1(), identity_key, message);
-        Ok(result.ok().map(|result| (result.plaintext, result.session, None)))
+        Ok(start_session(message))
     }
 
     fn insert_session(&self, session: &Session) -> Result<()> {

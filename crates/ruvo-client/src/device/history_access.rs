@@ -30,6 +30,8 @@ pub struct HistoryChanges {
     pub conflicts: Vec<Conflict>,
     /// The own operations that a removal has voided, possibly with repetitions.
     pub voided: Vec<(ConversationId, OperationId)>,
+    /// Handle them before `voided`.
+    pub reinstated: BTreeSet<(ConversationId, OperationId)>,
     pub has_erased_content: bool,
     /// Whether the account may have a new correspondent.
     pub has_control_operation: bool,
@@ -60,6 +62,10 @@ impl HistoryAccess {
             self.changes.messages.entry(conversation_id).or_default().push(identity);
         }
         self.changes.conflicts.extend(changes.conflicts);
+        for operation in changes.reinstated {
+            self.changes.voided.retain(|voided| *voided != operation);
+            self.changes.reinstated.insert(operation);
+        }
         self.changes.voided.extend(changes.voided);
         self.changes.has_erased_content |= changes.has_erased_content;
         self.changes.has_control_operation |= !changes.memberships.is_empty();

@@ -201,6 +201,7 @@ impl Device {
         if changes.has_control_operation {
             self.context.invalidate_recovery_record();
         }
+        outbox::withdraw_failures(&mut self.context, changes.reinstated)?;
         outbox::record_voided_operations(&mut self.context, &changes.voided)?;
         self.sync.record_changes(&mut self.context, &changes.conversations, changes.has_control_operation)?;
         for (conversation_id, mut messages) in changes.messages {

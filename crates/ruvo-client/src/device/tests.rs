@@ -410,6 +410,41 @@ fn empty_receipt_waits_for_the_earlier_operation_with_its_effect() {
 }
 
 #[test]
+fn neither_a_sync_answer_nor_a_late_key_overtakes_earlier_envelopes() {
+    for is_key_late in [false, true] {
+        let mut device = ScriptedDevice::new();
+        let mut sender = TestSender::new(&mut device, true);
+        let conversation_id = sender.history.open_direct(device.device.context.account_id());
+        let [earlier @ .., last] =
+            [1, 2, 3, 4].map(|time_ms| sender.history.send_text(conversation_id, "text", time_ms));
+        let mut envelopes: Vec<_> = earlier.iter().map(|message| sender.encrypt(message)).collect();
+        if is_key_late {
+            sender.rotate_key();
+            let envelope = sender.encrypt(&last);
+            let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
+            envelopes
+                .extend([Envelope { header: Default::default(), ..envelope.clone() }, Envelope { body, ..envelope }]);
+        } else {
+            envelopes.push(sender.supply_operation(&last));
+        }
+        device.log_in();
+        let old_count = device.device.counters().applied_count;
+
+        let kind = Some(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes, position: None }));
+        let frame = ServerFrame { messages: vec![ServerMessage { kind }] };
+        device.session.handle_frame(frame.encode_to_vec().into(), device.now);
+        let session_events = std::iter::from_fn(|| device.session.poll_event()).collect();
+        // The job that decrypts `earlier` has not run yet.
+        device.step_device(StepInput { session_events, ..StepInput::default() });
+        assert_eq!(device.device.counters().applied_count, old_count, "is_key_late {is_key_late}");
+        while !device.device.inbox.is_drained() {
+            device.run_step();
+        }
+        assert_eq!(device.device.counters().applied_count, old_count + 4, "is_key_late {is_key_late}");
+    }
+}
+
+#[test]
 fn interrupted_catch_up_keeps_no_key_of_a_stored_message() {
     for is_killed in [false, true] {
         let mut device = ScriptedDevice::new();

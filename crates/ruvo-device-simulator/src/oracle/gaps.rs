@@ -24,7 +24,7 @@ impl Oracle<'_> {
             }
         }
         if observation.has_account_gap
-            && self.record.last_loss_at.is_zero()
+            && !self.record.was_relay_restored
             && (0..self.record.account_ids.len()).all(|it| self.has_all_devices(it))
         {
             findings.report("false_gap", "shows that it may lack conversations, although nothing was lost");

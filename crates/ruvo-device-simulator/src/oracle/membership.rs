@@ -161,7 +161,7 @@ impl Oracle<'_> {
             }
     }
 
-    fn has_admin_author(&self, change: &Operation) -> bool {
+    pub(super) fn has_admin_author(&self, change: &Operation) -> bool {
         let (author, window) = (change.account, Window::cover_operation(change));
         let is_promotion = |it: &Operation| {
             it.action == Action::Promote(author)

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use super::membership::Status;
+use super::membership::{Status, Window};
 use super::{Findings, Oracle, is_earlier_in_store};
-use crate::record::{Action, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Stage, View};
+use crate::record::{
+    Action, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Stage, View,
+};
 
 impl Oracle<'_> {
     pub(super) fn check_messages(&self, observation: &Observation, findings: &mut Findings) {
@@ -67,19 +69,42 @@ impl Oracle<'_> {
     /// Checks what `device` reported about its own operations.
     pub(super) fn check_results(&self, device: DeviceNumber, findings: &mut Findings) {
         for operation in self.record.operations.iter().filter(|operation| operation.device == device) {
-            let needs_no_admin = matches!(operation.action, Action::Send | Action::SetState(_) | Action::MarkRead(_));
-            if operation.failed_at != NEVER
-                && !operation.was_held
-                && needs_no_admin
-                && self.find_author_status(operation) == Status::Member
-            {
-                findings.report("wrong_failure", format_args!("reports {operation} of a member as failed"));
+            if operation.failed_at != NEVER && !operation.is_cancelled && self.must_succeed(operation) {
+                findings.report("wrong_failure", format_args!("reports the authorized {operation} as failed"));
             }
             let observation = self.final_observations.iter().find(|observation| observation.device == device);
-            if operation.settled_at == NEVER && observation.is_some_and(|it| !it.shows_gap(operation.conversation)) {
-                findings.report("dead_end", format_args!("never sends {operation}, and shows no gap"));
+            match observation.filter(|_| operation.settled_at == NEVER) {
+                Some(observation) if !observation.shows_gap(operation.conversation) => {
+                    findings.report("dead_end", format_args!("never sends {operation}, and shows no gap"));
+                }
+                Some(observation) if self.has_two_witnesses(operation.conversation, observation) => {
+                    findings.report("endless_hold", format_args!("holds {operation}, although two members can answer"));
+                }
+                _ => {}
             }
         }
+    }
+
+    /// Whether the author of `operation` certainly had the role for it.
+    fn must_succeed(&self, operation: &Operation) -> bool {
+        self.find_author_status(operation) == Status::Member
+            && match operation.action {
+                Action::Edit { message, .. } => self.record.operations[message].failed_at == NEVER,
+                // Before its upload, another change can make it invalid.
+                Action::Add(_) | Action::Promote(_) => {
+                    operation.acknowledged_at != NEVER && self.has_admin_author(operation)
+                }
+                Action::Remove(_) | Action::Demote(_) => false,
+                _ => true,
+            }
+    }
+
+    /// Whether the device lists two other accounts that are certainly members. One cannot confirm its own membership.
+    fn has_two_witnesses(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
+        let (account, window) = (self.get_account(observation), Window::cover_observation(observation));
+        let members = observation.views.get(&conversation).into_iter().flat_map(|view| view.members.keys());
+        members.filter(|&&it| it != account && self.find_status(conversation, it, &window) == Status::Member).count()
+            > 1
     }
 
     pub(super) fn check_reorderings(&self, device: DeviceNumber, findings: &mut Findings) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use ruvo_client::{AccountId, Change, Client, Content, ConversationId, Receipt, StateScope};
+use ruvo_client::{AccountId, Change, Client, Content, ConversationId, Error, OperationId, Receipt, StateScope};
 
 use super::Users;
 use crate::monitor::{self, STATE_KEY};
@@ -108,10 +108,18 @@ impl Users {
         let conversation = self.record.borrow().find_conversation(held.conversation_id).expect("a user created it");
         if self.random.random() {
             self.log_action(device, format_args!("cancels {}", held.operation_id));
-            let cancel = |client: &Client| client.cancel_held_operations(held.conversation_id, held.operation_id);
+            let may_be_refused = self.may_be_irrevocable(held.operation_id);
+            let cancel = |client: &Client| match client.cancel_held_operations(held.conversation_id, held.operation_id)
+            {
+                Err(Error::NotCancellable { .. }) if may_be_refused => Ok(Vec::new()),
+                result => result,
+            };
             let cancelled_ids = self.call(device, cancel).unwrap_or_default();
             let record = &mut *self.record.borrow_mut();
-            record.operations.iter_mut().filter(|it| cancelled_ids.contains(&it.id)).for_each(Operation::fail);
+            for operation in record.operations.iter_mut().filter(|it| cancelled_ids.contains(&it.id)) {
+                operation.is_cancelled = true;
+                operation.fail(device);
+            }
         } else if self.call(device, |client| client.release_held_operations(held.conversation_id)).is_ok() {
             self.log_action(device, format_args!("releases its operations in c{conversation}"));
             let record = &mut *self.record.borrow_mut();
@@ -161,6 +169,16 @@ impl Users {
         let receipt = self.call(device, |client| client.submit(conversation_id, change)).ok()?;
         self.record_operation(device, conversation, action, &receipt, view_time);
         Some(receipt)
+    }
+
+    /// Whether the held operation `id` is a delete, or may have been uploaded before a restore.
+    fn may_be_irrevocable(&self, id: OperationId) -> bool {
+        let record = self.record.borrow();
+        record.operations.iter().filter(|it| it.id == id).any(|operation| match operation.action {
+            Action::Delete(_) => true,
+            Action::Send | Action::Edit { .. } | Action::SetState(_) => operation.is_restored,
+            _ => operation.is_restored || record.was_relay_restored,
+        })
     }
 
     fn choose_member_change(&mut self, account: AccountNumber, view: &View) -> Option<Action> {
@@ -269,9 +287,12 @@ impl Users {
             membership_time: connected_at.map_or(NEVER, |connected_at| connected_at.max(known_time)),
             acknowledged_at: NEVER,
             failed_at: NEVER,
+            failing_devices: Default::default(),
             settled_at: NEVER,
             discarded_at: NEVER,
             was_held: false,
+            is_cancelled: false,
+            is_restored: false,
             is_released: view_time.is_zero() && state.released_groups.contains(&conversation),
         };
         tracing::info!("{} creates {operation} as {}", state.name, operation.id);

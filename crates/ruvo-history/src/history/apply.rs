@@ -7,8 +7,8 @@ use crate::membership::{Authority, Membership, Rescan};
 use crate::merge::{Subject, Winners, resolve};
 use crate::version_vector::subtract;
 use crate::{
-    Action, AuthenticOperation, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationHandle, Record,
-    Resolution, Status, StoreError, VersionVector,
+    Action, AuthenticOperation, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationHandle,
+    OperationId, Record, Resolution, Status, StoreError, VersionVector,
 };
 
 impl History<'_> {
@@ -182,6 +182,7 @@ impl History<'_> {
             record.handle = self.store.insert_record(subject.key(), &record.header, record.resolution, content)?;
             self.update_totals(record, 1)?;
             is_display_changed |= is_visible(record);
+            self.report_own_copy(&record.header, new_membership.as_ref().unwrap_or(&old_membership));
             self.changes.applied_count +=
                 u64::from(!record.header.is_pending() && !record.resolution.status.is_buffered());
             if winners.contested.contains(&record.header.payload.identity) {
@@ -241,11 +242,21 @@ impl History<'_> {
         new: &Membership,
     ) -> Result<(), StoreError> {
         self.scan_waiting(conversation_id, |history, record| {
-            if record.resolution.lacks_membership { history.resolve_dependent(record) } else { Ok(()) }
+            if !record.resolution.lacks_membership {
+                return Ok(());
+            }
+            history.report_own_copy(&record.header, new);
+            history.resolve_dependent(record)
         })?;
         self.flush()?;
         let (rescan, local_account_id) = (Rescan::compare(old, new), self.local_account_id());
         let mut voided_ids = new.list_voided_changes(old, local_account_id);
+        let mut reinstated_ids = old.list_voided_changes(new, local_account_id);
+        let is_reinstated = |header: &Header| {
+            header.payload.identity.author == local_account_id
+                && is_in_effect(header, new)
+                && !is_in_effect(header, old)
+        };
         let is_voided = |header: &Header| {
             header.payload.identity.author == local_account_id
                 && header.payload.can_be_withheld()
@@ -258,13 +269,28 @@ impl History<'_> {
                 self.scan_stream(conversation_id, stream, rescan.find_first_counter(stream), |history, record| {
                     if is_voided(&record.header) && !history.has_authorized_copy(&record.header, new)? {
                         voided_ids.push(record.header.payload.identity.id);
+                    } else if record.header.payload.can_be_withheld() && is_reinstated(&record.header) {
+                        reinstated_ids.push(record.header.payload.identity.id);
                     }
                     history.resolve_dependent(record)
                 })?;
             }
         }
+        reinstated_ids.into_iter().for_each(|id| self.report_reinstatement(conversation_id, id));
         self.changes.voided.extend(voided_ids.into_iter().map(|id| (conversation_id, id)));
         Ok(())
+    }
+
+    /// Reports `header`, which is new or was buffered, if this device had sent it before a restore.
+    fn report_own_copy(&mut self, header: &Header, membership: &Membership) {
+        if header.device() == self.local_device.address && is_in_effect(header, membership) {
+            self.report_reinstatement(header.payload.conversation_id, header.payload.identity.id);
+        }
+    }
+
+    fn report_reinstatement(&mut self, conversation_id: ConversationId, id: OperationId) {
+        self.changes.voided.retain(|voided| *voided != (conversation_id, id));
+        self.changes.reinstated.push((conversation_id, id));
     }
 
     fn has_authorized_copy(&self, header: &Header, membership: &Membership) -> Result<bool, StoreError> {
@@ -291,6 +317,12 @@ fn build_new_record(operation: &Operation) -> Record {
         has_content: operation.content.is_some(),
         resolution: Resolution::default(),
     }
+}
+
+fn is_in_effect(header: &Header, membership: &Membership) -> bool {
+    !header.is_pending()
+        && header.payload.action != Action::NoOp
+        && membership.check_authority(header) == Authority::Granted
 }
 
 /// Whether `record` is a displayed message or the edit that one shows.

@@ -57,7 +57,8 @@ impl History<'_> {
     pub fn cancel(&mut self, handle: OperationHandle) -> Result<Vec<OperationHandle>, HistoryError> {
         let header = self.load_record(handle)?.header;
         let Payload { conversation_id, identity, lane, ref action, .. } = header.payload;
-        if header.is_published() || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
+        let is_sent = header.is_published() || self.find_sealed_copy(&header)?.is_some();
+        if is_sent || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
             return Ok(Vec::new());
         } else if !conversation_id.is_group() || lane == Lane::Private {
             return Ok(Vec::from_iter(self.replace_with_no_op(handle)?.then_some(handle)));

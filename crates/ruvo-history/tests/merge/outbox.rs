@@ -158,3 +158,15 @@ fn cancelled_reissue_does_not_displace_the_uploaded_message() {
     }
     assert_texts(&mut reader, id, &["1", "2", "3", "4", "5"]);
 }
+
+#[test]
+fn uploaded_copy_reinstates_a_cancelled_reissue_and_prevents_a_later_cancellation() {
+    let ([mut author, _], id) = create_group(2);
+    let handles = ["1", "2"].map(|text| create_pending(&mut author, id, Change::Send(Content::from_text(text))));
+    let mut restored = restore_backup(&author, 0, &handles);
+    let copies = handles.map(|handle| author.seal(handle, 10).operation);
+    assert_eq!(restored.open_history().cancel(handles[0]).unwrap(), [handles[0]]);
+    assert!(restored.receive(&copies).reinstated.contains(&(id, copies[0].header.payload.identity.id)));
+    assert_eq!(restored.open_history().cancel(handles[1]).unwrap(), []);
+    assert_texts(&mut restored, id, &["1", "2"]);
+}

@@ -158,6 +158,17 @@ fn app_cancels_one_held_message_and_releases_the_other() {
 }
 
 #[test]
+fn held_delete_is_not_cancellable() {
+    let cluster = TestCluster::start();
+    let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);
+    let message = admin.send_text(group_id, "deleted").unwrap();
+    let delete = admin.delete_message(group_id, message.operation_id).unwrap();
+    assert_eq!(admin.sync_once().held_count, 2);
+    assert_eq!(admin.cancel_held_operations(group_id, delete.operation_id).unwrap_err().code(), "not_cancellable");
+    assert_eq!(admin.list_held_operations(group_id).unwrap().len(), 2);
+}
+
+#[test]
 fn commands_list_cancel_and_release_held_operations() {
     let cluster = TestCluster::start();
     let ([admin, member, _removed], group_id) = restore_admin_after_removal(&cluster);

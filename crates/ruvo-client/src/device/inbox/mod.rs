@@ -4,6 +4,8 @@
 //! 2. In parallel, outside the device: Megolm bodies, as [`DecryptionJob`]s.
 //! 3. In order, in the store: their operations and the cursor.
 //!
+//! An envelope whose stage 1 may apply operations or close a gap waits until the earlier ones have passed stage 3.
+//!
 //! After a crash between the stages, the relay delivers the envelopes again. Stage 1 then skips their Olm messages,
 //! which would no longer decrypt, and finds their keys in the store.
 
@@ -60,6 +62,8 @@ pub struct Inbox {
     pacing: Pacing,
     /// When the first envelope stops waiting for its sender's device list.
     stall_deadline: Option<Instant>,
+    /// Whether the first envelope waits until all batches are stored.
+    is_draining: bool,
     /// The accounts whose device list has timed out once, and for which the mailbox does not wait again.
     unresolved_accounts: BTreeSet<AccountId>,
     /// Whether a device list has arrived that an unverified operation may be waiting for.
@@ -166,7 +170,7 @@ impl Inbox {
     }
 
     fn can_start_batch(&self) -> bool {
-        !self.envelopes.is_empty() && self.batches.len() < MAX_PIPELINE_DEPTH
+        !self.envelopes.is_empty() && self.batches.len() < if self.is_draining { 1 } else { MAX_PIPELINE_DEPTH }
     }
 
     /// Queues `envelopes`, which end at `cursor`, and starts to fetch the device lists of unknown senders.
@@ -275,6 +279,7 @@ impl Inbox {
         let (mut tasks, mut cursor) = (Vec::new(), None);
         let (mut envelope_count, mut byte_count) = (0, 0);
         let has_timed_out = self.stall_deadline.is_some_and(|deadline| deadline <= now);
+        let has_earlier_messages = self.batches.iter().any(|batch| !batch.messages.as_ref().is_some_and(Vec::is_empty));
         self.keys.start_batch();
         while envelope_count < MAX_BATCH_ENVELOPE_COUNT
             && byte_count < MAX_BATCH_BYTES
@@ -291,6 +296,11 @@ impl Inbox {
             self.stall_deadline = None;
             let sender_keys =
                 list.and_then(|list| list.find_device(envelope.sender.device_index).map(PublicKeys::from));
+            self.is_draining = (has_earlier_messages || !tasks.is_empty()) && may_change_history(context, &envelope)?;
+            if self.is_draining {
+                self.envelopes.push_front(envelope);
+                break;
+            }
             (envelope_count, byte_count) =
                 (envelope_count + 1, byte_count + envelope.body.len() + envelope.header.len());
             cursor = Some(envelope.position);
@@ -407,6 +417,19 @@ fn resolve_sender_list(context: &mut Context, envelope: &QueuedEnvelope) -> Resu
     }
     context.directory.compare_list(list.account_id(), context.relay_time_ms);
     context.directory.resolve_list(&context.store, list.account_id(), 0)
+}
+
+/// Whether the Olm messages of `envelope` may apply operations or close a gap.
+fn may_change_history(context: &Context, envelope: &QueuedEnvelope) -> Result<bool> {
+    if !envelope.header.is_empty() && context.store.undecryptable().has_messages(envelope.sender)? {
+        return Ok(true);
+    }
+    let Some(body::Kind::Olm(ciphertext)) = Body::decode(envelope.body.clone()).unwrap_or_default().kind else {
+        return Ok(false);
+    };
+    // A backlog may have as many receipts as messages.
+    let kind = context.open_channel(envelope.sender).peek_in_stored_session(&ciphertext)?.and_then(|it| it.kind);
+    Ok(!matches!(kind, Some(device_message::Kind::DeliveryReceipt(_))))
 }
 
 /// Verifies the waiting operations whose author's device list has arrived, and requests the other lists.

@@ -90,6 +90,15 @@ pub fn record_voided_operations(context: &mut Context, operations: &[(Conversati
     Ok(())
 }
 
+/// Deletes the failures of the `operations` of groups, which have taken effect after all.
+pub fn withdraw_failures(
+    context: &mut Context,
+    operations: impl IntoIterator<Item = (ConversationId, OperationId)>,
+) -> Result<()> {
+    let mut operations = operations.into_iter().filter(|(conversation_id, _)| conversation_id.is_group());
+    operations.try_for_each(|(conversation_id, id)| context.store.failures().delete(conversation_id, id))
+}
+
 /// Returns the failures of one conversation or of all, oldest first. A message that is displayed again is left out: a
 /// later operation has spared it, or the original of this restored device had sent it.
 pub fn list_failed_operations(context: &mut Context, id: Option<ConversationId>) -> Result<Vec<FailedOperation>> {

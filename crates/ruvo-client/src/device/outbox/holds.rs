@@ -77,12 +77,13 @@ pub fn cancel_held_operations(
     conversation_id: ConversationId,
     operation_id: Option<OperationId>,
 ) -> Result<Vec<OperationId>> {
-    let mut cancelled_ids = Vec::new();
+    let (mut cancelled_ids, mut error) = (Vec::new(), Error::NotHeld { conversation_id, operation_id });
     for held_handle in context.store.holds().list_handles(conversation_id)? {
         let held_id = load_header(context, held_handle)?.payload.identity.id;
         if operation_id.is_some_and(|id| id != held_id) || !context.store.holds().contains_operation(held_handle)? {
             continue;
         }
+        error = Error::NotCancellable { operation_id: held_id };
         for handle in context.history.run(&context.store, |history| history.cancel(held_handle))? {
             record_undone_operation(context, handle, FailureReason::Cancelled)?;
             cancelled_ids.push(load_header(context, handle)?.payload.identity.id);
@@ -91,7 +92,7 @@ pub fn cancel_held_operations(
     // The two steps of a removal share an ID.
     cancelled_ids.dedup();
     if cancelled_ids.is_empty() {
-        return Err(Error::NotHeld { conversation_id, operation_id });
+        return Err(error);
     }
     if context.store.holds().list_handles(conversation_id)?.is_empty() {
         end_hold(context, conversation_id)?;

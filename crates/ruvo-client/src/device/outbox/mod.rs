@@ -19,7 +19,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 pub use completion::handle_send_completion;
-pub use failures::{FailedOperation, FailureReason, list_failed_operations, record_voided_operations};
+pub use failures::{
+    FailedOperation, FailureReason, list_failed_operations, record_voided_operations, withdraw_failures,
+};
 pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_reason, list_held_operations};
 pub use key_distribution::discard_backfill_keys;
 use key_waits::KeyWaits;

@@ -24,6 +24,11 @@ impl FailureTable<'_> {
         Ok(self.0.execute(sql, (conversation_id.0, operation_id.0, position, encode_json(reason)))? > 0)
     }
 
+    pub fn delete(&self, conversation_id: ConversationId, operation_id: OperationId) -> Result<()> {
+        let sql = "DELETE FROM failed_operations WHERE conversation_id = ? AND operation_id = ?";
+        self.0.execute(sql, (conversation_id.0, operation_id.0)).map(drop)
+    }
+
     pub fn find(&self, conversation_id: ConversationId, operation_id: OperationId) -> Result<Option<FailedOperation>> {
         let condition = "conversation_id = ? AND operation_id = ?";
         Ok(self.load(condition, (conversation_id.0, operation_id.0))?.pop())
