@@ -41,6 +41,9 @@ struct Arguments {
     /// Keep the devices' stores in this new directory.
     #[arg(long, conflicts_with = "seed_count")]
     output_directory: Option<PathBuf>,
+    /// Give every seed all features instead of a sample. Large groups stay rare, because they are slow.
+    #[arg(long)]
+    all_features: bool,
     /// Generate no other features than these.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Feature>,
@@ -91,7 +94,7 @@ fn simulate_seed(seed: u64, arguments: &Arguments) -> Outcome {
     let is_allowed = |feature: &Feature| {
         (arguments.only.is_empty() || arguments.only.contains(feature)) && !arguments.without.contains(feature)
     };
-    let mut users = Users::new(Scenario::generate(seed, is_allowed), directory);
+    let mut users = Users::new(Scenario::generate(seed, arguments.all_features, is_allowed), directory);
     users.run();
     let record = users.finish();
     let (trace_hash, mut counters) = world::take_results();

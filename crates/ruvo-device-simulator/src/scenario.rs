@@ -72,9 +72,11 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn generate(seed: u64, is_allowed: impl Fn(&Feature) -> bool) -> Self {
+    pub fn generate(seed: u64, has_all_features: bool, is_allowed: impl Fn(&Feature) -> bool) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let drawn_features = FEATURE_PROBABILITIES.iter().filter(|(_, probability)| random.random_bool(*probability));
+        let drawn_features = FEATURE_PROBABILITIES.iter().filter(|(feature, probability)| {
+            random.random_bool(*probability) || has_all_features && *feature != Feature::LargeGroup
+        });
         let features: Vec<_> = drawn_features.map(|(feature, _)| *feature).filter(is_allowed).collect();
         Self {
             seed,

@@ -15,6 +15,31 @@ fn parse_summary(output: &Output) -> Value {
     serde_json::from_slice(&output.stdout).unwrap_or_else(|error| panic!("{error}: {output:?}"))
 }
 
+fn assert_no_violation(arguments: &str) -> Value {
+    let output = run_simulator(arguments, 4);
+    assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    let summary = parse_summary(&output);
+    assert_eq!(summary["failure_count"], 0, "{summary}");
+    summary
+}
+
+#[test]
+fn seeds_with_sampled_features_have_no_violation() {
+    assert_no_violation("--seed 0 --seed-count 40");
+}
+
+#[test]
+fn seeds_with_all_features_have_no_violation() {
+    let counters = &assert_no_violation("--seed 0 --seed-count 20 --all-features")["counters"];
+    let activities =
+        "ChangeMembers Block Prune Link Revoke Recover RestoreDevice Crash Expire RestoreRelay ToggleNodes";
+    let names = activities.split(' ').map(|activity| format!("activities.{activity}"));
+    for name in names.chain(["events.resync_required", "events.restore_detected", "held_operations"].map(String::from))
+    {
+        assert!(counters[&name].as_u64() > Some(0), "{name} is missing in {counters}");
+    }
+}
+
 #[test]
 fn seeds_replay_in_any_process_and_with_any_thread_count() {
     let [first, second] = [1, 4].map(|count| parse_summary(&run_simulator("--seed 0 --seed-count 6", count)));
