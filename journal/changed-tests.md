@@ -186,3 +186,14 @@ A second reader, who did not write these three tests, accepted the replacement w
 These asserted behavior that [recovery-authority.md](recovery-authority.md) removed. The tests in `reinstallation.rs` now
 run `recover-shard controller`, and count elections instead of sleeping. A parent that is bootstrapped again must now
 leave its child intact, where it retired it. The random faults force a recovery only for a lost split or empty logs.
+
+## The device simulator's oracle
+
+| Change | Reason |
+|---|---|
+| Users complete pending links before the last round of repairs, and so give up a device that was revoked meanwhile | They kept using it, and its `device_revoked` counted as `dead_end` |
+| A failure ends when every device that reported it has withdrawn it, if the operation was acknowledged or was in a restored outbox. All addressees must then show it | A concurrent removal can spare an operation, and a backup cannot know what the other copy uploaded |
+| `display_order` accepts a message from a restored outbox after one that the backup lacks, if the relay may have lost envelopes | If the first copy is lost, no device knows its time |
+| Stricter: `wrong_failure` covers held operations, edits, deletes, and acknowledged adds and promotions | A voided add passed because it was reported as failed |
+| Stricter: `endless_hold` | A hold always has a gap, so `dead_end` could not report it |
+| Stricter: an account's gap must close also after blocks and expiry | It was checked only without any loss |

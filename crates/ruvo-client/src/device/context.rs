@@ -30,6 +30,8 @@ pub struct Context {
     pub has_more_work: bool,
     /// Increases whenever the account may have a new correspondent.
     pub correspondent_version: u64,
+    /// The first own operation since the store was opened. No restored backup contained it or a later one.
+    pub first_created_handle: Option<ruvo_history::OperationHandle>,
 }
 
 impl Context {

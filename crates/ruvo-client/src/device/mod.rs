@@ -106,6 +106,7 @@ impl Device {
                 events: Vec::new(),
                 has_more_work: false,
                 correspondent_version: 0,
+                first_created_handle: None,
             },
             config,
             session_number: 0,
@@ -203,7 +204,7 @@ impl Device {
         }
         outbox::withdraw_failures(&mut self.context, changes.reinstated)?;
         outbox::record_voided_operations(&mut self.context, &changes.voided)?;
-        self.sync.record_changes(&mut self.context, &changes.conversations, changes.has_control_operation)?;
+        self.sync.record_changes(&mut self.context, &changes.conversations)?;
         for (conversation_id, mut messages) in changes.messages {
             messages.sort_unstable();
             messages.dedup();

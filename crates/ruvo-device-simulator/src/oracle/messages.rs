@@ -136,7 +136,13 @@ impl Oracle<'_> {
         let mut numbers = BTreeSet::new();
         for message in view.messages.iter().map(|displayed| &self.record.operations[displayed.number]) {
             let mut later_messages = numbers.range(message.number..).map(|&number| &self.record.operations[number]);
-            if let Some(later) = later_messages.find(|later| is_earlier_in_store(message, later)) {
+            // If the relay lost the first copy, a restored outbox dates the second without knowing the later message.
+            let is_dated_again = |later: &Operation| {
+                message.is_restored
+                    && later.discarded_at < message.settled_at
+                    && self.record.last_loss_at > message.created_at
+            };
+            if let Some(later) = later_messages.find(|it| is_earlier_in_store(message, it) && !is_dated_again(it)) {
                 findings.report("display_order", format_args!("displays {later} before {message}"));
             }
             if !numbers.insert(message.number) {

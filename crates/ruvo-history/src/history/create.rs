@@ -15,8 +15,7 @@ use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
 use crate::{
     Action, Content, ConversationId, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT, MAX_NAME_BYTES,
-    MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Record, Removal, Role, Status, VersionVector, View,
-    wire,
+    MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Record, Removal, Role, VersionVector, View, wire,
 };
 
 /// The heads of a view. Beyond it, a no-op merges them, so that messages do not grow with concurrent changes.
@@ -312,21 +311,29 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     /// Adds markers for the dots that no earlier marker covers, in the streams that have an unread message. They leave
-    /// out the messages that are hidden now and can appear later.
+    /// out the messages that are hidden now, and can appear later or on another device.
     fn mark_read(&mut self) -> Result<(), HistoryError> {
         let (conversation_id, membership) = (self.created.conversation_id, self.load_membership()?);
         let (mut dots, mut hidden_dots) = (VersionVector::default(), Vec::new());
+        let has_pruned = self.history.load_conversation(conversation_id)?.state.has_pruned;
         let mut collect_hidden = |_: &mut History<'_>, record: &Record| {
             let status = record.resolution.status;
-            if record.header.payload.action == Action::Message && (status.is_buffered() || status == Status::Inactive) {
+            if record.header.payload.action == Action::Message && !status.is_displayed() {
                 hidden_dots.push(record.header.dot());
             }
             Ok(())
         };
         for (stream, state) in self.history.list_streams(conversation_id, None)? {
-            let counters = subtract(&state.known, &state.read);
+            let mut counters = subtract(&state.known, &state.read);
+            // Pruned messages stay unmarked, and would otherwise be scanned by every call.
+            while has_pruned
+                && let Some(range) = counters.first().cloned()
+                && self.history.store.count_readable(conversation_id, stream, range.clone())? == 0
+            {
+                counters.remove(range);
+            }
             let Some(first) = counters.first().filter(|_| state.unread_count > 0) else { continue };
-            if membership.may_void(stream.device.account_id) {
+            if has_pruned || membership.may_void(stream.device.account_id) {
                 self.history.scan_stream(conversation_id, stream, *first.start(), &mut collect_hidden)?;
             }
             dots.insert(stream, counters);

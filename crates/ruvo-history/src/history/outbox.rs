@@ -99,12 +99,23 @@ impl History<'_> {
     /// Its old dot leaves the applied set, because another copy of the device may have used it. Reissue the whole
     /// outbox in order, before creating anything else.
     pub fn reissue(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
+        self.move_to_incarnation(handle, true)
+    }
+
+    /// Like [`Self::reissue`], for an operation that no other copy of the store has. Unless it was sealed, it still goes
+    /// to the members at its upload.
+    pub fn reissue_only_copy(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
+        self.move_to_incarnation(handle, false)
+    }
+
+    fn move_to_incarnation(&mut self, handle: OperationHandle, may_have_copy: bool) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
         let payload = record.header.payload.clone();
         let Placement { ref cutoff, is_cutoff_complete, ref omitted, .. } = record.header.placement;
         // The original of a restored device may have sent it, so accounts that were added since must not get it. A
         // confirmation with an outdated view would void operations.
-        let keeps_views = record.header.is_published() || !payload.action.is_confirmation();
+        let may_be_sent = may_have_copy || record.header.placement.keeps_views;
+        let keeps_views = record.header.is_published() || (may_be_sent && !payload.action.is_confirmation());
         let placement = Placement {
             cutoff: cutoff.clone(),
             is_cutoff_complete,

@@ -79,6 +79,7 @@ impl History<'_> {
 
     /// Erases the content of a message or an edit, without asking for it again. Resolve its subject afterwards.
     fn prune_record(&mut self, record: &Record) -> Result<(), StoreError> {
+        self.edit_conversation(record.header.payload.conversation_id)?.has_pruned = true;
         if record.has_content {
             self.store.erase_content(record.handle)?;
             self.changes.has_erased_content = true;

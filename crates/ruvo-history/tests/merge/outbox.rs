@@ -170,3 +170,20 @@ fn uploaded_copy_reinstates_a_cancelled_reissue_and_prevents_a_later_cancellatio
     assert_eq!(restored.open_history().cancel(handles[1]).unwrap(), []);
     assert_texts(&mut restored, id, &["1", "2"]);
 }
+
+#[test]
+fn reissued_only_copy_goes_to_a_member_that_was_added_before_its_upload() {
+    let ([mut admin, mut author], id) = create_group(2);
+    let new_id = TestDevice::new(9, 1).account_id();
+    let handles =
+        ["sealed", "pending"].map(|text| create_pending(&mut author, id, Change::Send(Content::from_text(text))));
+    author.seal(handles[0], 10);
+    let add = Draft::Change { conversation_id: id, change: Change::AddMembers(vec![new_id]) };
+    author.receive(&admin.publish_draft(add, 20).1);
+    for _ in 0..2 {
+        author.local_device.incarnation += 1;
+        handles.iter().for_each(|&handle| author.open_history().reissue_only_copy(handle).unwrap());
+    }
+    assert!(author.open_history().update_pending_operations(id).unwrap().is_empty());
+    assert_eq!(handles.map(|handle| author.seal(handle, 30).recipients.readers.contains(&new_id)), [false, true]);
+}

@@ -130,3 +130,12 @@ fn author_deletes_a_message_that_it_has_pruned() {
     b1.receive(a1.publish(id, build_delete(&message), 30).iter().chain([&message]));
     assert_texts(&mut b1, id, &["-"]);
 }
+
+#[test]
+fn read_marker_does_not_cover_pruned_messages() {
+    let ([mut phone, mut laptop, _], id, _) = create_conversation();
+    assert_eq!(prune(&mut phone, id, 30), 2);
+    let draft = Draft::Change { conversation_id: id, change: Change::MarkRead };
+    laptop.receive(&phone.publish_draft(draft, 40).1);
+    assert_eq!([&mut phone, &mut laptop].map(|device| get_summary(device, id).unread_count), [0, 2]);
+}

@@ -115,6 +115,7 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
     let created =
         context.history.run(&context.store, |history| history.create(draft, wall_time_ms, &mut rand::rng()))?;
     for &handle in &created.handles {
+        context.first_created_handle.get_or_insert(handle);
         // Once a removal is sent, no gap holds its second step.
         let is_confirmation = created.handles.len() > 1
             && context.history.run(&context.store, |history| history.list_recipients(handle))?.is_confirmation;
@@ -137,7 +138,10 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
 /// Moves every unacknowledged operation to the current incarnation. Recipients deduplicate by operation ID.
 pub fn reissue_operations(context: &mut Context) -> Result<()> {
     for handle in context.store.outbox().list_handles()? {
-        context.history.run(&context.store, |history| history.reissue(handle))?;
+        let is_new = context.first_created_handle.is_some_and(|first_handle| first_handle <= handle);
+        context.history.run(&context.store, |history| {
+            if is_new { history.reissue_only_copy(handle) } else { history.reissue(handle) }
+        })?;
     }
     for conversation_id in context.store.holds().list_groups()? {
         holds::end_hold(context, conversation_id)?;

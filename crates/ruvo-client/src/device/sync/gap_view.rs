@@ -159,7 +159,9 @@ impl GapView {
         let created_at = self.creation_times.get(&id).copied().unwrap_or(0);
         let Some(answers) = self.complete_groups.get(&id).filter(|_| id.is_group()) else { return Ok(created_at) };
         let members = history.list_known_members(id)?;
-        let is_member = |account_id| members.iter().any(|member| member.account_id == account_id);
+        let is_member = |account_id| {
+            account_id == self.own_account_id || members.iter().any(|member| member.account_id == account_id)
+        };
         Ok(answers.iter().filter(|answer| is_member(answer.0)).map(|answer| answer.1).fold(created_at, u64::max))
     }
 }

@@ -96,10 +96,9 @@ impl HistorySync {
         &mut self,
         context: &mut Context,
         conversation_ids: &BTreeSet<ConversationId>,
-        has_control_operation: bool,
     ) -> Result<()> {
         self.changed_conversations.extend(conversation_ids);
-        if has_control_operation && context.progress.unknown_senders_at > 0 {
+        if context.progress.unknown_senders_at > 0 {
             // Its earlier operations may be lost. Those of a group leave a hole, and then arrive by sync.
             self.extend_gap_to_members(context, conversation_ids.iter().copied().filter(|id| !id.is_group()))?;
         }

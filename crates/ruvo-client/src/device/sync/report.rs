@@ -44,7 +44,9 @@ pub(super) fn report_gaps(
 ) -> Result<ReportedGaps> {
     let own_account_id = context.account_id();
     let report = if requester == own_account_id {
-        report_to_own_device(context)?
+        let report = report_to_own_device(context)?;
+        let id_count = report.account_ids.len() + report.unrecoverable_conversation_ids.len();
+        ReportedGaps { complete_group_ids: list_complete_groups(context, MAX_REPORTED_ID_COUNT - id_count)?, ..report }
     } else {
         report_to_correspondent(context, requester, named_group_ids)?
     };
@@ -70,6 +72,22 @@ fn report_to_own_device(context: &Context) -> Result<ReportedGaps> {
         has_unknown_senders: progress.unknown_senders_at > 0,
         unrecoverable_conversation_ids: lost_ids,
         ..ReportedGaps::default()
+    })
+}
+
+/// Returns up to `max_count` groups that the reported gaps do not affect. A new device inherits those gaps.
+fn list_complete_groups(context: &mut Context, max_count: usize) -> Result<Vec<bytes::Bytes>> {
+    let (view, mut group_ids) = (GapView::load(context)?, Vec::new());
+    if !view.has_repairable_gap() || !context.store.unverified().is_empty()? {
+        return Ok(group_ids);
+    }
+    context.history.run(&context.store, |history| {
+        for group in history.list_conversations()?.into_iter().filter(|it| it.id.is_group() && !it.has_gap) {
+            if group_ids.len() < max_count && !view.affects_conversation(history, group.id)? {
+                group_ids.push(group.id.to_bytes());
+            }
+        }
+        Ok(group_ids)
     })
 }
 

@@ -1,0 +1,53 @@
+# The device simulator
+
+## Problem
+
+The SDK's randomized tests compared digests at the end. Devices that all hide the same message, or that all lack it without a
+gap, have equal digests. The simulator therefore checks each device against what its users did and were told.
+
+## Before the fixes
+
+The first version of the simulator ran on the SDK as it was right after the split of `Device`, before holds, confirmed removals
+and the record of gaps. It had no held operations or damage. 311 of seeds 0 to 499 failed. A seed counts once per kind:
+
+| Violation | Seeds | Violation | Seeds |
+|---|---|---|---|
+| `silent_conversation` | 174 | `dead_end` | 10 |
+| `delivery_order` | 128 | `deleted_text` | 7 |
+| `silent_gap` | 90 | `state_leak` | 5 |
+| `no_admin` | 68 | `wrong_members` | 5 |
+| `hidden_message` | 53 | `divergence` | 4 |
+| `leak` | 35 | `false_gap` | 3 |
+| `stale_state` | 20 | `removed_author` | 2 |
+| `unexpected_error` | 13 | `not_supplied` | 1 |
+| `wrong_revision` | 11 | | |
+
+`divergence` is the comparison of digests and members, so that alone finds 4 of the 311. Some `dead_end` seeds may be the
+simulator's own fault with late links, which [changed-tests.md](changed-tests.md) describes.
+
+## Faults that it found after those fixes
+
+63 of seeds 0 to 1,999 still failed.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An event named a message that never existed (19 seeds) | Sealing the no-op of an undone edit reported the edit's ID | No-ops report no message |
+| `silent_gap` on a new device | It inherited its supplier's pruning | That is a gap until the content arrives |
+| `unseen_read` | A marker covered messages that its device had pruned unread | A conversation that was pruned scans its unread ranges |
+| `false_gap` on a new device | It inherited its supplier's gaps, but not the groups that they do not affect | Own devices report complete groups too |
+| `delivery_order` across conversations | A sync answer or a late key was applied while earlier envelopes were being decrypted | It waits for them |
+| `delivery_order` in a new epoch | Only a control operation opened the gap of an unknown direct conversation | Any operation does |
+| `silent_gap` on a new member | A new epoch fixed the recipients of pending operations, as if a backup had contained them | Not for those created since the store was opened |
+| `failed_but_shown` | Only a message left the list of failures when it took effect after all | Any operation does |
+| `not_held` for a listed operation | A held delete cannot be undone | `not_cancellable` |
+
+Options for the inbox, none of which was timed:
+
+| Option | Assessment |
+|---|---|
+| Apply supplied operations with their batch | A crash between the stages loses them, because an Olm message decrypts once |
+| Empty the pipeline before each Olm body | Delivery receipts are Olm bodies, and would serialize a catch-up |
+| **Decrypt the body without storing the session, and wait unless it is a receipt** | Chosen. A receipt in a backlog is decrypted twice |
+
+I first wanted to refuse the cancellation of anything that a backup may have contained. A device cannot tell those operations from
+ones that an earlier process created after the restore, and a restore is the usual cause of a hold, so the failure is withdrawn instead.
