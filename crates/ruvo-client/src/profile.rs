@@ -78,6 +78,12 @@ pub struct Progress {
     /// The relay's count of ended blocks, through which they have a gap.
     #[serde(default)]
     pub unblock_count: u64,
+    /// Whether the relay has lost data, and with it perhaps blocks that this device knows.
+    #[serde(default)]
+    pub must_restore_blocks: bool,
+    /// Whether the relay logs every unblock since the last fetched list, so that a block that ends otherwise was lost.
+    #[serde(default)]
+    pub are_unblocks_logged: bool,
     /// That of the store at the last login.
     pub file_identity: Option<u64>,
     /// Whether a lost or restored device may have written read markers or account state that no device has.

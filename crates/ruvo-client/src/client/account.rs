@@ -21,10 +21,7 @@ impl Client {
     pub fn set_blocked(&self, account_id: AccountId, is_blocked: bool, timeout: impl Into<Deadline>) -> Result<()> {
         let request = request::Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked });
         self.send_request(request, &timeout.into())?;
-        self.change_device(|device| {
-            device.invalidate_blocked_accounts();
-            Ok(())
-        })
+        self.change_device(|device| device.record_block_change(account_id, is_blocked))
     }
 
     /// Returns the accounts that this account blocks, ascending.

@@ -179,9 +179,9 @@ impl Device {
         })
     }
 
-    /// Fetches the blocked accounts again, after this device has changed them.
-    pub fn invalidate_blocked_accounts(&mut self) {
-        self.sync.invalidate_blocked_accounts();
+    /// Stores a block or its end that the relay has acknowledged, and fetches the blocked accounts again.
+    pub fn record_block_change(&mut self, account_id: AccountId, is_blocked: bool) -> Result<()> {
+        self.run_transaction(|Self { sync, context, .. }| sync.record_block_change(context, account_id, is_blocked))
     }
 
     fn reset_session_state(&mut self) {

@@ -38,6 +38,10 @@ impl Device {
             Err(error) if matches!(error.code(), wire::ErrorCode::NotFound | wire::ErrorCode::UnknownAccount) => None,
             // Another device has changed the list first, which the relay announces.
             Err(_) if matches!(purpose, Purpose::LostRevocation) => None,
+            // The list of blocked accounts is full.
+            Err(error) if matches!(purpose, Purpose::LostBlock) && error.code() == wire::ErrorCode::LimitExceeded => {
+                None
+            }
             // The relay does not have these requests yet.
             Err(error)
                 if error.code() == wire::ErrorCode::Malformed
@@ -65,13 +69,14 @@ impl Device {
             (Purpose::Claim(peers), _) => uplink.handle_claim(context, &peers, &[])?,
             (Purpose::Publication, _) => context.prekeys.confirm_publication(&mut context.identity, &context.store)?,
             (Purpose::LostRevocation, _) => {}
+            (Purpose::LostBlock, _) => self.sync.handle_restored_block(),
             (Purpose::ReadRecord, Some(response::Kind::Record(record))) => {
                 self.record_update.handle_record(context, &mut uplink, &mut self.sync, &record)?;
             }
             (Purpose::ReadRecord, _) => self.record_update.handle_record(context, &mut uplink, &mut self.sync, &[])?,
             (Purpose::WriteRecord, _) => self.record_update.finish(context, &mut self.sync),
             (Purpose::BlockedAccounts, Some(response::Kind::BlockedAccounts(blocked))) => {
-                self.sync.handle_blocked_accounts(context, &blocked)?;
+                self.sync.handle_blocked_accounts(context, &mut uplink, &blocked)?;
             }
             (Purpose::MailboxSenders, response) => self.record_update.handle_senders(&mut uplink, response),
             (Purpose::Incarnations, Some(response::Kind::Incarnations(list))) => {

@@ -41,6 +41,7 @@ pub enum Purpose {
     Claim(Vec<DeviceAddress>),
     Publication,
     LostRevocation,
+    LostBlock,
     ReadRecord,
     WriteRecord,
     BlockedAccounts,

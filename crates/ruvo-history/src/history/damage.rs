@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{Content, HistoryError, OperationHandle, Record, StoreError};
+use crate::{Content, HistoryError, OperationHandle, Record, Status, StoreError};
 
 impl History<'_> {
     /// Erases the contents of `handles`, which are among [`Changes::damaged_handles`](super::Changes::damaged_handles).
@@ -22,6 +22,13 @@ impl History<'_> {
             }
         }
         Ok(self.flush()?)
+    }
+
+    /// Undoes the unsent own operation `handle` if its content is damaged, since no device could supply that. Returns
+    /// whether it did.
+    pub fn undo_if_damaged(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
+        self.discard_damaged_contents(&[handle])?;
+        Ok(self.load_record(handle)?.resolution.status == Status::AwaitsContent && self.replace_with_no_op(handle)?)
     }
 
     /// Returns the content of `record`, unless it has none or it is damaged. The latter is reported in the changes.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ruvo_client::Direction;
+use ruvo_client::{Direction, FailureReason};
 
 use crate::fixture::TestCluster;
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
@@ -52,6 +52,21 @@ fn supplier_finds_its_damaged_content_and_repairs_both_devices() {
     assert!(laptop.read_texts(conversation_id).is_empty() && laptop.has_gap(conversation_id));
     run_sync_rounds(&[&laptop, &phone, &friend]);
     assert_converged(&[&laptop, &phone, &friend], conversation_id, &["pay 100"]);
+}
+
+#[test]
+fn message_that_is_damaged_in_the_outbox_fails() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = phone.open_conversation(&friend);
+    phone.disconnect();
+    let message_id = phone.send_text(conversation_id, "pay 100").unwrap().operation_id;
+    let phone = damage_file(phone, "contents", b"100");
+    phone.send(conversation_id, "next");
+    run_sync_rounds(&[&phone, &friend]);
+    assert_converged(&[&phone, &friend], conversation_id, &["next"]);
+    let [failure] = phone.list_failed_operations(None).unwrap().try_into().unwrap();
+    assert_eq!((failure.operation_id, failure.reason), (message_id, FailureReason::Damaged));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use ruvo_cluster::LocalNode;
 
-use crate::fixture::TestCluster;
+use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, wait_for_trim};
 
 fn save_disks(cluster: &TestCluster) {
@@ -72,4 +72,17 @@ fn a_recipient_without_proof_gets_the_lost_message_from_its_sender() {
     roll_back_disks(&cluster);
     run_sync_rounds(&[&laptop, &friend]);
     assert_converged(&[&laptop, &friend], conversation_id, &["lost by the relay"]);
+}
+
+#[test]
+fn a_device_repeats_the_blocks_that_the_relay_lost() {
+    let cluster = TestCluster::start();
+    let [laptop, stranger, friend] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    save_disks(&cluster);
+    for (device, is_blocked) in [(&stranger, true), (&friend, true), (&friend, false)] {
+        laptop.set_blocked(device.account_id(), is_blocked, TIMEOUT).unwrap();
+    }
+    roll_back_disks(&cluster);
+    laptop.sync_once();
+    assert_eq!(laptop.list_blocked_accounts(TIMEOUT).unwrap(), [stranger.account_id()]);
 }

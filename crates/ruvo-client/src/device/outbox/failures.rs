@@ -36,6 +36,8 @@ pub enum FailureReason {
     Refused,
     #[error("it was cancelled")]
     Cancelled,
+    #[error("its stored content was damaged before it was sent")]
+    Damaged,
 }
 
 impl FailureReason {
@@ -48,6 +50,7 @@ impl FailureReason {
             Self::RecipientDeleted => "unknown_account",
             Self::Refused => "refused",
             Self::Cancelled => "operation_cancelled",
+            Self::Damaged => "corrupt_store",
         }
     }
 }

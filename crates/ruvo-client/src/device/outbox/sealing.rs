@@ -7,6 +7,7 @@ use ruvo_history::{
 };
 use ruvo_protocol::AccountId;
 
+use super::failures::{FailureReason, record_undone_operation};
 use super::key_distribution::PreparedAudience;
 use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
@@ -50,6 +51,9 @@ impl Sealer {
         entry: &OutboxEntry,
         Recipients { readers, withheld_accounts, added_accounts, .. }: Recipients,
     ) -> Result<()> {
+        if context.history.run(&context.store, |history| history.undo_if_damaged(entry.handle))? {
+            record_undone_operation(context, entry.handle, FailureReason::Damaged)?;
+        }
         let Sealed { operation, .. } = context.history.run(&context.store, |history| {
             history.seal(entry.handle, context.relay_time_ms, |text| context.identity.sign_text(text))
         })?;

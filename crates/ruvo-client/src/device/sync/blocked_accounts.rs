@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ruvo_protocol::AccountId;
-use ruvo_protocol::wire::{self, ListBlockedAccounts, request};
+use ruvo_protocol::wire::{self, ListBlockedAccounts, SetBlocked, request};
 
 use super::HistorySync;
 use super::gaps::start_gap;
@@ -23,6 +23,10 @@ pub struct BlockedAccounts {
     /// Whether a request was made after the last possible change.
     is_requested: bool,
     is_awaited: bool,
+    /// The unanswered requests that repeat blocks which the relay has lost.
+    restoration_count: usize,
+    /// Whether the next list follows their answers. A block that it lacks was refused.
+    is_restored: bool,
 }
 
 impl BlockedAccounts {
@@ -49,29 +53,78 @@ impl HistorySync {
         }
     }
 
+    /// Stores a change that the relay has acknowledged, so that it outlasts a loss on the relay.
+    pub(in crate::device) fn record_block_change(
+        &mut self,
+        context: &mut Context,
+        account_id: AccountId,
+        is_blocked: bool,
+    ) -> Result<()> {
+        self.invalidate_blocked_accounts();
+        match list_blocks(context)?.find(|block| block.account_id == account_id) {
+            Some(block) if !is_blocked => self.end_block(context, block),
+            None if is_blocked => {
+                let opened_at = start_gap(context, GapCause::Block)?;
+                self.open_mailbox_gap(context, GapRow::new(account_id, GapCause::Block, opened_at))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(in crate::device) fn handle_restored_block(&mut self) {
+        let state = &mut self.blocked_accounts;
+        state.restoration_count -= 1;
+        if state.restoration_count == 0 {
+            (state.is_requested, state.is_awaited, state.is_restored) = (false, false, true);
+        }
+    }
+
     pub(in crate::device) fn handle_blocked_accounts(
         &mut self,
         context: &mut Context,
+        uplink: &mut Uplink<'_>,
         list: &wire::BlockedAccounts,
     ) -> Result<()> {
+        if !self.blocked_accounts.is_requested {
+            // The list may precede a change.
+            self.blocked_accounts.is_awaited = false;
+            return Ok(());
+        }
         let account_ids: BTreeSet<AccountId> = parse_ids(&list.account_ids).collect();
+        let unseen_count = list.unblock_count.saturating_sub(context.progress.unblock_count);
+        let unseen_count = usize::try_from(unseen_count).unwrap_or(usize::MAX);
+        let unblocked_ids: Vec<AccountId> =
+            parse_ids(list.unblocked_account_ids.iter().rev().take(unseen_count)).collect();
+        let knows_all_unblocks = context.progress.are_unblocks_logged && unseen_count == unblocked_ids.len();
+        let is_restored = std::mem::take(&mut self.blocked_accounts.is_restored);
+        if !is_restored && (knows_all_unblocks || context.progress.must_restore_blocks) {
+            let is_lost = |id: &AccountId| !account_ids.contains(id) && !unblocked_ids.contains(id);
+            for account_id in list_blocks(context)?.map(|block| block.account_id).filter(is_lost) {
+                let request = SetBlocked { account_id: account_id.to_bytes(), is_blocked: true };
+                uplink.send_request(request::Kind::SetBlocked(request), Purpose::LostBlock);
+                self.blocked_accounts.restoration_count += 1;
+            }
+            if self.blocked_accounts.restoration_count > 0 {
+                return Ok(());
+            }
+        }
+        context.progress.must_restore_blocks = false;
+        // History positions start with the same feature version as that log.
+        context.progress.are_unblocks_logged = context.progress.incarnation.position.is_some();
+
         let mut new_ids = account_ids.clone();
-        for block in context.store.gaps().load_all()?.into_iter().filter(|gap| gap.cause == GapCause::Block) {
+        for block in list_blocks(context)? {
             if !new_ids.remove(&block.account_id) {
-                context.store.gaps().delete(block)?;
-                let opened_at = start_gap(context, GapCause::EndedBlock)?;
-                self.open_mailbox_gap(context, GapRow { cause: GapCause::EndedBlock, opened_at, ..block })?;
+                self.end_block(context, block)?;
             }
         }
 
         // These blocks may have begun and ended while the device was offline.
-        let seen_count = std::mem::replace(&mut context.progress.unblock_count, list.unblock_count);
-        let unseen_count = usize::try_from(list.unblock_count.saturating_sub(seen_count)).unwrap_or(usize::MAX);
+        context.progress.unblock_count = list.unblock_count;
         if unseen_count > list.unblocked_account_ids.len() {
             self.open_unbounded_gap(context, GapCause::EndedBlock)?;
         }
-        let ended_blocks = parse_ids(list.unblocked_account_ids.iter().rev().take(unseen_count));
-        let ended_blocks = ended_blocks.map(|account_id| (account_id, GapCause::EndedBlock));
+        let ended_blocks = unblocked_ids.into_iter().map(|account_id| (account_id, GapCause::EndedBlock));
         for (account_id, cause) in ended_blocks.chain(new_ids.into_iter().map(|id| (id, GapCause::Block))) {
             let opened_at = start_gap(context, cause)?;
             self.open_mailbox_gap(context, GapRow::new(account_id, cause, opened_at))?;
@@ -80,4 +133,14 @@ impl HistorySync {
         self.has_due_requests = true;
         Ok(())
     }
+
+    fn end_block(&mut self, context: &mut Context, block: GapRow) -> Result<()> {
+        context.store.gaps().delete(block)?;
+        let opened_at = start_gap(context, GapCause::EndedBlock)?;
+        self.open_mailbox_gap(context, GapRow { cause: GapCause::EndedBlock, opened_at, ..block })
+    }
+}
+
+fn list_blocks(context: &Context) -> Result<impl Iterator<Item = GapRow> + use<>> {
+    Ok(context.store.gaps().load_all()?.into_iter().filter(|gap| gap.cause == GapCause::Block))
 }

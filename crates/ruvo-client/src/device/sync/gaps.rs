@@ -60,6 +60,7 @@ impl HistorySync {
             context.progress.own_gap.replaced_copy = None;
             self.open_restore_gap(context)?;
         }
+        context.progress.must_restore_blocks = true;
         self.open_unbounded_gap(context, GapCause::RelayLoss)
     }
 
