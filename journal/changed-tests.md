@@ -197,3 +197,5 @@ leave its child intact, where it retired it. The random faults force a recovery 
 | Stricter: `wrong_failure` covers held operations, edits, deletes, and acknowledged adds and promotions | A voided add passed because it was reported as failed |
 | Stricter: `endless_hold` | A hold always has a gap, so `dead_end` could not report it |
 | Stricter: an account's gap must close also after blocks and expiry | It was checked only without any loss |
+| A new member must show conversation state that raced with its add only once all devices are online | Neither the writer nor the admin had the other's operation, so nothing that the member has received shows it |
+| An operation does not bind if its device was restored in place and the relay was restored before the next login. A message that one device displays must still reach all | No store and no shard differs from a run without the operation, in which `false_gap` forbids a gap |

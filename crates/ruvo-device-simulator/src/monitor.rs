@@ -65,6 +65,7 @@ impl Monitor {
                     operations.for_each(|operation| operation.fail(self.device));
                 }
                 Event::ConversationChanged(id) => self.record_withdrawn_failures(client, record, id)?,
+                Event::Connected => record.devices[self.device].has_undetected_restore = false,
                 Event::Stopped(error) => tracing::info!("stopped: {error}"),
                 Event::ResyncRequired => count_event("resync_required"),
                 Event::RestoreDetected => count_event("restore_detected"),

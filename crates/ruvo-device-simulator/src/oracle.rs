@@ -88,6 +88,7 @@ impl Oracle<'_> {
     /// Whether `operation` was acknowledged before `time`, and nothing can take its effect away.
     fn is_binding(&self, operation: &Operation, time: Time) -> bool {
         operation.has_succeeded()
+            && !operation.is_untraceable
             && operation.acknowledged_at < time
             // A failure could not be reported to a device that no longer has the operation.
             && (self.find_author_status(operation) == Status::Member || self.has_reachable_author(operation))

@@ -31,7 +31,8 @@ pub struct Record {
     pub reorderings: Vec<Reordering>,
     /// The last time at which the relay may have dropped an acknowledged envelope.
     pub last_loss_at: Time,
-    pub was_relay_restored: bool,
+    /// When the relay was last restored.
+    pub relay_restored_at: Option<Time>,
     /// Those that need no oracle, such as an unexpected error.
     pub violations: Vec<Violation>,
 }
@@ -50,6 +51,8 @@ pub struct Device {
     /// Whether its user has stopped using it for good.
     pub is_lost: bool,
     pub was_restored: bool,
+    /// Whether it was restored in place, and has not logged in since.
+    pub has_undetected_restore: bool,
     /// When its last successful sync began.
     pub synced_at: Time,
     /// It may have erased each message that was created before this time.
@@ -117,6 +120,9 @@ pub struct Operation {
     pub is_cancelled: bool,
     /// Whether an earlier copy of its store may have uploaded it.
     pub is_restored: bool,
+    /// Whether a restore in place took it from its device, and a restore of the relay took the evidence of that before
+    /// the device connected. Neither can then know that it existed.
+    pub is_untraceable: bool,
     /// Whether its user accepted that it may be sealed with an outdated membership.
     pub is_released: bool,
 }
@@ -195,6 +201,14 @@ impl Record {
     /// Returns the operations in the outbox of `device`, as far as its user knows.
     pub fn list_unsettled_operations(&mut self, device: DeviceNumber) -> impl Iterator<Item = &mut Operation> {
         self.operations.iter_mut().filter(move |it| it.device == device && it.settled_at == NEVER)
+    }
+
+    /// Updates [`Operation::is_untraceable`], after a restore of the relay or of a device.
+    pub fn mark_untraceable_operations(&mut self) {
+        for operation in self.operations.iter_mut().filter(|it| it.discarded_at != NEVER) {
+            operation.is_untraceable |= self.devices[operation.device].has_undetected_restore
+                && self.relay_restored_at > Some(operation.created_at);
+        }
     }
 
     pub fn note_loss_until(&mut self, time: Time) {

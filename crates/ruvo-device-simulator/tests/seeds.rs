@@ -29,6 +29,18 @@ fn seeds_with_sampled_features_have_no_violation() {
 }
 
 #[test]
+fn seeds_with_all_features_have_no_violation() {
+    let counters = &assert_no_violation("--seed 0 --seed-count 20 --all-features")["counters"];
+    let activities =
+        "ChangeMembers Block Prune Link Revoke Recover RestoreDevice Crash Expire RestoreRelay ToggleNodes";
+    let names = activities.split(' ').map(|activity| format!("activities.{activity}"));
+    for name in names.chain(["events.resync_required", "events.restore_detected", "held_operations"].map(String::from))
+    {
+        assert!(counters[&name].as_u64() > Some(0), "{name} is missing in {counters}");
+    }
+}
+
+#[test]
 fn seeds_replay_in_any_process_and_with_any_thread_count() {
     let [first, second] = [1, 4].map(|count| parse_summary(&run_simulator("--seed 0 --seed-count 6", count)));
     assert_eq!(first, second);

@@ -24,7 +24,7 @@ impl Oracle<'_> {
             }
         }
         if observation.has_account_gap
-            && !self.record.was_relay_restored
+            && self.record.relay_restored_at.is_none()
             && (0..self.record.account_ids.len()).all(|it| self.has_all_devices(it))
         {
             findings.report("false_gap", "shows that it may lack conversations, although nothing was lost");

@@ -4,7 +4,7 @@ use ruvo_client::StateScope;
 
 use super::membership::{Status, Window};
 use super::{Findings, Oracle, is_earlier_in_store};
-use crate::record::{AccountNumber, Action, ConversationNumber, Observation, Operation, View};
+use crate::record::{AccountNumber, Action, ConversationNumber, Observation, Operation, Stage, View};
 
 impl Oracle<'_> {
     pub(super) fn check_state(
@@ -24,8 +24,11 @@ impl Oracle<'_> {
         for (scope, value, _) in registers.into_iter().filter(|(.., has_gap)| !has_gap) {
             let value = value.map(|number| &self.record.operations[number]);
             let later_write = self.record.list_operations(conversation).find(|write| {
-                // A new member gets the current value too.
-                let is_inherited = scope == StateScope::Conversation && is_member && self.is_durable(write);
+                // A new member gets the current value too. Only a device with both can reveal one that raced with its add.
+                let is_inherited = scope == StateScope::Conversation
+                    && is_member
+                    && self.is_durable(write)
+                    && (observation.stage >= Stage::Settled || !self.races_with_add(write, account));
                 write.action == Action::SetState(scope)
                     && value.is_none_or(|value| is_overwritten(value, write))
                     && (self.is_required(write, observation)
@@ -37,6 +40,15 @@ impl Oracle<'_> {
                     .report("stale_state", format_args!("shows the value {value:?} despite {write}, without a gap"));
             }
         }
+    }
+
+    /// Whether `write` and an add of `account` were on their way at the same time, from different devices.
+    fn races_with_add(&self, write: &Operation, account: AccountNumber) -> bool {
+        self.list_adds(write.conversation, account).any(|add| {
+            add.device != write.device
+                && add.compute_earliest_upload_time() <= write.acknowledged_at
+                && write.compute_earliest_upload_time() <= add.acknowledged_at
+        })
     }
 
     /// An account that a write did not address may have its value only if that was current when the account joined.

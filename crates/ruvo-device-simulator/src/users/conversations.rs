@@ -177,7 +177,7 @@ impl Users {
         record.operations.iter().filter(|it| it.id == id).any(|operation| match operation.action {
             Action::Delete(_) => true,
             Action::Send | Action::Edit { .. } | Action::SetState(_) => operation.is_restored,
-            _ => operation.is_restored || record.was_relay_restored,
+            _ => operation.is_restored || record.relay_restored_at.is_some(),
         })
     }
 
@@ -293,6 +293,7 @@ impl Users {
             was_held: false,
             is_cancelled: false,
             is_restored: false,
+            is_untraceable: false,
             is_released: view_time.is_zero() && state.released_groups.contains(&conversation),
         };
         tracing::info!("{} creates {operation} as {}", state.name, operation.id);

@@ -212,6 +212,8 @@ impl Users {
         let state = &mut record.devices[device];
         (state.was_restored, state.synced_at, state.pruned_before) = (true, Time::ZERO, pruned_before);
         state.displayed_messages.clear();
+        state.has_undetected_restore = is_snapshot;
+        record.mark_untraceable_operations();
     }
 
     /// Flips a bit in the stored text of an acknowledged message. The device notices that when it next reads the text.

@@ -72,7 +72,8 @@ impl Users {
         stop_nodes(0..self.scenario.node_count);
         tracing::info!("the relay is restored");
         world::access(|world| world.relay.restore_backup(&backup));
-        self.record.borrow_mut().was_relay_restored = true;
+        self.record.borrow_mut().relay_restored_at = Some(system::get_time());
+        self.record.borrow_mut().mark_untraceable_operations();
         self.record.borrow_mut().note_loss_until(system::get_time());
         start_nodes();
     }

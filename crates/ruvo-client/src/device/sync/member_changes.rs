@@ -150,6 +150,12 @@ fn is_witnessed(
     peers: &Peers,
     suspect: Suspect,
 ) -> Result<bool> {
+    // Another device of the account needs no second witness, but a block withholds the same changes from it.
+    let is_confirmed_by_own_device = suspect.gap.cause != GapCause::Block
+        && suspect
+            .gap
+            .list_answers(peers, context.account_id())
+            .any(|peer| peer.reported_gaps.complete_group_ids.iter().any(|reported_id| *reported_id == id.0[..]));
     let is_witness = |member: &&Member| {
         suspect.gap.list_answers(peers, member.account_id).any(|peer| {
             let mut group_ids =
@@ -158,7 +164,8 @@ fn is_witnessed(
         })
     };
     let witnesses: BTreeSet<_> = members.iter().filter(is_witness).map(|member| member.account_id).collect();
-    Ok(context.store.unverified().is_empty()? && confirms_members(context, id, &witnesses, suspect)?)
+    Ok(context.store.unverified().is_empty()?
+        && (is_confirmed_by_own_device || confirms_members(context, id, &witnesses, suspect)?))
 }
 
 /// Whether everybody has answered who could supply the change, so that no other device will ever learn of it.
