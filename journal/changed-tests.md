@@ -199,3 +199,4 @@ leave its child intact, where it retired it. The random faults force a recovery 
 | Stricter: an account's gap must close also after blocks and expiry | It was checked only without any loss |
 | A new member must show conversation state that raced with its add only once all devices are online | Neither the writer nor the admin had the other's operation, so nothing that the member has received shows it |
 | An operation does not bind if its device was restored in place and the relay was restored before the next login. A message that one device displays must still reach all | No store and no shard differs from a run without the operation, in which `false_gap` forbids a gap |
+| A successful sync acknowledges each operation that is not held | Other operations than messages counted as unsent while any group had a hold |

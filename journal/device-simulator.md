@@ -37,7 +37,7 @@ simulator's own fault with late links, which [changed-tests.md](changed-tests.md
 | `false_gap` on a new device | It inherited its supplier's gaps, but not the groups that they do not affect | Own devices report complete groups too |
 | `delivery_order` across conversations | A sync answer or a late key was applied while earlier envelopes were being decrypted | It waits for them |
 | `delivery_order` in a new epoch | Only a control operation opened the gap of an unknown direct conversation | Any operation does |
-| `silent_gap` on a new member | A new epoch fixed the recipients of pending operations, as if a backup had contained them | Not for those created since the store was opened |
+| `silent_gap` on a new member | A new epoch fixed the recipients of pending operations, as if a backup had contained them | Only a restore does, and not for those created since the store was opened |
 | `failed_but_shown` | Only a message left the list of failures when it took effect after all | Any operation does |
 | `not_held` for a listed operation | A held delete cannot be undone | `not_cancellable` |
 

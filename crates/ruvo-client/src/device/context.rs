@@ -35,6 +35,12 @@ pub struct Context {
 }
 
 impl Context {
+    /// Whether the store's files are other ones than at the last login. A restore in place keeps them.
+    pub fn is_copied_store(&self) -> crate::Result<bool> {
+        let file_identity = self.store.read_file_identity()?;
+        Ok(self.progress.file_identity.is_some_and(|identity| identity != file_identity))
+    }
+
     pub fn address(&self) -> DeviceAddress {
         self.membership.address
     }

@@ -112,7 +112,7 @@ impl Device {
                 self.handle_restore(incarnation, describe_replaced_copy(&self.context, accepted_send_id))?
             }
             StopReason::EpochChanged { .. } | StopReason::RolledBack => {
-                self.start_incarnation(incarnation)?;
+                self.start_incarnation(incarnation, self.context.is_copied_store()?)?;
                 // The mailbox's sequences start again, and a device without a cursor gets no `ResyncRequired`.
                 self.context.progress.olm_sequence = self.context.progress.stored_sequence();
                 self.sync.open_relay_loss_gap(&mut self.context)?;
@@ -147,8 +147,9 @@ impl Device {
         if matches!(resync.reason(), ResyncReason::Trimmed | ResyncReason::CursorAhead) {
             // Another copy may have published one-time keys that this one lacks, and a relay that was rolled back may
             // offer used ones again.
-            self.context.events.extend((resync.reason() == ResyncReason::Trimmed).then_some(Event::RestoreDetected));
-            self.start_incarnation(self.context.progress.incarnation.id)?;
+            let is_restored = resync.reason() == ResyncReason::Trimmed;
+            self.context.events.extend(is_restored.then_some(Event::RestoreDetected));
+            self.start_incarnation(self.context.progress.incarnation.id, is_restored)?;
             return Ok(Some(SessionEnd::Restart));
         }
         session.confirm_resync();
@@ -158,13 +159,13 @@ impl Device {
     fn handle_restore(&mut self, replaced_incarnation: u64, replaced_copy: Option<ReplacedCopy>) -> Result<()> {
         self.context.events.push(Event::RestoreDetected);
         self.context.progress.own_gap.replaced_copy = replaced_copy;
-        self.start_incarnation(replaced_incarnation)?;
+        self.start_incarnation(replaced_incarnation, true)?;
         self.sync.open_restore_gap(&mut self.context)
     }
 
     /// Abandons everything that another copy of the store may also have used: send sequences, dots, sending ratchets
-    /// and one-time keys.
-    fn start_incarnation(&mut self, replaced_incarnation: u64) -> Result<()> {
+    /// and one-time keys. If the store `is_restored`, that copy may also have sent the outbox.
+    fn start_incarnation(&mut self, replaced_incarnation: u64, is_restored: bool) -> Result<()> {
         self.context.progress.incarnation = Incarnation::generate(replaced_incarnation);
         self.context.history.set_incarnation(self.context.progress.incarnation.id);
         olm::retire_all_sessions(&self.context.store)?;
@@ -173,6 +174,6 @@ impl Device {
         self.context.identity.save(&self.context.store)?;
         self.context.store.sends().delete_all()?;
         self.sync.restart_sync_exchanges(&mut self.context)?;
-        outbox::reissue_operations(&mut self.context)
+        outbox::reissue_operations(&mut self.context, is_restored)
     }
 }

@@ -11,7 +11,7 @@ use ruvo_client::{Client, DeviceId, Error, Result};
 
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor::{self, Monitor};
-use crate::record::{AccountNumber, Action, Device, DeviceNumber, NEVER, Stage};
+use crate::record::{AccountNumber, Action, Device, DeviceNumber, NEVER, Operation, Stage};
 use crate::system::{self, Time};
 use crate::world;
 
@@ -117,6 +117,9 @@ impl Users {
         }
         let record = Rc::clone(&self.record);
         record.borrow_mut().devices[device].synced_at = started_at;
+        let held_operations = self.call(device, |client| client.list_held_operations(None)).unwrap_or_default();
+        let is_sent = |it: &&mut Operation| held_operations.iter().all(|held| held.operation_id != it.id);
+        record.borrow_mut().list_unsettled_operations(device).filter(is_sent).for_each(Operation::acknowledge);
         let Ok(observation) = self.call(device, |it| monitor::observe_device(it, &record.borrow(), device, stage))
         else {
             return false;

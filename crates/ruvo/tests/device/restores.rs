@@ -256,6 +256,22 @@ fn any_device_registers_an_account_that_a_restored_relay_lost() {
 }
 
 #[test]
+fn offline_message_reaches_a_new_member_despite_a_new_epoch() {
+    let cluster = TestCluster::start();
+    let [admin, sender, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[sender.account_id()])).conversation_id;
+    run_sync_rounds(&[&sender, &admin]);
+    admin.publish(group_id, Change::AddMembers(vec![added.account_id()]));
+    back_up_relay(&cluster);
+    restore_relay(&cluster);
+
+    sender.send_text(group_id, "offline").unwrap();
+    let devices = [&sender.restart(), &admin, &added];
+    run_sync_rounds(&devices);
+    assert_converged(&devices, group_id, &["offline"]);
+}
+
+#[test]
 fn connected_sender_reaches_an_account_that_the_relay_lacked_at_its_first_send() {
     let cluster = TestCluster::start();
     let friend = SdkDevice::create_account(&cluster);

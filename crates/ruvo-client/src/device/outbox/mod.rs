@@ -136,11 +136,12 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
 }
 
 /// Moves every unacknowledged operation to the current incarnation. Recipients deduplicate by operation ID.
-pub fn reissue_operations(context: &mut Context) -> Result<()> {
+pub fn reissue_operations(context: &mut Context, is_restored: bool) -> Result<()> {
     for handle in context.store.outbox().list_handles()? {
-        let is_new = context.first_created_handle.is_some_and(|first_handle| first_handle <= handle);
+        let is_only_copy =
+            !is_restored || context.first_created_handle.is_some_and(|first_handle| first_handle <= handle);
         context.history.run(&context.store, |history| {
-            if is_new { history.reissue_only_copy(handle) } else { history.reissue(handle) }
+            if is_only_copy { history.reissue_only_copy(handle) } else { history.reissue(handle) }
         })?;
     }
     for conversation_id in context.store.holds().list_groups()? {

@@ -55,8 +55,7 @@ impl HistorySync {
     /// Records that the relay has lost this device's envelopes, and its record of what the device sent.
     pub(in crate::device) fn open_relay_loss_gap(&mut self, context: &mut Context) -> Result<()> {
         // The relay can no longer tell whether another copy has sent something.
-        let file_identity = context.store.read_file_identity()?;
-        if context.progress.file_identity.is_some_and(|identity| identity != file_identity) {
+        if context.is_copied_store()? {
             context.progress.own_gap.replaced_copy = None;
             self.open_restore_gap(context)?;
         }

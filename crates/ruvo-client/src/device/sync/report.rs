@@ -78,7 +78,7 @@ fn report_to_own_device(context: &Context) -> Result<ReportedGaps> {
 /// Returns up to `max_count` groups that the reported gaps do not affect. A new device inherits those gaps.
 fn list_complete_groups(context: &mut Context, max_count: usize) -> Result<Vec<bytes::Bytes>> {
     let (view, mut group_ids) = (GapView::load(context)?, Vec::new());
-    if !view.has_repairable_gap() || !context.store.unverified().is_empty()? {
+    if !context.store.unverified().is_empty()? {
         return Ok(group_ids);
     }
     context.history.run(&context.store, |history| {
