@@ -87,6 +87,16 @@ tests:
       - expr: ALERTS{alertname="RuvoTwoLeaders", alertstate="firing"}
         eval_time: 20m
         exp_samples: []
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_history_conflict{job="ruvo", instance="a"}', values: '1x20'}
+      - {series: 'ruvo_history_conflict{job="ruvo", instance="b"}', values: '0x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoHistoryConflict", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoHistoryConflict", alertstate="firing", instance="a", job="ruvo", severity="critical"}'
+            value: 1
   # Node b has one slow sync.
   - interval: 1m
     input_series:

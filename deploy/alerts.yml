@@ -18,6 +18,12 @@ groups:
         annotations:
           summary: "Two nodes lead the same accounts, or the controller"
           runbook: docs/monitoring.md#ruvotwoleaders
+      - alert: RuvoHistoryConflict
+        expr: ruvo_history_conflict{job="ruvo"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The data of {{ $labels.instance }} conflicts with that of other nodes"
+          runbook: docs/monitoring.md#ruvohistoryconflict
       # A replica that Prometheus does not scrape counts as neither available nor failed.
       - alert: RuvoShardUnavailable
         expr: >-

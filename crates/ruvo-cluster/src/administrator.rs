@@ -19,7 +19,6 @@ use crate::error::{ClusterError, Result};
 use crate::health::{ClusterSurvey, list_leader_conflicts};
 use crate::polling::list_neighbors;
 use crate::status::query_nodes;
-use crate::tokens::TokenIssuer;
 
 /// The answer of each node that was asked, in order of node ID.
 pub type NodeResults<T> = Vec<(NodeId, std::result::Result<T, AdminError>)>;
@@ -129,7 +128,7 @@ impl Administrator {
     pub fn inspect_account(&self, account_id: AccountId) -> Result<AccountStatus> {
         let cluster_map = self.fetch_cluster_map();
         let shard_id = cluster_map.find_shard(account_id.shard_hash()).shard_id;
-        let (leader_id, _) = self.find_leaders(&cluster_map, &[shard_id].into())?[&shard_id];
+        let leader_id = self.find_leader(&cluster_map, shard_id)?;
         let leader = &select_nodes(&cluster_map, |node_id| node_id == leader_id)[0];
         let account = self.client.inspect_account(leader, account_id)?;
         account.ok_or(ClusterError::UnknownAccount { account_id, shard_id })
@@ -172,13 +171,6 @@ impl Administrator {
     /// Makes each of `node_ids` give up the data that conflicts with that of other nodes, and rejoin them.
     pub fn discard_history(&self, node_ids: &[NodeId]) -> Result<NodeResults<DiscardedHistory>> {
         Ok(query_nodes(&self.select_members(node_ids)?, |node| (node.node_id, self.client.discard_history(node))))
-    }
-
-    /// Returns `token_count` sign-up tokens that expire after `lifetime`. Each creates one account unless `reusable`.
-    pub fn issue_tokens(&self, token_count: usize, lifetime: Duration, reusable: bool) -> Result<Vec<String>> {
-        let key_path = require_path(&self.config.token_private_key, "token_private_key")?;
-        let issuer = TokenIssuer::read(self.get_known_map().cluster_id, key_path)?;
-        Ok((0..token_count).map(|_| issuer.issue_token(lifetime, reusable)).collect())
     }
 
     /// Returns the claims of a sign-up token that nodes would accept now, unless it has been used.

@@ -1,22 +1,25 @@
 //! A backup of a running cluster: one file per shard, and a manifest that is written last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, ShardInfo};
+use ruvo_node::NodeConfig;
 use ruvo_protocol::{ClusterId, NodeId, ShardId};
-use ruvo_relay::admin::AdminNode;
+use ruvo_relay::admin::{AdminNode, RelayStatus};
 use ruvo_relay::{RelayConfig, read_toml_file};
-use ruvo_replication::ShardBackup;
+use ruvo_replication::{SalvagedReplica, ShardBackup};
+use ruvo_storage::DamagedDisk;
 use serde::{Deserialize, Serialize};
 
 use crate::administrator::{Administrator, select_nodes};
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, create_toml_file};
+use crate::polling::select_leader;
 use crate::provisioning::CLUSTER_MAP_NAME;
 use crate::status::query_nodes;
 
@@ -35,13 +38,24 @@ pub struct BackupManifest {
     pub started_at: SystemTime,
     /// In order of shard ID.
     pub shards: Vec<ShardBackup>,
+    /// The exceptions to `started_at`: each is a follower's copy, or is not among `shards`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaderless_shards: Vec<ShardId>,
 }
 
-/// For each shard that one node leads, an index that covers all committed entries.
+impl BackupManifest {
+    /// Whether the backup has a file of `shard_id`.
+    pub fn has_shard(&self, shard_id: ShardId) -> bool {
+        self.shards.iter().any(|shard| shard.shard == shard_id)
+    }
+}
+
+/// For each shard that one node supplies, the index that its copy must include.
 type CommitIndexes = BTreeMap<ShardId, u64>;
 
 impl Administrator {
     /// Copies each shard from its leader to `directory`, which must be new or empty. The cluster keeps serving.
+    /// A shard without a leader is copied from the replica that has applied most, if one answers.
     pub fn create_backup(&self, directory: &Path) -> Result<BackupManifest> {
         if std::fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
             let (expectation, value) = ("new or empty".to_owned(), format!("{}, which has files", directory.display()));
@@ -50,10 +64,18 @@ impl Administrator {
         let (cluster_map, started_at) = (self.fetch_current_map()?, SystemTime::now());
         let shard_ids = cluster_map.list_groups().map(|group| group.shard_id).collect();
         let mut commit_indexes: BTreeMap<NodeId, CommitIndexes> = BTreeMap::new();
-        for (shard_id, (node_id, replica)) in self.find_leaders(&cluster_map, &shard_ids)? {
+        let (statuses, mut leaderless_shards) = (self.poll_until_leaders(&cluster_map, &shard_ids), Vec::new());
+        let statuses: BTreeMap<_, _> = statuses.iter().map(|status| (status.node_id, status)).collect();
+        for group in cluster_map.list_groups() {
+            let replicas = || group.list_nodes().filter_map(|node_id| Some((node_id, *statuses.get(&node_id)?)));
             // A new leader has every committed entry, but may not know yet that it is committed.
-            commit_indexes.entry(node_id).or_default().insert(shard_id, replica.last_index);
+            let leader = select_leader(group.shard_id, replicas()).map(|(id, replica)| (id, replica.last_index));
+            leaderless_shards.extend(leader.is_none().then_some(group.shard_id));
+            if let Some((node_id, index)) = leader.or_else(|| select_follower(group.shard_id, replicas())) {
+                commit_indexes.entry(node_id).or_default().insert(group.shard_id, index);
+            }
         }
+        leaderless_shards.sort();
 
         create_directory(directory)?;
         let nodes = select_nodes(&cluster_map, |node_id| commit_indexes.contains_key(&node_id));
@@ -71,7 +93,7 @@ impl Administrator {
         create_toml_file(&directory.join(CLUSTER_MAP_NAME), &final_map)?;
         let sync_directory = || File::open(directory).and_then(|file| file.sync_all()).context("sync", directory);
         sync_directory()?;
-        let manifest = BackupManifest { cluster_id: cluster_map.cluster_id, started_at, shards };
+        let manifest = BackupManifest { cluster_id: cluster_map.cluster_id, started_at, shards, leaderless_shards };
         create_toml_file(&directory.join(MANIFEST_NAME), &manifest)?;
         sync_directory().map(|()| manifest)
     }
@@ -128,14 +150,26 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
         });
     }
     let backup_map: ClusterMap = read_toml_file(&directory.join(CLUSTER_MAP_NAME))?;
+    let configured_map = cluster_map.clone();
     cluster_map.apply_delta(backup_map.build_delta(0));
+    // The backup's newer rows would silently restore the old addresses of some nodes.
+    let has_other_address = |node: &&NodeInfo| {
+        configured_map.find_node(node.node_id).is_some_and(|it| it.peer_address != node.peer_address)
+    };
+    let moved_node =
+        backup_map.list_members().find(has_other_address).filter(|_| configured_map.version < backup_map.version);
+    if let Some(node) = moved_node {
+        return Err(ClusterError::MovedNode { node_id: node.node_id, backup_address: node.peer_address.clone() });
+    }
     let mut inputs = Vec::new();
     for shard in cluster_map.list_groups().filter(|group| group.replicas.contains(&config.node_id)) {
         if shard.shard_id != CONTROLLER_SHARD_ID && !has_same_range(shard, &cluster_map, &backup_map) {
             let remedy = "use a later backup, or restore every node with the backup's cluster.toml";
             return Err(ClusterError::SplitBackup { shard_id: shard.shard_id, remedy });
         }
-        inputs.push(Ok(open_file(&build_shard_path(directory, shard.shard_id))?));
+        if manifest.has_shard(shard.shard_id) || !manifest.leaderless_shards.contains(&shard.shard_id) {
+            inputs.push(Ok(open_file(&build_shard_path(directory, shard.shard_id))?));
+        }
     }
     config.check_runtime_directory()?;
     let storage = config.open_storage(cluster_map.cluster_id)?;
@@ -143,6 +177,38 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
     let shards = result.map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })?;
     ruvo_node::write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
     Ok(shards)
+}
+
+/// Loads what is readable in `directory`, which has a damaged disk's files, into the stopped node with `config`.
+pub fn salvage_node(
+    directory: &Path,
+    config: &RelayConfig,
+    incomplete_shards: &BTreeSet<ShardId>,
+) -> Result<Vec<SalvagedReplica>> {
+    let cluster_map = config.read_cluster_map()?;
+    config.check_runtime_directory()?;
+    if directory.canonicalize().ok() == config.data_directory.canonicalize().ok() {
+        let expectation = "a quarantine directory, which a node's start creates from a corrupt disk".to_owned();
+        let value = "the node's data_directory".to_owned();
+        return Err(ClusterError::InvalidSetting { name: "--from", expectation, value });
+    }
+    let storage = config.open_storage(cluster_map.cluster_id)?;
+    let source = DamagedDisk::open(directory, &config.data_directory)?;
+    let node_config = NodeConfig { node_id: config.node_id, cluster_map, options: config.node.clone() };
+    Ok(ruvo_node::salvage_disk(node_config, &storage, &source, incomplete_shards)?)
+}
+
+/// Returns the replica of `shard_id` that has applied most in the latest term, and its applied index.
+fn select_follower<'a>(
+    shard_id: ShardId,
+    statuses: impl Iterator<Item = (NodeId, &'a RelayStatus)>,
+) -> Option<(NodeId, u64)> {
+    let replicas = statuses.filter_map(|(node_id, status)| {
+        Some((node_id, status.node.shards.iter().find(|shard| shard.shard_id == shard_id)?.replica))
+    });
+    let replicas = replicas.filter(|(_, replica)| replica.applied_index > 0);
+    let best = replicas.max_by_key(|(_, replica)| (replica.term, replica.applied_index));
+    best.map(|(node_id, replica)| (node_id, replica.applied_index))
 }
 
 /// Whether `shard` of `cluster_map` has the same ID and range in `other_map`.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ruvo_controller::ClusterMapError;
-use ruvo_protocol::{AccountId, ShardId};
+use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_relay::admin::AdminError;
 use ruvo_relay::{CertificateError, ConfigError};
 use ruvo_replication::BackupError;
@@ -27,6 +27,13 @@ pub enum ClusterError {
     ClusterMap(#[from] ClusterMapError),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error(transparent)]
+    Node(#[from] ruvo_node::NodeError),
+    #[error(
+        "node {node_id} has the address {backup_address} in the backup, and another in this node's older cluster.toml. \
+         To restore at new addresses, edit them in a copy of the backup's cluster.toml, and give that to every node"
+    )]
+    MovedNode { node_id: NodeId, backup_address: String },
     #[error("cannot use the backup {}", path.display())]
     Backup { path: PathBuf, source: BackupError },
     #[error("the cluster has no shard {shard_id}")]

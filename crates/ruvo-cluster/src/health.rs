@@ -101,7 +101,7 @@ impl ClusterSurvey {
             group_problems(nodes.iter().filter_map(|node| Some((node.node_id, self.describe_node_problem(node)?))));
         let controller_problem = self.describe_outage(&self.cluster_map.controller);
         let critical_problems = group_problems(self.describe_leader_conflicts());
-        let state = if !critical_problems.is_empty() {
+        let state = if !critical_problems.is_empty() || statuses.iter().any(|status| status.has_history_conflict()) {
             HealthState::Critical
         } else if !outages.is_empty() {
             HealthState::Unavailable
@@ -210,8 +210,9 @@ impl ClusterSurvey {
             self.find_status(node_id).is_some() && replica.is_none_or(|replica| replica.last_index == 0)
         };
         if replicas.iter().all(is_empty) {
-            let description = "every replica is empty. Mount the disks or restore a backup; if the cluster is new, \
-                               its nodes were started before `ruvo relay --bootstrap`";
+            let description = "every replica is empty. Mount the disks, run `ruvo admin salvage` on damaged ones, or \
+                               restore a backup; if the cluster is new, its nodes were started before `ruvo relay \
+                               --bootstrap`";
             return Some(description.to_owned());
         }
         if let Some(reason) = replicas.iter().find_map(|&(_, replica)| replica?.recovery_wait_reason) {

@@ -30,10 +30,12 @@ mod status;
 mod tokens;
 
 pub use administrator::{Administrator, NodeResults};
-pub use backup::{BackupManifest, restore_node};
+pub use backup::{BackupManifest, restore_node, salvage_node};
 pub use error::ClusterError;
 pub use health::{ClusterHealth, ClusterSurvey, HealthState, LeaderConflict, Leadership, Problem};
 pub use local_cluster::{ClusterOptions, LocalCluster};
 pub use local_node::LocalNode;
 pub use provisioning::{ClusterSpec, DEFAULT_RETENTION, NodeSpec, provision_cluster};
+pub use ruvo_replication::SalvageOutcome;
 pub use status::{ClusterStatus, LocalNodeStatus};
+pub use tokens::TokenIssuer;

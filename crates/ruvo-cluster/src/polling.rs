@@ -72,25 +72,31 @@ impl Administrator {
         self.poll_nodes(nodes, query, |_| false).into_iter().collect()
     }
 
-    /// Returns the leader of each of `shard_ids`, as soon as a majority of its voters has confirmed it.
-    pub(crate) fn find_leaders(
+    /// Returns the leader of `shard_id`, as soon as a majority of its voters has confirmed it.
+    pub(crate) fn find_leader(&self, cluster_map: &ClusterMap, shard_id: ShardId) -> Result<NodeId> {
+        let statuses = self.poll_until_leaders(cluster_map, &[shard_id].into());
+        let leader = select_leader(shard_id, statuses.iter().map(|status| (status.node_id, status)));
+        Ok(leader.ok_or(ClusterError::NoLeader { shard_id })?.0)
+    }
+
+    /// Returns the statuses of the replicas of `shard_ids`, as soon as they show a confirmed leader of each, or else once
+    /// no election is to be expected.
+    pub(crate) fn poll_until_leaders(
         &self,
         cluster_map: &ClusterMap,
         shard_ids: &BTreeSet<ShardId>,
-    ) -> Result<BTreeMap<ShardId, (NodeId, ReplicaStatus)>> {
+    ) -> Vec<RelayStatus> {
         let groups = cluster_map.list_groups().filter(|group| shard_ids.contains(&group.shard_id)).collect_vec();
         let node_ids: BTreeSet<_> = groups.iter().flat_map(|group| group.list_nodes()).collect();
-        let select_leaders = |statuses: &Answers<RelayStatus>| -> Result<BTreeMap<_, _>> {
-            let leaders = groups.iter().map(|group| {
-                let (shard_id, node_ids) = (group.shard_id, group.list_nodes());
-                let replicas = node_ids.filter_map(|id| Some((id, statuses.get(&id)?.as_ref().ok()?)));
-                Ok((shard_id, select_leader(shard_id, replicas).ok_or(ClusterError::NoLeader { shard_id })?))
-            });
-            leaders.collect()
+        let has_leaders = |statuses: &Answers<RelayStatus>| {
+            groups.iter().all(|group| {
+                let replicas = group.list_nodes().filter_map(|id| Some((id, statuses.get(&id)?.as_ref().ok()?)));
+                select_leader(group.shard_id, replicas).is_some()
+            })
         };
         let poll_statuses = || {
             let nodes = select_nodes(cluster_map, |node_id| node_ids.contains(&node_id));
-            self.poll_nodes(nodes, AdminClient::get_status, |statuses| select_leaders(statuses).is_ok())
+            self.poll_nodes(nodes, AdminClient::get_status, has_leaders)
         };
         let mut election_deadline = None;
         loop {
@@ -98,9 +104,8 @@ impl Administrator {
             // The followers of a silent leader are about to elect another.
             let has_silent_node = statuses.values().any(|status| matches!(status, Err(AdminError::Silent { .. })));
             let deadline = *election_deadline.get_or_insert_with(|| Instant::now() + ELECTION_TIMEOUT);
-            match select_leaders(&statuses) {
-                Err(_) if has_silent_node && Instant::now() < deadline => {}
-                result => return result,
+            if !has_silent_node || has_leaders(&statuses) || Instant::now() >= deadline {
+                return statuses.into_values().flatten().collect();
             }
         }
     }

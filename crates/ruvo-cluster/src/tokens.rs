@@ -5,18 +5,27 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use hex::FromHex;
+use ruvo_controller::ClusterMap;
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
 use ruvo_protocol::{ClusterId, Now};
+use ruvo_relay::admin::AdminConfig;
 
-use crate::error::{IoContext, Result};
+use crate::error::{ClusterError, IoContext, Result};
 
 /// Signs the tokens with which devices create accounts in one cluster.
-pub(crate) struct TokenIssuer {
+pub struct TokenIssuer {
     cluster_id: ClusterId,
     key: SigningKey,
 }
 
 impl TokenIssuer {
+    /// Reads the token key and the cluster ID that `admin.toml` at `config_path` names, and none of its other files.
+    pub fn open(config_path: &Path) -> Result<Self> {
+        let config = AdminConfig::read(config_path)?;
+        let key_path = config.token_private_key.ok_or(ClusterError::MissingSetting { key: "token_private_key" })?;
+        Self::read(ruvo_relay::read_toml_file::<ClusterMap>(&config.cluster_map)?.cluster_id, &key_path)
+    }
+
     /// Reads the key file at `key_path`: an Ed25519 seed in 64 hexadecimal digits.
     pub fn read(cluster_id: ClusterId, key_path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(key_path).context("read", key_path)?;
@@ -37,13 +46,13 @@ impl TokenIssuer {
     }
 
     /// Generates a key and writes it to the new file `key_path`.
-    pub fn create(cluster_id: ClusterId, key_path: &Path) -> Result<Self> {
+    pub(crate) fn create(cluster_id: ClusterId, key_path: &Path) -> Result<Self> {
         let seed: [u8; 32] = rand::random();
         ruvo_relay::write_private_file(key_path, &format!("{}\n", hex::encode(seed)))?;
         Ok(Self { cluster_id, key: SigningKey::from_bytes(&seed) })
     }
 
-    pub fn public_key(&self) -> [u8; 32] {
+    pub(crate) fn public_key(&self) -> [u8; 32] {
         self.key.verifying_key().to_bytes()
     }
 }

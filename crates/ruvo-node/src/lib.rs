@@ -41,6 +41,7 @@ mod requests;
 mod retention;
 mod router;
 mod routing;
+mod salvage;
 mod sends;
 mod shutdown;
 mod splits;
@@ -59,6 +60,7 @@ pub use rate_limits::RateLimits;
 pub use reconciliation::build_configuration;
 pub use routing::Routing;
 pub use ruvo_shard::WakeUp;
+pub use salvage::salvage_disk;
 pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};
 pub use traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
 

@@ -10,7 +10,7 @@ use crate::effect::{Effect, JobOutput, JobResult};
 use crate::node::{Node, NodeError};
 
 /// The key of the changes since bootstrap. The keys of replication start with other bytes.
-const MAP_KEY: &[u8] = b"map";
+pub const MAP_KEY: &[u8] = b"map";
 /// Exists once the controller has confirmed the map, until the disk loses data or may have in a reboot.
 const CONFIRMED_KEY: &[u8] = b"map-confirmed";
 /// Exists from an operator's `restore` until the controller has confirmed the map.

@@ -227,7 +227,7 @@ impl Configuration {
 
     /// Returns a successor with the hashes that the shard had at `position`, unless it has not split since.
     pub(crate) fn build_without_splits_after(&self, position: LogPosition) -> Option<Self> {
-        let kept_count = self.splits.iter().position(|split| split.position > position)?;
+        let kept_count = self.splits.iter().position(|split| !position.includes(split.position))?;
         let mut successor = self.build_successor();
         successor.range = self.range.map(|range| Range { last: self.splits[kept_count].range.last, ..range });
         successor.splits.truncate(kept_count);

@@ -1,6 +1,7 @@
 //! Positions in a log, the generation that is part of each term, and the epochs of the generations.
 
 use rand::RngExt;
+use ruvo_protocol::NodeId;
 
 /// A term's bits above this shift are its generation. The bits below count elections.
 const GENERATION_SHIFT: u32 = 32;
@@ -16,6 +17,9 @@ const MIN_RECOVERED_EPOCH: u64 = 1 << 63;
 
 /// No log reaches this index, and sums of indexes up to it do not overflow.
 const MAX_INDEX: u64 = 1 << 62;
+
+/// Separates the indexes of different nodes' incomplete states. A shard takes decades to commit this many entries.
+const INCOMPLETE_INDEX_STEP: u64 = 1 << 42;
 
 /// Terms, versions and the indexes in messages stay far from overflowing.
 pub(crate) const MAX_NUMBER: u64 = u64::MAX - (1 << 40);
@@ -43,6 +47,22 @@ impl LogPosition {
     /// Whether a log can continue from here. Only a decoded position can be invalid.
     pub(crate) fn is_valid(self) -> bool {
         self.index <= MAX_INDEX
+    }
+
+    /// Returns the position for a state of `node_id` that has lost some of the effects of the entries through this one.
+    ///
+    /// No leader has the bootstrap's term, so every real log exceeds it, and matches neither it nor that of another node.
+    pub(crate) fn to_incomplete(self, node_id: NodeId) -> Self {
+        let offset = (u64::from(node_id.0) % (MAX_INDEX / INCOMPLETE_INDEX_STEP - 1) + 1) * INCOMPLETE_INDEX_STEP;
+        Self { term: BOOTSTRAP_POSITION.term, index: offset + self.index % INCOMPLETE_INDEX_STEP }
+    }
+
+    /// Whether a log that ends here has reached the committed entry at `position`.
+    pub(crate) fn includes(self, position: Self) -> bool {
+        match self.term == BOOTSTRAP_POSITION.term {
+            true => self.index % INCOMPLETE_INDEX_STEP >= position.index % INCOMPLETE_INDEX_STEP,
+            false => self >= position,
+        }
     }
 }
 

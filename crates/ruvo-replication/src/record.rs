@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{ClusterId, HashRange, ShardId};
-use ruvo_storage::{StorageError, Store, StoreView, WriteBatch};
+use ruvo_storage::{DamagedDisk, StorageError, Store, StoreView, WriteBatch};
 
 use crate::configuration::Range;
 use crate::state::{StateId, StateRegion};
@@ -94,17 +94,33 @@ impl ReplicaRecord {
 
     /// Returns every record, including tombstones.
     pub fn read_all(view: &dyn StoreView) -> Result<BTreeMap<ShardId, Self>, StorageError> {
-        let mut values = Vec::new();
+        let mut pairs = Vec::new();
         view.scan(&[RECORD_TAG], &[RECORD_TAG + 1], &mut |key, value| {
-            values.extend(key[1..].try_into().ok().map(|number| (ShardId(u32::from_be_bytes(number)), value)));
+            pairs.push((key.to_vec(), value));
             ControlFlow::Continue(())
         })?;
-        values.into_iter().map(|(shard, value)| Ok((shard, Self::decode_value(shard, value)?))).collect()
+        Self::decode_pairs(pairs)
+    }
+
+    /// Returns the records of `disk` that can be read.
+    pub fn read_undamaged(disk: &DamagedDisk) -> Result<BTreeMap<ShardId, Self>, StorageError> {
+        let mut pairs = Vec::new();
+        disk.scan_readable(&[RECORD_TAG], &[RECORD_TAG + 1], |key, value| {
+            pairs.push((key.to_vec(), value));
+            Ok(())
+        })?;
+        Self::decode_pairs(pairs)
     }
 
     /// Makes this the shard's record when `batch` is committed.
     pub fn write(&self, shard: ShardId, batch: &mut WriteBatch) {
         batch.put(build_record_key(shard), self.encode_to_vec());
+    }
+
+    fn decode_pairs(pairs: Vec<(Vec<u8>, Bytes)>) -> Result<BTreeMap<ShardId, Self>, StorageError> {
+        let parse_key = |key: &[u8]| Some(ShardId(u32::from_be_bytes(key[1..].try_into().ok()?)));
+        let values = pairs.into_iter().filter_map(|(key, value)| Some((parse_key(&key)?, value)));
+        values.map(|(shard, value)| Ok((shard, Self::decode_value(shard, value)?))).collect()
     }
 
     fn decode_value(shard: ShardId, value: Bytes) -> Result<Self, StorageError> {

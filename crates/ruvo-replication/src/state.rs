@@ -7,11 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::HashRange;
-use ruvo_storage::{KeyVisitor, ScanVisitor, StorageError, Store, StoreView, Value, WriteBatch};
+use ruvo_storage::{DamagedDisk, KeyVisitor, ScanVisitor, StorageError, Store, StoreView, Value, WriteBatch};
 
 /// Followed by the state ID and the state machine's key.
 const STATE_TAG: u8 = b's';
 const PREFIX_LENGTH: usize = 9;
+/// A copy of a state commits this much at a time.
+const COPY_BATCH_BYTES: usize = 4 << 20;
 
 /// Numbers the states on one disk. Each new replica and each incoming snapshot gets a higher number than any before.
 pub(crate) type StateId = u64;
@@ -86,6 +88,34 @@ impl StateRegion {
         let mut writer = StateWriter::new(self);
         pairs.into_iter().for_each(|pair| writer.put(&pair.key, pair.value));
         writer.batch
+    }
+
+    /// Copies the region's readable keys from `source` to the state `state_id` of `store`. Returns whether none is lost.
+    pub fn copy_readable(
+        self,
+        source: &DamagedDisk,
+        store: &dyn Store,
+        state_id: StateId,
+    ) -> Result<bool, StorageError> {
+        let (mut writer, mut batch_bytes, mut is_complete) = (StateWriter::new(Self::new_full(state_id)), 0, true);
+        // Damage in the keys of a shard that shares the state does not count.
+        for table in 0..=u8::MAX {
+            let build_bound = |hash: u64| self.build_key(&[&[table][..], &hash.to_be_bytes()].concat());
+            let next_table = table.checked_add(1).map(|next_table| self.build_key(&[next_table]));
+            let start = if self.range.first == 0 { self.build_key(&[table]) } else { build_bound(self.range.first) };
+            let end = self.range.last.checked_add(1).map(build_bound).or(next_table);
+            let end = end.unwrap_or_else(|| Self::new_full(self.state_id + 1).build_key(&[]));
+            is_complete &= source.scan_readable(&start, &end, |key, value| {
+                batch_bytes += key.len() + value.len();
+                writer.put(&key[PREFIX_LENGTH..], value);
+                if batch_bytes >= COPY_BATCH_BYTES {
+                    batch_bytes = 0;
+                    store.commit(std::mem::replace(&mut writer.batch, WriteBatch::new()))?;
+                }
+                Ok(())
+            })?;
+        }
+        store.commit(writer.batch).map(|()| is_complete)
     }
 
     /// Visits the region's keys from `start` to `end`, without their prefix. It seeks past the keys of other regions.

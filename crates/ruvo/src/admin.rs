@@ -1,5 +1,6 @@
 //! `ruvo admin`: the operator's commands, for a cluster on any machines.
 
+mod backups;
 mod credentials;
 mod health;
 mod membership;
@@ -94,6 +95,8 @@ enum AdminCommand {
         #[arg(long)]
         relay_config: PathBuf,
     },
+    /// Load what is readable in a damaged disk into a stopped node on this machine, for shards that have no other copy.
+    Salvage(backups::SalvageArguments),
     /// Resume a shard that waits for a dead node or an operator. Acknowledged operations may be lost, and its devices resync.
     RecoverShard {
         /// The shard's ID, or `controller`.
@@ -129,11 +132,9 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
         AdminCommand::InspectMailbox { account } => print_mailboxes(&open_administrator()?, account, output),
         AdminCommand::TraceMessage { trace_id } => trace::print_trace(&open_administrator()?, trace_id, output),
         AdminCommand::Backup { output: directory } => {
-            let manifest = open_administrator()?.create_backup(&directory).map_err(convert_error)?;
-            output.print_result(&manifest, || {
-                format!("Wrote {} shards to {}", manifest.shards.len(), directory.display())
-            })
+            backups::create_backup(&open_administrator()?, &directory, output)
         }
+        AdminCommand::Salvage(arguments) => backups::salvage_disk(arguments, output),
         AdminCommand::Restore { backup, relay_config } => {
             let shards = restore_node(&backup, &RelayConfig::read(&relay_config)?)?;
             output.print_result(&json!({ "shards": shards }), || {
@@ -144,7 +145,9 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
             recovery::recover_shard(&open_administrator()?, shard, &nodes, dry_run, output)
         }
         AdminCommand::DiscardHistory { nodes } => recovery::discard_history(&open_administrator()?, &nodes, output),
-        AdminCommand::Credentials(command) => credentials::run_command(command, &open_administrator()?, output),
+        AdminCommand::Credentials(command) => {
+            credentials::run_command(command, &arguments.config, arguments.timeout, output)
+        }
     }
 }
 

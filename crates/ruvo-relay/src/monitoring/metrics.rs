@@ -79,6 +79,11 @@ fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
         ("ready", "1 if /readyz succeeds", status.describe_unreadiness().is_none().into()),
         ("disk_low", "1 if the node's shards refuse sends for lack of disk space", node.is_disk_low.into()),
         ("disk_stalled", "1 if the disk does not complete a write", status.disk_stall.is_some().into()),
+        (
+            "history_conflict",
+            "1 if it has met a history that conflicts with its own",
+            status.has_history_conflict().into(),
+        ),
         ("device_connections", "Device connections that this node serves", node.connection_count as u64),
         ("max_device_connections", "The connections above which it redirects", status.max_connection_count as u64),
         ("proxied_connections", "Device connections that it proxies", status.proxied_connection_count as u64),

@@ -142,7 +142,7 @@ impl SurveyResult<'_> {
             || loss_term.is_some_and(|term| extract_generation(term) == generation);
 
         // A state from before a split has the child's range too, and would replace a child that may have lost nothing.
-        let lost_split = configuration.splits().iter().find(|split| best_position < split.position);
+        let lost_split = configuration.splits().iter().find(|split| !best_position.includes(split.position));
         let overlapping_shard = confirmation.and_then(|it| it.next_shard).filter(|&(_, first_hash)| {
             starts_generation && configuration.range().is_some_and(|range| range.contains(first_hash))
         });

@@ -1,13 +1,13 @@
 //! The commands of `ruvo admin` for sign-up tokens and certificates.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::anyhow;
 use clap::{Args, Subcommand, value_parser};
 use humantime::parse_duration;
-use ruvo_cluster::Administrator;
-use ruvo_protocol::NodeId;
+use ruvo_cluster::{Administrator, TokenIssuer};
+use ruvo_protocol::{ClusterId, NodeId};
 use ruvo_relay::{CertificateAuthority, Credential, format_error_chain};
 use serde_json::json;
 
@@ -30,6 +30,12 @@ pub enum CredentialCommand {
         /// Let a token create any number of accounts, instead of one.
         #[arg(long)]
         reusable: bool,
+        /// The key that signs them, instead of the one in --config. The command then reads no other file.
+        #[arg(long, value_name = "FILE", requires = "cluster_id")]
+        token_key: Option<PathBuf>,
+        /// The cluster_id of client.toml.
+        #[arg(long, requires = "token_key")]
+        cluster_id: Option<ClusterId>,
     },
     /// Show when a sign-up token expires, or why nodes refuse it.
     InspectToken {
@@ -61,14 +67,24 @@ pub struct CredentialFiles {
     private_key: PathBuf,
 }
 
-pub fn run_command(command: CredentialCommand, administrator: &Administrator, output: Output) -> Result<(), Failure> {
+pub fn run_command(
+    command: CredentialCommand,
+    config_path: &Path,
+    timeout: Duration,
+    output: Output,
+) -> Result<(), Failure> {
+    let open_administrator = || Administrator::open(config_path, timeout);
     match command {
-        CredentialCommand::IssueToken { count, lifetime, reusable } => {
-            let tokens = administrator.issue_tokens(count as usize, lifetime, reusable)?;
+        CredentialCommand::IssueToken { count, lifetime, reusable, token_key, cluster_id } => {
+            let issuer = match cluster_id.zip(token_key) {
+                Some((cluster_id, key_path)) => TokenIssuer::read(cluster_id, &key_path)?,
+                None => TokenIssuer::open(config_path)?,
+            };
+            let tokens = Vec::from_iter((0..count).map(|_| issuer.issue_token(lifetime, reusable)));
             output.print_result(&json!({ "tokens": tokens }), || tokens.join("\n"))
         }
         CredentialCommand::InspectToken { token } => {
-            let claims = administrator.verify_token(&token)?;
+            let claims = open_administrator()?.verify_token(&token)?;
             let expires_at = ruvo_protocol::format_time(claims.expires_at_ms);
             output.print_result(&json!({ "expires_at": expires_at, "reusable": claims.reusable }), || {
                 let usage = if claims.reusable { "any number of accounts" } else { "one account, unless it was used" };
@@ -76,12 +92,12 @@ pub fn run_command(command: CredentialCommand, administrator: &Administrator, ou
             })
         }
         CredentialCommand::IssueCertificate { node, files } => {
-            write_credential(&administrator.issue_credential(node.map(NodeId))?, &files, output)
+            write_credential(&open_administrator()?.issue_credential(node.map(NodeId))?, &files, output)
         }
         CredentialCommand::IssueAuthority(files) => {
             write_credential(CertificateAuthority::generate()?.credential(), &files, output)
         }
-        CredentialCommand::ReloadCertificates => reload_certificates(administrator, output),
+        CredentialCommand::ReloadCertificates => reload_certificates(&open_administrator()?, output),
     }
 }
 

@@ -132,7 +132,7 @@ fn format_problems<Id>(problems: &[Problem<Id>], format_subject: impl Fn(&[Id]) 
     lines
 }
 
-fn format_shard_ids(shard_ids: &[ShardId]) -> String {
+pub fn format_shard_ids(shard_ids: &[ShardId]) -> String {
     match shard_ids.strip_suffix(&[CONTROLLER_SHARD_ID]) {
         Some([]) => "the controller".to_owned(),
         Some(shard_ids) => format!("the controller and {}", format_ids("shard", shard_ids)),

@@ -1,0 +1,36 @@
+//! Loads the shards and the map of a damaged disk into a stopped node's present one.
+
+use std::collections::BTreeSet;
+
+use ruvo_protocol::ShardId;
+use ruvo_replication::{SalvageOutcome, SalvagedReplica, salvage_replicas};
+use ruvo_storage::{DamagedDisk, Storage};
+
+use crate::config::NodeConfig;
+use crate::map_store::{MAP_KEY, decode_stored_delta, set_map_confirmed, write_restored_map};
+use crate::node::NodeError;
+
+/// Loads each replica of `source` whose shard has no data in `storage`. One that is not completely readable is loaded
+/// only if it is among `incomplete_shards`. The replicas start as lost, like those of a restored backup.
+pub fn salvage_disk(
+    config: NodeConfig,
+    storage: &Storage,
+    source: &DamagedDisk,
+    incomplete_shards: &BTreeSet<ShardId>,
+) -> Result<Vec<SalvagedReplica>, NodeError> {
+    let NodeConfig { node_id, mut cluster_map, .. } = config;
+    for value in [storage.store.get(MAP_KEY)?, source.store().get(MAP_KEY).unwrap_or_default()].into_iter().flatten() {
+        let delta = decode_stored_delta(&value)?;
+        if cluster_map.is_from_other_bootstrap(&delta) {
+            return Err(NodeError::OtherBootstrap);
+        }
+        cluster_map.apply_delta(delta);
+    }
+    set_map_confirmed(&*storage.store, false)?;
+    let repair = ruvo_shard::repair_state;
+    let replicas = salvage_replicas(storage, cluster_map.cluster_id, node_id, source, incomplete_shards, repair)?;
+    if replicas.iter().any(|replica| replica.outcome != SalvageOutcome::Unneeded) {
+        write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
+    }
+    Ok(replicas)
+}
