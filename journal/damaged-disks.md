@@ -1,0 +1,25 @@
+# Swapped, failing and damaged disks
+
+Three faults appeared on real processes, and none in the simulator, which did not create their conditions.
+
+| Fault | Cause | Decision |
+|---|---|---|
+| After disks were swapped and swapped back, 0 of 12 shards served | A disk had no node ID | An `owner` file, checked before any write. A released disk has none, so its replica records decide. fjall has no read-only mode, so they are read from a copy that shares the tables |
+| One failed sync made a later clean reboot quarantine the disk | Linux marks a page clean when its write fails. fjall replayed it from the cache and appended after it | A start rewrites, syncs and evicts the journals and the WAL's last record. The simulated disk has the same behavior |
+| `check-restart` approved an outage beside a blocked disk | Readiness ignored the WAL | A status request probes the WAL. Timing only real writes would miss an idle node, which never syncs |
+
+The first fix of the failed sync evicted the pages before it rewrote them. That failed, because ext4 then fails their read.
+Eviction alone is insufficient too: it is advisory, and does not reach the device's cache.
+
+## Salvage
+
+Salvage is an operator's command and not another automatic recovery path. It loads replicas as lost ones, like a restore, so
+the existing survey chooses the best log and starts the epoch.
+
+An incomplete state cannot keep its log position. Raft takes equal positions as equal states, so three replicas that each
+lost another chunk would differ for good. It gets the bootstrap's term, which no leader has, and an index offset by its node
+ID. Every real log exceeds it, and the other replicas take a snapshot of the winner. The cost is that incomplete copies are
+not merged, and that the node ID and not the amount of damage chooses between them.
+
+On real processes, with 205 queued envelopes: a flipped bit in each node's WAL lost none. A flipped bit at a different offset
+of each value log lost fewer than 40, and `ResyncRequired` named exactly those.
