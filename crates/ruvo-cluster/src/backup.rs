@@ -156,9 +156,7 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
     let has_other_address = |node: &&NodeInfo| {
         configured_map.find_node(node.node_id).is_some_and(|it| it.peer_address != node.peer_address)
     };
-    let moved_node =
-        backup_map.list_members().find(has_other_address).filter(|_| configured_map.version < backup_map.version);
-    if let Some(node) = moved_node {
+    if let Some(node) = cluster_map.list_members().find(has_other_address) {
         return Err(ClusterError::MovedNode { node_id: node.node_id, backup_address: node.peer_address.clone() });
     }
     let mut inputs = Vec::new();
