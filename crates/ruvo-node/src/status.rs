@@ -19,6 +19,9 @@ pub struct NodeStatus {
     pub ready: bool,
     /// The version of its cluster map.
     pub map_version: u64,
+    /// Whether the controller has yet to confirm that map, after a reboot or the loss of the disk.
+    #[serde(default)]
+    pub is_map_unconfirmed: bool,
     /// Identifies the run of `--bootstrap` from which its cluster descends, once it knows that.
     pub bootstrap_id: Option<u64>,
     /// The nodes from another bootstrap of the cluster that it has met.
@@ -178,6 +181,7 @@ impl Node {
             node_id: self.node_id,
             ready: is_complete && !self.conflicts.is_stopped() && shards.iter().all(is_ready),
             map_version: self.cluster_map.version,
+            is_map_unconfirmed: !self.map_store.is_confirmed,
             bootstrap_id: self.output.bootstrap_id,
             bootstrap_conflict: self.conflicts.describe(),
             awaited_node: self.confirmations.find_awaited_node(&self.cluster_map),

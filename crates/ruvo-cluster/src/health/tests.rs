@@ -56,6 +56,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             leader_count: 0,
             connection_count: 10,
             is_disk_low: false,
+            is_map_unconfirmed: false,
             silent_followers: Vec::new(),
             responsive_followers: Vec::new(),
             counters: Default::default(),

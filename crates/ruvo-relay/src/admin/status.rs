@@ -90,13 +90,24 @@ impl RelayStatus {
         }
         let unavailable_shards: Vec<_> = self.node.shards.iter().filter(|shard| !shard.is_available()).collect();
         let Some(&shard) = unavailable_shards.first() else {
-            return (!self.node.ready).then(|| {
-                "its replicas are being added or removed, or the controller has yet to confirm its map".to_owned()
-            });
+            return (!self.node.ready).then(|| describe_pending_change(&self.node));
         };
         let (unavailable_count, count) = (unavailable_shards.len(), self.node.shards.len());
         let state = describe_unavailable_replica(shard);
         Some(format!("{unavailable_count} of {count} replicas are not ready, and the first {state}"))
+    }
+}
+
+/// Returns what `node` waits for, although each of its replicas is available.
+fn describe_pending_change(node: &NodeStatus) -> String {
+    if node.is_map_unconfirmed {
+        return "it waits for the controller to confirm its map; if that lasts, start the controller's nodes and check \
+                their peer ports"
+            .to_owned();
+    }
+    match node.shards.iter().find(|shard| !shard.voters.contains(&node.node_id)) {
+        Some(shard) => format!("shard {} is moving to or from it, which needs no action", shard.shard_id),
+        None => "it waits for a shard's leader to add its replica; if that lasts, check the peer ports".to_owned(),
     }
 }
 

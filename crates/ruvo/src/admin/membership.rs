@@ -135,11 +135,20 @@ pub fn run_command(command: MembershipCommand, administrator: &Administrator, ou
 }
 
 fn add_nodes(administrator: &Administrator, nodes: &[NodeSpec], output: Output) -> Result<(), Failure> {
+    let previous_map = administrator.fetch_cluster_map();
     let node_ids = administrator.add_nodes(nodes).map_err(convert_error)?;
     output.print_result(&json!({ "node_ids": node_ids }), || {
-        let lines = node_ids.iter().zip(nodes).map(|(node_id, node)| format!("node-{node_id} is for {}\n", node.host));
-        lines.collect::<String>()
-            + "Copy each new directory to its host, and run there, without --bootstrap:\n  ruvo relay --config relay.toml"
+        let lines = node_ids.iter().zip(nodes).map(|(&node_id, node)| match previous_map.has_member(node_id) {
+            true => format!("{} is already a member, as node {node_id}\n", node.host),
+            false => format!("node-{node_id} is for {}\n", node.host),
+        });
+        let advice = if node_ids.iter().all(|&node_id| previous_map.has_member(node_id)) {
+            "No node was added. To replace a machine, start it from its node-N directory. For another node on the same \
+             host, pass other --ports."
+        } else {
+            "Copy each new directory to its host, and run there, without --bootstrap:\n  ruvo relay --config relay.toml"
+        };
+        lines.collect::<String>() + advice
     })
 }
 

@@ -74,6 +74,10 @@ async fn issued_tokens_and_certificates_work() {
     assert_eq!(cluster.run_admin(&["status"])["nodes"][0]["node"]["ready"], true);
 
     let mut client_config = cluster.client_config().clone();
+    let (key_path, cluster_id) = (cluster.directory().join("token.key"), cluster.cluster_map().cluster_id.to_string());
+    let (_, result) =
+        run_command(&["admin", "issue-token", "--token-key", key_path.to_str().unwrap(), "--cluster-id", &cluster_id]);
+    assert_eq!(cluster.run_admin(&["inspect-token", result["tokens"][0].as_str().unwrap()])["reusable"], false);
     client_config.sign_up_token = cluster.run_admin(&["issue-token"])["tokens"][0].as_str().map(str::to_owned);
     let device = Device::sign_up(&client_config, TestAccount::new(0)).await;
     let result = cluster.run_admin(&["inspect-mailbox", &device.account_id().to_string()]);

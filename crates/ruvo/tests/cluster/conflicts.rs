@@ -73,6 +73,7 @@ async fn second_bootstrap_stops_when_it_meets_the_first_and_can_be_discarded() {
     let is_ready = |index| cluster.get_node_state(index).is_some_and(|node| node.ready);
     wait_until("the second cluster to serve", || (0..3).all(is_ready));
     start_nodes(current_nodes);
+    wait_until("a critical status", || cluster.run_admin(&["status"])["health"]["state"] == "critical");
 
     wait_until("only the first cluster to serve", || (0..6).all(|index| is_ready(index) == (index >= 3)));
     conversation.send_messages(20).await;

@@ -38,7 +38,8 @@ fn start_behind_haproxy(routes_by_server_name: bool) -> (TestCluster, Server) {
         options.spec.load_balancer = LoadBalancerOptions { address, proxy_protocol: true };
         options.spec.log.filter = "ruvo=debug".to_owned();
     });
-    let mut config = read_deploy_file("haproxy.cfg").replace("bind :443", "bind fd@0");
+    let mut config =
+        read_deploy_file("haproxy.cfg").replace("bind :443", "bind fd@0").replace("source 10.", "source 127.");
     for (index, listen) in list_listen_addresses(&cluster).into_iter().enumerate() {
         let address = format!("{} port {}", listen.device, listen.monitoring.unwrap().port());
         config = config.replace(&format!("10.0.0.{}:7400 port 7403", index + 1), &address);

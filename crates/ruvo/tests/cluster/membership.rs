@@ -207,6 +207,9 @@ fn invalid_changes_name_their_cause() {
 
     let add_node = ["add-node", "--host", "127.0.0.1", "--zone", "zone-0", "--ports", "1", "2", "3"];
     assert_eq!([(); 2].map(|()| cluster.run_admin(&add_node)), [(); 2].map(|()| json!({ "node_ids": [3] })));
+    let mut command = std::process::Command::new(crate::fixture::PROGRAM);
+    let output = command.args(["admin", "--config"]).arg(&config_path).args(add_node).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("already a member, as node 3"), "{output:?}");
     let relay_config = cluster.directory().join("node-3/relay.toml");
     let (_, result) = run_command(&["relay", "--config", relay_config.to_str().unwrap(), "--bootstrap"]);
     assert!(result["error"]["message"].as_str().unwrap().contains("start this node without --bootstrap"), "{result}");

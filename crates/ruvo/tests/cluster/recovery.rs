@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use ruvo_cluster::LocalNode;
+use ruvo_controller::{ClusterMap, NodeInfo};
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, Prekey, PublishPrekeys, ResyncReason, request, response};
+use ruvo_session::test_identity::TestAccount;
 
 use crate::device::Device;
 use crate::fixture::{TestCluster, run_command, run_successfully, wait_for_value};
@@ -136,4 +138,65 @@ async fn forced_recovery_ends_the_wait_for_a_dead_node() {
     // Envelopes whose acknowledgement was not yet replicated arrive again.
     assert!(recipient.received[&sender.account_id()].ends_with(&Vec::from_iter(10..30)));
     cluster.start_stopped_nodes();
+}
+
+#[tokio::test]
+async fn backup_copies_leaderless_shards_from_a_follower() {
+    let cluster = TestCluster::start();
+    let shard_id = cluster.list_shard_ids()[0];
+    let (mut sender, mut recipient) = (cluster.create_device(shard_id).await, cluster.create_device(shard_id).await);
+    recipient.disconnect().await;
+    sender.send_messages(&[recipient.account_id()], 0..10).await;
+    let survivor_index = cluster.find_leader(shard_id).index();
+    cluster.nodes().iter().filter(|node| node.index() != survivor_index).for_each(|node| node.kill().unwrap());
+
+    let backup_path = cluster.directory().join("backup");
+    let manifest = cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    assert_eq!(manifest["leaderless_shards"].as_array().unwrap().len(), cluster.cluster_map().list_groups().count());
+    for node in cluster.nodes() {
+        node.wipe_disk().unwrap();
+        assert_eq!(restore_node(node, backup_path.to_str().unwrap()).0, 0);
+    }
+    cluster.start_stopped_nodes();
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
+}
+
+#[tokio::test]
+async fn restore_at_new_addresses_requires_the_backups_map() {
+    let start_cluster = || TestCluster::start_with(|options| options.node_count = 4);
+    let (old_cluster, new_machines) = (start_cluster(), start_cluster());
+    let mut recipient = Device::sign_up(old_cluster.client_config(), TestAccount::new(1_000)).await;
+    let mut sender = old_cluster.create_device(old_cluster.list_shard_ids()[0]).await;
+    recipient.disconnect().await;
+    sender.send_messages(&[recipient.account_id()], 0..10).await;
+    // This changes the row of node 3, so the backup's row supersedes that of the first cluster.toml.
+    old_cluster.run_admin(&["drain-node", "3", "--wait", "2m"]);
+    let backup_path = old_cluster.directory().join("backup");
+    let backup_directory = backup_path.to_str().unwrap();
+    old_cluster.run_admin(&["backup", "--output", backup_directory]);
+    old_cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    new_machines.apply_to_nodes(|node| node.simulate_reboot().and_then(|()| node.wipe_disk())).unwrap();
+    let install_map = |mut cluster_map: ClusterMap| {
+        for (node, machine) in cluster_map.nodes.iter_mut().zip(&new_machines.cluster_map().nodes) {
+            *node = NodeInfo { state: node.state, version: node.version, ..machine.clone() };
+        }
+        std::fs::write(new_machines.directory().join("cluster.toml"), toml::to_string(&cluster_map).unwrap()).unwrap();
+    };
+
+    install_map(old_cluster.cluster_map().clone());
+    let (exit_code, result) = restore_node(&new_machines.nodes()[0], backup_directory);
+    assert!(exit_code == 1 && result.to_string().contains("node 3 has the address"), "{result}");
+    install_map(ruvo_relay::read_toml_file(&backup_path.join("cluster.toml")).unwrap());
+    new_machines.nodes().iter().for_each(|node| assert_eq!(restore_node(node, backup_directory).0, 0));
+    new_machines.apply_to_nodes(LocalNode::start).unwrap();
+    new_machines.run_admin(&["status", "--wait", "2m"]);
+
+    let mut client_config = new_machines.client_config().clone();
+    client_config.cluster_id = old_cluster.cluster_map().cluster_id;
+    let mut recipient = Device::prepare(&client_config, TestAccount::new(1_000));
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
 }
