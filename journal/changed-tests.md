@@ -200,3 +200,8 @@ leave its child intact, where it retired it. The random faults force a recovery 
 | A new member must show conversation state that raced with its add only once all devices are online | Neither the writer nor the admin had the other's operation, so nothing that the member has received shows it |
 | An operation does not bind if its device was restored in place and the relay was restored before the next login. A message that one device displays must still reach all | No store and no shard differs from a run without the operation, in which `false_gap` forbids a gap |
 | A successful sync acknowledges each operation that is not held | Other operations than messages counted as unsent while any group had a hold |
+
+## Orders of operations with two-step removals
+
+Confirmations made some cases of `check_every_order` longer than 8 operations, of which it samples 5,000 orders. **Not as strict:**
+those cases were exhaustive before. To do: also run all orders with each removal and its confirmation as one unit.

@@ -1,5 +1,8 @@
 //! What the relay does for the account: push wake-ups, blocking, and deletion.
 
+use std::collections::BTreeSet;
+
+use ruvo_history::Change;
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{DeleteAccount, ListBlockedAccounts, SetBlocked, SetPushToken, request, response};
 
@@ -39,13 +42,34 @@ impl Client {
     /// Deletes the account from the relay for good; the recovery key cannot undo it. Its devices then fail with
     /// [`Error::AccountDeleted`], and keep their directories until the app removes them. The call may be repeated.
     ///
-    /// It first waits until this device's outbox is empty, so release or cancel held operations.
+    /// It first empties the outbox, so release or cancel held operations before. It then leaves all groups, so that each
+    /// keeps an admin. After an error, the account may have left them.
     pub fn delete_account(&self, timeout: impl Into<Deadline>) -> Result<()> {
-        let deadline = &timeout.into();
-        let upload = self.wait_for_operations(Call::EmptyOutbox, None, deadline);
-        match upload.and_then(|()| self.send_request(request::Kind::DeleteAccount(DeleteAccount {}), deadline)) {
+        let (request, deadline) = (request::Kind::DeleteAccount(DeleteAccount {}), &timeout.into());
+        match self.leave_all_groups(deadline).and_then(|()| self.send_request(request, deadline)) {
             Ok(_) | Err(Error::AccountDeleted) => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    fn leave_all_groups(&self, deadline: &Deadline) -> Result<()> {
+        self.sync(deadline)?;
+        self.wait_for_operations(Call::EmptyOutbox, None, deadline)?;
+        let account_id = self.account_id();
+        for id in self.list_conversations()?.into_iter().map(|conversation| conversation.id) {
+            if id.is_group() && self.list_members(id)?.iter().any(|member| member.account_id == account_id) {
+                self.submit(id, Change::RemoveMembers(vec![account_id]))?;
+            }
+        }
+        self.flush(deadline)?;
+        // Leaving reveals no text to a member that may have been removed.
+        let held_ids = BTreeSet::from_iter(self.list_held_operations(None)?.iter().map(|held| held.conversation_id));
+        for id in held_ids {
+            match self.release_held_operations(id) {
+                Ok(_) | Err(Error::NotHeld { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.wait_for_operations(Call::EmptyOutbox, None, deadline)
     }
 }

@@ -122,3 +122,18 @@ fn every_fixture_reads_sends_and_receives() {
         list_variants().into_iter().for_each(|(name, key)| check_fixture(&entry.path().join(name), key));
     }
 }
+
+/// Version 0.1.0 wrote this store of a group's member. A second admin edited "password", wrote "before" and the title,
+/// and added an account that wrote "joined". The creator had applied none of that when it removed the admin. Both
+/// accounts then wrote again, and the member, which displayed only "password", marked the group as read.
+#[test]
+fn migration_restores_what_preceded_a_removal_and_adds_no_member() {
+    let copy = tempfile::tempdir().unwrap();
+    copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-5/removal"), copy.path());
+    let store = Store::open(StoreOptions::new(&copy), Duration::ZERO).unwrap();
+    let mut device = ScriptedDevice::open(store, copy);
+    let group = device.device.list_conversations(usize::MAX).unwrap().into_iter().find(|it| it.id.is_group()).unwrap();
+    assert_eq!(read_texts(&mut device, group.id), ["redacted", "before", "joined"]);
+    assert_eq!(device.device.get_state(group.id, StateScope::Conversation, "title").unwrap().unwrap(), "Title");
+    assert_eq!((device.device.list_members(group.id).unwrap().len(), group.has_gap), (2, false));
+}

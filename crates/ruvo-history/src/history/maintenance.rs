@@ -27,7 +27,7 @@ impl History<'_> {
         if !membership.has_role(account_id, Role::Member) {
             return Ok(None);
         }
-        let mut removals = membership.list_confirmations(account_id, relay_time_ms, has_gap);
+        let mut removals = membership.list_confirmations(self.local_device.address, relay_time_ms, has_gap);
         // A pending confirmation has no effect yet.
         if !removals.is_empty() && self.has_pending_confirmation(conversation_id)? {
             removals.clear();

@@ -105,6 +105,9 @@ impl History<'_> {
             let result = match self.find_sealed_copy(header)? {
                 Some(copy) => Ok(Some(copy.header.payload.clone()).filter(|_| !is_overwritten(&copy))),
                 None if cancelled_handles.contains(handle) => Ok(None),
+                None if self.was_undone(header)? => {
+                    Err(HistoryError::Undone { operation_id: header.payload.identity.id })
+                }
                 None => pass.update_payload(header, records.get(index + 1).map(|next| &next.header.payload)),
             };
             let result = result.and_then(|payload| payload.map(|payload| pass.check_views(payload)).transpose());
@@ -152,6 +155,21 @@ impl History<'_> {
                 && classify(&payload.action) == classify(action)
         });
         Ok(copies.min_by_key(|record| record.header.position()))
+    }
+
+    /// Whether the original of this restored device has sent a no-op in place of the reissued operation `header`.
+    fn was_undone(&self, header: &Header) -> Result<bool, HistoryError> {
+        let payload = &header.payload;
+        if !header.placement.keeps_views || header.is_published() || payload.action == Action::NoOp {
+            return Ok(false);
+        }
+        let mut no_ops =
+            self.load_subject(&Subject::from_payload(&Payload { action: Action::NoOp, ..payload.clone() }))?;
+        no_ops.retain(|Record { header, .. }| {
+            !header.is_pending() && header.payload.identity == payload.identity && header.payload.action == Action::NoOp
+        });
+        // A removal shares its ID with its confirmation, which alone may be a no-op.
+        Ok(no_ops.len() > usize::from(payload.action.is_provisional()))
     }
 
     fn build_header(&mut self, old: &Header, payload: Payload) -> Result<Header, HistoryError> {

@@ -91,8 +91,11 @@ impl History<'_> {
             placement.omitted = self.list_overwritten_state(conversation_id, max_dot_count)?;
         } else if !header.is_published() {
             placement.cutoff.clear();
-            for removal in action.list_member_removals() {
-                placement.cutoff.extend(self.build_cutoff(conversation_id, removal)?);
+            let membership = self.load_membership(conversation_id)?;
+            for (removal, confirmations) in
+                action.list_member_removals().flat_map(|removal| membership.list_limited_grants(removal))
+            {
+                placement.cutoff.extend(self.build_cutoff(conversation_id, &removal, &confirmations)?);
             }
             // Admins then confirm the accounts separately. No honest account has too many streams by itself.
             placement.is_cutoff_complete &=
@@ -146,10 +149,15 @@ impl History<'_> {
         self.store.put_addressed_counters(conversation_id, &counters.encode_to_vec())
     }
 
-    /// Returns, for each shared stream of the account that `removal` names, the highest dot that is not voided.
-    fn build_cutoff(&mut self, conversation_id: ConversationId, removal: &Removal) -> Result<Vec<Dot>, StoreError> {
+    /// Returns, for each shared stream of the account that `removal` names, the highest dot that the earlier
+    /// `confirmations` do not void.
+    fn build_cutoff(
+        &mut self,
+        conversation_id: ConversationId,
+        removal: &Removal,
+        confirmations: &[&Header],
+    ) -> Result<Vec<Dot>, StoreError> {
         let membership = self.load_membership(conversation_id)?;
-        let confirmations = membership.list_earlier_confirmations(removal);
         let mut cutoff = Vec::new();
         for (stream, state) in self.list_streams(conversation_id, Some(removal.account_id))? {
             let mut counter = state.last_known_counter();

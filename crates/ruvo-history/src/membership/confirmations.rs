@@ -1,6 +1,6 @@
 //! Finds the grants that no longer count but whose holders can still use them, and what an admin does about them.
 
-use ruvo_protocol::AccountId;
+use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::{Grant, Membership};
 use crate::{Header, Removal, Role};
@@ -14,8 +14,8 @@ pub(super) struct UnconfirmedGrant {
     account_id: AccountId,
     role: Role,
     node_index: usize,
-    /// The time of a provisional removal, if its author has yet to confirm it.
-    removed_at_ms: Option<u64>,
+    /// The time and the device of the first provisional removal, if its author has yet to confirm it.
+    provisional_removal: Option<(u64, DeviceAddress)>,
     /// Whether it has a confirmation, but none with a complete cutoff.
     lacks_only_cutoff: bool,
     /// Whether its holder has ended it.
@@ -23,9 +23,10 @@ pub(super) struct UnconfirmedGrant {
 }
 
 impl Membership {
-    /// Returns the removals with which the admin `author` confirms that grants have ended. With `has_gap`, its cutoffs
+    /// Returns the removals with which an admin's `device` confirms that grants have ended. With `has_gap`, its cutoffs
     /// would be incomplete.
-    pub fn list_confirmations(&self, author: AccountId, relay_time_ms: u64, has_gap: bool) -> Vec<Removal> {
+    pub fn list_confirmations(&self, device: DeviceAddress, relay_time_ms: u64, has_gap: bool) -> Vec<Removal> {
+        let author = device.account_id;
         if self.unconfirmed_grants.is_empty() || !self.is_admin(author) {
             return Vec::new();
         }
@@ -35,7 +36,9 @@ impl Membership {
         let is_due = |grant: &&UnconfirmedGrant| {
             grant.account_id != author
                 && !(grant.lacks_only_cutoff && has_gap)
-                && grant.removed_at_ms.is_none_or(|time_ms| time_ms.abs_diff(relay_time_ms) >= CONFIRMATION_TIMEOUT_MS)
+                && grant.provisional_removal.is_none_or(|(time_ms, removing_device)| {
+                    removing_device == device || time_ms.abs_diff(relay_time_ms) >= CONFIRMATION_TIMEOUT_MS
+                })
                 && match grant.role {
                     Role::Admin => grant.is_given_up || outranks(grant.node_index),
                     Role::Member => self.list_grants(grant.account_id, Role::Admin).all(|admin_grant| {
@@ -51,11 +54,27 @@ impl Membership {
         self.unconfirmed_grants.iter().filter(is_due).map(build_removal).collect()
     }
 
-    /// Returns the copies of the final removals that already limit the grants that `removal` lists.
-    pub fn list_earlier_confirmations(&self, removal: &Removal) -> Vec<&Header> {
+    /// Returns the grants for which `removal` needs a cutoff, each with the copies of the final removals that already
+    /// limit it: those that it lists, and the voided adds by its account that still authorize earlier operations.
+    pub fn list_limited_grants(&self, removal: &Removal) -> Vec<(Removal, Vec<&Header>)> {
         let grants = self.list_grants(removal.account_id, removal.role);
         let grants = grants.filter(|grant| removal.grants.contains(&self.get_id(grant)));
-        grants.flat_map(|grant| self.list_deciding_removals(removal.account_id, grant)).collect()
+        let confirmations = grants.flat_map(|grant| self.list_deciding_removals(removal.account_id, grant));
+        let mut limited_grants = vec![(removal.clone(), confirmations.collect())];
+        if self.list_grants(removal.account_id, Role::Admin).next().is_none() {
+            return limited_grants;
+        }
+        for &account_id in self.grants.keys() {
+            for add in self.list_grants(account_id, Role::Member) {
+                if self.nodes[add.node_index].author() == removal.account_id
+                    && let Some(removals) = self.list_voiding_removals(add).filter(|removals| !removals.is_empty())
+                {
+                    limited_grants
+                        .push((Removal { account_id, role: add.role, grants: vec![self.get_id(add)] }, removals));
+                }
+            }
+        }
+        limited_grants
     }
 
     pub(super) fn find_unconfirmed_grants(&self) -> Vec<UnconfirmedGrant> {
@@ -90,12 +109,13 @@ impl Membership {
             return None;
         }
         let is_final = !own.is_empty() || !others.is_empty();
-        let times_ms = removals.iter().flat_map(|removal| removal.list_published_copies()).filter_map(Header::time_ms);
+        let copies = removals.iter().flat_map(|removal| removal.list_published_copies());
+        let first_removal = copies.filter_map(|copy| Some((copy.time_ms()?, copy.dot().stream.device))).min();
         Some(UnconfirmedGrant {
             account_id,
             role,
             node_index,
-            removed_at_ms: times_ms.min().filter(|_| !is_final),
+            provisional_removal: first_removal.filter(|_| !is_final),
             lacks_only_cutoff: role == Role::Member && is_final,
             is_given_up: removals.iter().any(|removal| removal.author() == account_id),
         })

@@ -94,13 +94,38 @@ impl Membership {
         evaluation
     }
 
-    /// Whether a message, an edit or conversation state names an effective membership of its author that is not cut
-    /// off before it.
+    /// Whether a message, an edit or conversation state names a membership of its author that is neither voided nor
+    /// cut off before it.
     pub(super) fn is_authorized(&self, header: &Header) -> bool {
         self.list_named_grants(&header.payload, Role::Member).any(|grant| {
             let removals = self.list_deciding_removals(header.payload.identity.author, grant);
-            self.current.is_effective[grant.node_index] && (removals.is_empty() || self.is_spared(header, &removals))
+            self.list_voiding_removals(grant).is_some_and(|voiding| self.is_spared(header, &voiding))
+                && self.is_spared(header, &removals)
         })
+    }
+
+    /// The copies of the removals that voided the add `grant`, which is none if it is effective. Returns `None` if it
+    /// authorizes nothing.
+    ///
+    /// A removal without a complete cutoff may have missed an earlier add. That ends the membership, but what the added
+    /// account wrote before the removal stays.
+    pub(super) fn list_voiding_removals(&self, grant: &Grant) -> Option<Vec<&Header>> {
+        let (add, mut removals) = (&self.nodes[grant.node_index], Vec::new());
+        if self.current.is_effective[grant.node_index] {
+            return Some(removals);
+        }
+        for author_grant in
+            [Role::Member, Role::Admin].into_iter().flat_map(|role| self.list_named_grants(add.payload(), role))
+        {
+            if !self.current.is_effective[author_grant.node_index] {
+                return None;
+            }
+            removals.extend(self.list_deciding_removals(add.author(), author_grant));
+        }
+        let timestamp = add.list_published_copies().map(|copy| copy.position().timestamp).min()?;
+        let is_missed = removals.iter().any(|removal| !removal.placement.is_cutoff_complete)
+            && removals.iter().all(|removal| timestamp < removal.position().timestamp);
+        is_missed.then_some(removals)
     }
 
     /// The copies of the removals whose cutoffs apply to `grant`. An account's own count only if no other account removed it,

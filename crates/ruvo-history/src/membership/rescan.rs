@@ -70,7 +70,7 @@ impl Membership {
 
 /// Returns the removals that limit `grant`, or `None` if it authorizes nothing.
 fn find_removals<'a>(membership: &'a Membership, account_id: AccountId, grant: &Grant) -> Option<Vec<&'a Header>> {
-    membership.current.is_effective[grant.node_index].then(|| membership.list_deciding_removals(account_id, grant))
+    Some([membership.list_voiding_removals(grant)?, membership.list_deciding_removals(account_id, grant)].concat())
 }
 
 fn are_equal<'a>(first: impl Iterator<Item = &'a Header>, second: impl Iterator<Item = &'a Header>) -> bool {

@@ -187,3 +187,26 @@ fn reissued_only_copy_goes_to_a_member_that_was_added_before_its_upload() {
     assert!(author.open_history().update_pending_operations(id).unwrap().is_empty());
     assert_eq!(handles.map(|handle| author.seal(handle, 30).recipients.readers.contains(&new_id)), [false, true]);
 }
+
+#[test]
+fn restored_backup_does_not_send_what_the_device_cancelled_after_the_backup() {
+    let ([mut admin, _], id) = create_group(2);
+    let message = admin.send_text(id, "sent", 10);
+    let changes = [
+        Change::Send(Content::from_text("cancelled")),
+        build_edit(&message, "cancelled"),
+        Change::AddMembers(derive_account_ids([2])),
+    ];
+    let mut handles = changes.map(|change| create_pending(&mut admin, id, change)).to_vec();
+    handles.extend(create_steps::<2>(&mut admin, id, Change::RemoveMembers(derive_account_ids([1]))));
+    let mut restored = restore_backup(&admin, 0, &handles);
+    for &handle in &handles {
+        admin.open_history().cancel(handle).unwrap();
+        restored.receive([&admin.seal(handle, 20).operation]);
+    }
+
+    let failures = restored.open_history().update_pending_operations(id).unwrap();
+    assert_eq!(failures.iter().map(|failure| failure.0).collect::<Vec<_>>(), handles[..4]);
+    assert_texts(&mut restored, id, &["sent"]);
+    assert_eq!(list_members(&mut restored, id), [0, 1]);
+}

@@ -270,3 +270,26 @@ fn earliest_member_is_the_admin_after_all_admins_left_concurrently() {
     later.receive(&successor.publish(id, add, 30));
     assert_eq!((list_members(&mut later, id), list_admins(&mut later, id)), (vec![2, 3, 4], derive_account_ids([2])));
 }
+
+#[test]
+fn removal_that_missed_an_add_keeps_the_earlier_messages_of_the_added_account() {
+    let ([mut creator, mut admin, mut reader, mut added], id) = create_group(3);
+    deliver(&creator.publish(id, Change::AddAdmins(derive_account_ids([1])), 10), [&mut admin, &mut reader]);
+    reader.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([3])), 20));
+    added.sync_from(&mut admin);
+    let mut backdating = link_device(&added, 3);
+    reader.receive(&[("earlier", 30), ("later", 50)].map(|(text, time_ms)| added.send_text(id, text, time_ms)));
+    reader.receive(&added.publish(id, build_removal(3), 60));
+    creator.has_gap = true;
+    reader.receive(&creator.publish(id, build_removal(1), 40));
+    assert_texts(&mut reader, id, &["earlier"]);
+
+    creator.sync_from(&mut reader);
+    creator.has_gap = false;
+    reader.receive(&run_maintenance(&mut creator, id, 70));
+    reader.receive([&backdating.send_text(id, "backdated", 35)]);
+    for device in [&mut creator, &mut reader] {
+        assert_texts(device, id, &["earlier"]);
+        assert_eq!(list_members(device, id), [0, 2]);
+    }
+}

@@ -7,6 +7,7 @@ mod graph_generator;
 mod membership;
 mod observer;
 mod reference;
+mod removal_rules;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -83,7 +83,8 @@ impl<'a> Membership<'a> {
     pub fn is_authorized(&self, header: &Header) -> bool {
         list_required_roles(&header.payload).iter().all(|&role| {
             self.list_named_grants(&header.payload, role)
-                .any(|grant| self.is_effective(grant.source) && !self.is_cut_off(grant, header))
+                .filter(|&grant| self.is_effective(grant.source) || self.precedes_voiding(header, grant.source))
+                .any(|grant| !self.is_cut_off(grant, header))
         })
     }
 
@@ -216,12 +217,31 @@ impl<'a> Membership<'a> {
         self.is_in_force(node) && self.is_authorized(node.copies[0])
     }
 
-    fn is_cut_off(&self, grant: Grant, header: &Header) -> bool {
+    fn list_deciding_removals(&self, grant: Grant) -> Vec<&Node<'a>> {
         let mut removals = self.list_final_removals_by_others(grant);
-        let are_own = removals.is_empty();
-        if are_own {
+        if removals.is_empty() {
             removals.extend(self.list_ending_removals(grant).into_iter().filter(|node| is_final(node)));
         }
+        removals
+    }
+
+    /// Whether `add` is a missed add that still authorizes `header`.
+    fn precedes_voiding(&self, header: &Header, add: &Node) -> bool {
+        let grants = [Role::Member, Role::Admin].into_iter().flat_map(|role| self.list_named_grants(add.payload, role));
+        let grants: Vec<_> = grants.collect();
+        if is_membership_operation(header) || !grants.iter().all(|grant| self.is_effective(grant.source)) {
+            return false;
+        }
+        let removals: Vec<_> = grants.into_iter().flat_map(|grant| self.list_deciding_removals(grant)).collect();
+        let mut copies = removals.iter().flat_map(|removal| &removal.copies);
+        copies.clone().any(|copy| !copy.placement.is_cutoff_complete)
+            && copies.all(|copy| add.copies.iter().any(|add| add.placement.timestamp < copy.placement.timestamp))
+            && self.spares_operation(&removals, header)
+    }
+
+    fn is_cut_off(&self, grant: Grant, header: &Header) -> bool {
+        let removals = self.list_deciding_removals(grant);
+        let are_own = removals.iter().all(|removal| is_by_grantee(removal, grant));
         if !is_membership_operation(header) {
             return !self.spares_operation(&removals, header);
         }

@@ -94,6 +94,8 @@ fn deleted_account_stops_its_devices_and_its_group_continues() {
     run_sync_rounds(&[&friend, &other]);
     for device in [&friend, &other] {
         assert_converged(&[device], group_id, &["goodbye", "still here"]);
+        let members = device.list_members(group_id).unwrap();
+        assert_eq!((members.len(), members.iter().filter(|member| member.is_admin).count()), (2, 1));
     }
 }
 

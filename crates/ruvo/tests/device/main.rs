@@ -28,6 +28,7 @@ mod privacy;
 mod push;
 mod relay_clocks;
 mod relay_rollbacks;
+mod removals;
 mod restores;
 mod sdk_device;
 mod sync;

@@ -12,7 +12,7 @@ use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, run_sync_ro
 const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns an admin, two members and their group, which all of them know.
-fn create_group(cluster: &TestCluster) -> ([SdkDevice; 3], ConversationId) {
+pub fn create_group(cluster: &TestCluster) -> ([SdkDevice; 3], ConversationId) {
     let devices = [(); 3].map(|()| SdkDevice::create_account(cluster));
     let [admin, first, second] = &devices;
     let group_id = admin.upload(admin.create_group(&[first.account_id(), second.account_id()])).conversation_id;

@@ -82,6 +82,7 @@ impl SdkDevice {
     }
 
     /// Makes a change that a gap holds, and uploads it regardless.
+    #[track_caller]
     pub fn publish_despite_hold(&self, conversation_id: ConversationId, change: Change) -> Receipt {
         let receipt = self.submit(conversation_id, change).unwrap();
         assert_eq!(self.sync_once().held_count, 1);

@@ -64,6 +64,7 @@ pub(super) fn update_pending_operations(context: &mut Context, conversation_id: 
         let reason = match error {
             HistoryError::NotMember { account_id, .. } if account_id == own_account_id => FailureReason::NotMember,
             HistoryError::NotAdmin { account_id, .. } if account_id == own_account_id => FailureReason::NotAdmin,
+            HistoryError::Undone { .. } => FailureReason::Cancelled,
             _ => FailureReason::MembersChanged,
         };
         record_undone_operation(context, handle, reason)?;

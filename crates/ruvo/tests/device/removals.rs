@@ -1,0 +1,104 @@
+//! No removal hides what the relay acknowledged before it, and what it voids can be erased.
+
+use ruvo_client::{Change, Content, ConversationId, StateScope};
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::outbox::create_group;
+use crate::sdk_device::{SdkDevice, assert_converged, list_files, run_sync_rounds};
+
+#[track_caller]
+fn assert_members(device: &SdkDevice, group_id: ConversationId, expected_members: &[&SdkDevice]) {
+    let mut expected_ids: Vec<_> = expected_members.iter().map(|member| member.account_id()).collect();
+    expected_ids.sort();
+    let members = device.list_members(group_id).unwrap();
+    assert_eq!(members.iter().map(|member| member.account_id).collect::<Vec<_>>(), expected_ids);
+    assert!(members.iter().any(|member| member.is_admin));
+}
+
+fn stores_text(device: &SdkDevice, text: &str) -> bool {
+    let mut contents = list_files(&device.directory).into_iter().map(|path| std::fs::read(path).unwrap());
+    contents.any(|bytes| String::from_utf8_lossy(&bytes).contains(text))
+}
+
+#[test]
+fn removal_that_was_created_offline_keeps_the_later_messages_and_edits() {
+    let cluster = TestCluster::start();
+    let ([admin, author, reader], group_id) = create_group(&cluster);
+    let message_id = author.send(group_id, "password");
+    admin.sync_once();
+    let removal = admin.submit(group_id, Change::RemoveMembers(vec![author.account_id()]));
+    author.upload(author.edit_text(group_id, message_id, "redacted"));
+    author.send(group_id, "last");
+    admin.upload(removal);
+
+    run_sync_rounds(&[&admin, &author, &reader]);
+    assert_converged(&[&admin, &author, &reader], group_id, &["redacted", "last"]);
+}
+
+#[test]
+fn only_admin_leaves_from_a_stale_device_and_its_messages_and_adds_stay() {
+    let cluster = TestCluster::start();
+    let ([phone, first, second], group_id) = create_group(&cluster);
+    let (laptop, added) = (phone.link_device(&cluster), SdkDevice::create_account(&cluster));
+    run_sync_rounds(&[&laptop, &phone]);
+    let departure = laptop.submit(group_id, Change::RemoveMembers(vec![laptop.account_id()]));
+    phone.send(group_id, "from the phone");
+    phone.publish(group_id, Change::AddMembers(vec![added.account_id()]));
+    added.sync_once();
+    added.send(group_id, "joined");
+    laptop.upload(departure);
+
+    run_sync_rounds(&[&first, &second, &added, &phone, &laptop]);
+    assert_converged(&[&first, &second, &phone, &laptop], group_id, &["from the phone", "joined"]);
+    assert_members(&first, group_id, &[&first, &second, &added]);
+}
+
+#[test]
+fn removal_of_a_blocked_member_keeps_what_the_block_withheld() {
+    let cluster = TestCluster::start();
+    let ([admin, blocked, reader], group_id) = create_group(&cluster);
+    admin.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+    blocked.send(group_id, "withheld");
+    admin.publish(group_id, Change::RemoveMembers(vec![blocked.account_id()]));
+
+    run_sync_rounds(&[&admin, &blocked, &reader]);
+    assert_converged(&[&blocked, &reader], group_id, &["withheld"]);
+}
+
+#[test]
+fn removed_author_erases_its_voided_message_from_every_device() {
+    let cluster = TestCluster::start();
+    let ([admin, removed, reader], group_id) = create_group(&cluster);
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    let removed = removed.lose_mailbox(&cluster, group_id);
+    let receipt = removed.publish_despite_hold(group_id, Change::Send(Content::from_text("voided text")));
+    let devices = [&admin, &reader, &removed];
+    run_sync_rounds(&devices);
+    assert!(reader.read_texts(group_id).is_empty() && stores_text(&reader, "voided text"));
+
+    removed.upload(removed.delete_message(group_id, receipt.operation_id));
+    run_sync_rounds(&devices);
+    assert_eq!(devices.map(|device| stores_text(device, "voided text")), [false; 3]);
+}
+
+#[test]
+fn restored_outbox_repeats_neither_its_removal_nor_its_write() {
+    let cluster = TestCluster::start();
+    let ([admin, member, readded], group_id) = create_group(&cluster);
+    let scope = StateScope::Conversation;
+    let build_title = |value: &'static str| Change::SetState { scope, key: "title".into(), value: value.into() };
+    admin.submit_batch(group_id, [build_title("old"), Change::RemoveMembers(vec![readded.account_id()])]).unwrap();
+    let restored = admin.copy(&cluster);
+    admin.sync_once();
+    admin.publish(group_id, Change::AddMembers(vec![readded.account_id()]));
+    member.publish(group_id, build_title("new"));
+    run_sync_rounds(&[&admin, &member, &readded]);
+
+    let devices = [&restored, &member, &readded];
+    run_sync_rounds(&devices);
+    assert_eq!(restored.sync_once().pending_count, 0);
+    for device in devices {
+        assert_members(device, group_id, &devices);
+        assert_eq!(device.get_state(group_id, scope, "title").unwrap().unwrap(), "new");
+    }
+}
