@@ -170,17 +170,17 @@ impl DurabilityOracle {
         };
         for view in previous_views.iter().filter(is_destroyed) {
             let shard_id = view.status.shard_id;
-            let is_needed = |model: &&RangeModel| {
-                model.shard_id == shard_id
-                    && !model.is_at_risk()
-                    && !model.damages.contains_key(&node_id)
-                    && model.voter_sets.iter().all(|voters| voters.contains(&node_id))
-            };
-            if let Some(RangeModel { voter_sets, .. }) = self.ranges.values().find(is_needed) {
-                return Err(format!(
-                    "node {node_id} destroyed its intact replica of shard {shard_id}, whose voters are {voter_sets:?}"
-                ));
-            }
+            // A shard keeps its first hash in every split.
+            let model = &self.ranges[&view.range.first];
+            let is_needed = model.shard_id == shard_id
+                && !model.is_at_risk()
+                && !model.damages.contains_key(&node_id)
+                && model.voter_sets.iter().all(|voters| voters.contains(&node_id));
+            ensure!(
+                !is_needed,
+                "node {node_id} destroyed its intact replica of shard {shard_id}, whose voters are {:?}",
+                model.voter_sets
+            );
         }
         Ok(())
     }
