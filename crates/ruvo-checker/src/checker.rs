@@ -257,9 +257,10 @@ impl<F: Fn(DeviceNumber) -> AccountId> Checker<F> {
                 GapCause::Expired => is_accounted_for,
                 GapCause::Trimmed => is_accounted_for && (record.is_cloned || has_changed_epoch),
                 GapCause::EpochChanged => record.may_change_epoch,
+                GapCause::RolledBack => record.may_roll_back,
                 GapCause::Other => false,
             };
-            has_changed_epoch |= gap.cause == GapCause::EpochChanged;
+            has_changed_epoch |= matches!(gap.cause, GapCause::EpochChanged | GapCause::RolledBack);
             unjustified_gaps.extend((!is_justified).then_some((gap, free_count)));
         }
         for (gap, free_count) in unjustified_gaps {
@@ -270,6 +271,11 @@ impl<F: Fn(DeviceNumber) -> AccountId> Checker<F> {
     }
 }
 
+/// Lists the justified gaps after which the mailbox starts again.
 fn list_epoch_changes(record: &MailboxRecord) -> impl Iterator<Item = &Gap> {
-    record.gaps.iter().filter(|gap| gap.cause == GapCause::EpochChanged && record.may_change_epoch)
+    record.gaps.iter().filter(|gap| match gap.cause {
+        GapCause::EpochChanged => record.may_change_epoch,
+        GapCause::RolledBack => record.may_roll_back,
+        _ => false,
+    })
 }

@@ -21,6 +21,8 @@ pub struct MailboxRecord {
     pub is_cloned: bool,
     /// Whether a majority of the home shard's replicas may have lost data, which justifies `EPOCH_CHANGED`.
     pub may_change_epoch: bool,
+    /// Whether they may have lost it without noticing, which justifies `CURSOR_AHEAD`.
+    pub may_roll_back: bool,
     /// Whether a new epoch excuses no missing operation, because the caller makes optional those that it may lack.
     pub keeps_envelopes_across_epochs: bool,
     pub(crate) gaps: Vec<Gap>,
@@ -47,6 +49,7 @@ pub(crate) enum GapCause {
     Expired,
     Trimmed,
     EpochChanged,
+    RolledBack,
     /// Nothing that a device does within the protocol justifies the reason.
     Other,
 }
@@ -66,7 +69,8 @@ impl MailboxRecord {
             ResyncReason::Expired => GapCause::Expired,
             ResyncReason::Trimmed => GapCause::Trimmed,
             ResyncReason::EpochChanged => GapCause::EpochChanged,
-            ResyncReason::CursorAhead | ResyncReason::Unspecified => GapCause::Other,
+            ResyncReason::CursorAhead => GapCause::RolledBack,
+            ResyncReason::Unspecified => GapCause::Other,
         };
         let mut missing_count = 0;
         if matches!(cause, GapCause::Expired | GapCause::Trimmed) {

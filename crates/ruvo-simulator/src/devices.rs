@@ -58,7 +58,9 @@ impl Devices {
         let config = Arc::new(scenario.session_config.clone());
         let may_lose_data = scenario.severity.may_lose_data();
         let may_lose_link_records = may_lose_data || scenario.has_fault(Fault::CorrelatedClockJump);
-        let ledger = Ledger { may_lose_data, may_lose_link_records, ..Ledger::default() };
+        let may_have_wrong_time =
+            scenario.has_fault(Fault::CorrelatedClockJump) || scenario.cluster_map.feature_version == 1;
+        let ledger = Ledger { may_lose_data, may_lose_link_records, may_have_wrong_time, ..Ledger::default() };
         let mut devices = Self { scenario, config, devices: Vec::new(), ledger, is_workload_running: true };
         for account_index in 0..devices.scenario.account_count {
             devices.add_account(Some(DISTANT_TIME_MS), scheduler);
@@ -213,6 +215,7 @@ impl Devices {
             let mut record = device.store.record.clone();
             record.is_cloned = self.ledger.get_mailbox(device.mailbox).is_cloned;
             record.may_change_epoch = self.scenario.severity > Severity::Minority;
+            record.may_roll_back = self.ledger.accounts[device.mailbox.account_index].risk.loss_time.is_some();
             record.keeps_envelopes_across_epochs = !record.is_cloned;
             records.push(FinalRecord { mailbox: device.mailbox, record });
         }

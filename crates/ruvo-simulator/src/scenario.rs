@@ -59,7 +59,7 @@ const FAULT_WEIGHTS: [(Fault, u32); 25] = [
     (Fault::ResetPeerConnection, 3),
     (Fault::UnreliableNetwork, 4),
     (Fault::ClockJump, 2),
-    (Fault::CorrelatedClockJump, 0),
+    (Fault::CorrelatedClockJump, 2),
     (Fault::SlowDisk, 3),
     (Fault::FullDisk, 1),
     (Fault::FailedWrite, 2),

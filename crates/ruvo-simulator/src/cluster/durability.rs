@@ -31,8 +31,6 @@ pub struct ReplicaView {
     pub status: ShardStatus,
     /// The range of its newest committed configuration.
     pub range: HashRange,
-    /// The version of that configuration.
-    pub version: u64,
 }
 
 /// What no design can prevent in one range.
@@ -217,7 +215,8 @@ impl DurabilityOracle {
         for (&hash, model) in self.ranges.iter_mut().filter(|_| self.may_lose_data) {
             let is_outdated = |node_id| match model.find_damage(node_id) {
                 Some(damage) => matches!(damage, Damage::OldImage | Damage::OldSnapshot),
-                None => find_view(&self.views, node_id, hash).is_some_and(|view| view.version < model.version),
+                None => find_view(&self.views, node_id, hash)
+                    .is_some_and(|view| view.status.configuration_version < model.version),
             };
             let has_outdated_quorum = model.damages.iter().any(|(&node_id, &(damage, _))| {
                 let Some(view) = find_view(&self.views, node_id, hash).filter(|_| is_outdated(node_id)) else {
@@ -274,7 +273,7 @@ impl RangeModel {
         let (shard_id, replica) = (view.status.shard_id, &view.status.replica);
         let is_same_shard = shard_id == self.shard_id;
         if let Some(&(_, commit_index)) = self.damages.get(&node_id)
-            && (is_same_shard && view.status.epoch == self.epoch && view.version >= self.version)
+            && (is_same_shard && view.status.epoch == self.epoch && view.status.configuration_version >= self.version)
             && view.is_caught_up(commit_index)
         {
             self.damages.remove(&node_id);
@@ -295,7 +294,7 @@ impl RangeModel {
             );
             (self.term, self.commit_index) = (replica.term, self.commit_index.max(replica.commit_index));
         }
-        if view.version < self.version || !self.shard_range.contains_range(view.range) {
+        if view.status.configuration_version < self.version || !self.shard_range.contains_range(view.range) {
             return Ok(());
         }
         // A follower may have heard of a configuration from another history. A leader commits no change without itself.
@@ -315,7 +314,7 @@ impl RangeModel {
 
     /// The voters of a joint configuration start with the next ones, and the previous ones are already known.
     fn adopt_configuration(&mut self, view: &ReplicaView) {
-        let identity = (view.status.shard_id, view.range, view.version);
+        let identity = (view.status.shard_id, view.range, view.status.configuration_version);
         if identity != (self.shard_id, self.shard_range, self.version) || self.is_at_risk() {
             (self.shard_id, self.shard_range, self.version) = identity;
             let voters = &view.status.voters;
@@ -327,7 +326,7 @@ impl RangeModel {
 
 fn find_view(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> Option<&ReplicaView> {
     let views = views[node_id.0 as usize].iter().filter(|view| (view.range.first..=view.range.last).contains(&hash));
-    views.min_by_key(|view| view.version)
+    views.min_by_key(|view| view.status.configuration_version)
 }
 
 fn is_majority(voters: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {

@@ -138,12 +138,7 @@ impl Cluster {
                 self.monitor.check_leader(node_id, &status)?;
             }
             is_reached |= self.monitor.record_status(node_id, &status, point);
-            let configuration = process.node.configuration(status.shard_id);
-            views.extend(configuration.range().map(|range| ReplicaView {
-                status,
-                range,
-                version: configuration.version(),
-            }));
+            views.extend(status.range.map(|range| ReplicaView { status, range }));
         }
         let count_hashes = |view: &ReplicaView| (view.range.last - view.range.first) as f64;
         let hash_share = views.iter().map(count_hashes).sum::<f64>() / u64::MAX as f64;

@@ -19,6 +19,7 @@ impl Devices {
     /// Signs up an account with a token that expires soon, and lets its device store some link records.
     pub fn start_clock_probe(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
         self.ledger.may_lose_link_records = false;
+        self.ledger.may_have_wrong_time = false;
         self.ledger.link_ids.clear();
         let expires_at_ms = read_correct_wall_time_ms(scheduler) + TOKEN_LIFETIME.as_millis() as u64;
         self.add_account(Some(expires_at_ms), scheduler);

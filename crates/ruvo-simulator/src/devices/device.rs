@@ -12,11 +12,14 @@ use ruvo_session::{Credentials, DisconnectReason, Event, Session, SessionConfig,
 use super::DeviceTask;
 use super::ledger::{Exclusion, Ledger, MailboxKey};
 use super::requests::Expectation;
+use crate::cluster::read_correct_wall_time_ms;
 use crate::scheduler::{Alarm, Scheduler, Time};
 use crate::{CheckResult, ensure};
 
 /// How long a device waits after the answer that its account does not exist.
 const RETRY_DELAY: Duration = Duration::from_millis(700);
+/// Exceeds the delay of any frame.
+const MAX_TIME_ERROR_MS: u64 = 60_000;
 
 pub struct Device {
     pub number: DeviceNumber,
@@ -243,6 +246,12 @@ impl Device {
         let version = welcome.device_list_version;
         ensure!(version >= min_version, "Welcome has device_list_version {version}, expected at least {min_version}");
 
+        let error_ms = welcome.relay_time_ms.abs_diff(read_correct_wall_time_ms(context.scheduler));
+        ensure!(
+            error_ms <= MAX_TIME_ERROR_MS || context.ledger.may_have_wrong_time,
+            "the relay_time_ms of Welcome is off by {error_ms} ms, although only one clock is wrong"
+        );
+
         let account = &mut context.ledger.accounts[self.mailbox.account_index];
         let epoch = welcome.epoch;
         if is_recovered_epoch(epoch) {
@@ -256,6 +265,7 @@ impl Device {
         account.confirmed_version = account.confirmed_version.max(1);
         let credentials = &mut self.store.credentials;
         (credentials.epoch, credentials.replaced_incarnation, credentials.sign_up) = (Some(welcome.epoch), 0, None);
+        credentials.position = welcome.position;
         context.scheduler.add_count("logins", 1);
         Ok(())
     }
@@ -268,6 +278,9 @@ impl Device {
         let (counter_name, replaced_incarnation) = match reason {
             StopReason::EpochChanged { .. } if context.may_change_epoch => {
                 ("stops.EpochChanged", Some(own_incarnation))
+            }
+            StopReason::RolledBack if context.ledger.accounts[self.mailbox.account_index].risk.loss_time.is_some() => {
+                ("stops.RolledBack", Some(own_incarnation))
             }
             StopReason::CloneDetected { .. } if context.ledger.get_mailbox(self.mailbox).is_cloned => {
                 ("stops.CloneDetected", Some(own_incarnation))
@@ -292,7 +305,8 @@ impl Device {
         if let Some(replaced_incarnation) = replaced_incarnation {
             let credentials = &mut self.store.credentials;
             credentials.incarnation = context.scheduler.random.draw_nonzero();
-            (credentials.replaced_incarnation, credentials.epoch) = (replaced_incarnation, None);
+            (credentials.replaced_incarnation, credentials.epoch, credentials.position) =
+                (replaced_incarnation, None, None);
             (credentials.confirmed_sequence, credentials.confirmed_send_id) = (0, 0);
             self.store.sends.clear();
             self.restart(context);

@@ -29,6 +29,8 @@ pub struct Ledger {
     pub may_lose_data: bool,
     /// Whether a loss or the clocks may remove a link record early.
     pub may_lose_link_records: bool,
+    /// Whether all clocks may be wrong, or the feature version lets one wrong clock reach the devices.
+    pub may_have_wrong_time: bool,
     pub accounts: Vec<AccountModel>,
     pub operations: Vec<OperationModel>,
     /// The one-time keys that the relay has handed out.
