@@ -91,6 +91,7 @@ pub struct Cluster {
     pub armed_point: Option<(FaultPoint, bool)>,
     pub interruptions: VecDeque<Interruption>,
     monitor: ReplicaMonitor,
+    first_bootstrap_id: Option<u64>,
     pub oracle: DurabilityOracle,
 }
 
@@ -118,6 +119,7 @@ impl Cluster {
             frame_fault_probability: 0.0,
             armed_point: None,
             interruptions: VecDeque::new(),
+            first_bootstrap_id: None,
             monitor: ReplicaMonitor::default(),
             hosts,
         }
@@ -337,12 +339,18 @@ impl Cluster {
 
     fn handle_exit(&mut self, node_id: NodeId, error: &NodeError) -> CheckResult {
         tracing::debug!(%error, "exited");
+        if matches!(error, NodeError::HistoryDiscarded) {
+            self.get_host(node_id).has_lost_data = true;
+            self.oracle.record_discard(node_id)?;
+        }
         let host = self.get_host(node_id);
         let is_explained = matches!(error, NodeError::Storage(_) | NodeError::Replication(OpenError::Storage(_)))
             && (host.may_fail || host.has_hidden_damage);
         // The operator learns of a removal only at its next poll.
         ensure!(
-            is_explained || host.has_foreign_disk || matches!(error, NodeError::RemovedNode { .. }),
+            is_explained
+                || host.has_foreign_disk
+                || matches!(error, NodeError::RemovedNode { .. } | NodeError::HistoryDiscarded),
             "node {node_id} exited without cause: {error}"
         );
         self.interruptions.push_back(Interruption::Exited(node_id));

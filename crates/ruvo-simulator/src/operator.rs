@@ -1,20 +1,20 @@
 //! Changes the cluster as an operator would: adds, drains and removes nodes, splits shards and resizes the controller.
-//! It runs a command that may lose data only when a replica's status asks for it.
 
-use std::collections::{BTreeMap, VecDeque};
+mod recovery;
+
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, Command, NodeState, Policy};
-use ruvo_protocol::{FEATURE_VERSION, NodeId, ShardId};
+use ruvo_protocol::FEATURE_VERSION;
 
+use self::recovery::RecoveryOperator;
 use crate::cluster::{Cluster, Input, Membership};
 use crate::scenario::Scenario;
-use crate::scheduler::{Scheduler, Time};
+use crate::scheduler::Scheduler;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
-/// How long a status must ask for a command before the operator runs it.
-const REACTION_DELAY: Duration = Duration::from_secs(3);
 /// Splits stop here, since each shard makes a seed slower.
 const MAX_SHARD_COUNT: usize = 12;
 
@@ -40,8 +40,7 @@ pub struct Operator {
     command: Option<(Change, Command)>,
     /// The commands that precede the random ones.
     planned_commands: VecDeque<(Change, Command)>,
-    /// Since when the status of each replica has asked for a forced recovery.
-    request_times: BTreeMap<(ShardId, NodeId), Time>,
+    recovery: RecoveryOperator,
     pub is_stopped: bool,
 }
 
@@ -56,7 +55,7 @@ impl Operator {
                 (Change::DrainNode, Command::SetNodeState { node_ids, state: NodeState::Draining }),
             ]);
         }
-        Self { scenario, command: None, planned_commands, request_times: BTreeMap::new(), is_stopped: false }
+        Self { scenario, command: None, planned_commands, recovery: RecoveryOperator::default(), is_stopped: false }
     }
 
     pub fn start(&self, scheduler: &mut Scheduler) {
@@ -71,40 +70,17 @@ impl Operator {
     pub fn run_task(&mut self, task: OperatorTask, cluster: &mut Cluster, scheduler: &mut Scheduler) {
         match task {
             OperatorTask::ChangeCluster => self.change_cluster(cluster, scheduler),
-            OperatorTask::CheckStatus => self.check_status(cluster, scheduler),
-        }
-    }
-
-    fn check_status(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
-        scheduler.schedule_after(RETRY_INTERVAL, OperatorTask::CheckStatus);
-        cluster.update_risks(scheduler.now);
-        let mut requests = Vec::new();
-        for group in
-            cluster.find_newest_map().filter(|_| cluster.is_connected()).iter().flat_map(|map| map.list_groups())
-        {
-            for &node_id in &group.replicas {
-                let Some(process) = &cluster.hosts[node_id.0 as usize].process else { continue };
-                let shards = process.node.status().shards;
-                let Some(status) = shards.iter().find(|status| status.shard_id == group.shard_id) else { continue };
-                if status.replica.recovery_wait_reason.is_some()
-                    || status.replica.last_index == 0 && status.replica.waiting_for.is_none()
-                {
-                    requests.push((group.shard_id, node_id));
-                }
-            }
-        }
-        self.request_times.retain(|key, _| requests.contains(key));
-        for key @ (shard_id, node_id) in requests {
-            if *self.request_times.entry(key).or_insert(scheduler.now) + REACTION_DELAY * 4 <= scheduler.now {
-                self.request_times.retain(|&(id, _), _| id != shard_id);
-                cluster.get_host(node_id).push_input(Input::ForceRecovery(shard_id), scheduler);
+            OperatorTask::CheckStatus => {
+                scheduler.schedule_after(RETRY_INTERVAL, OperatorTask::CheckStatus);
+                cluster.update_risks(scheduler.now);
+                self.recovery.check_status(cluster, scheduler);
             }
         }
     }
 
     fn change_cluster(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
         let mut delay = RETRY_INTERVAL;
-        if let Some(map) = cluster.find_newest_map().cloned() {
+        if let Some(map) = cluster.find_newest_map().filter(|map| cluster.is_trusted(map)).cloned() {
             cluster.update_memberships(&map, scheduler);
             match self.command.take().map(|(change, command)| (change, command.build_delta(&map), command)) {
                 Some((change, Ok(Some(_)), command)) => {

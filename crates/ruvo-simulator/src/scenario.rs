@@ -25,7 +25,7 @@ pub const LONG_RETENTION: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 const SMALL_SHARD_BYTES: u64 = 1 << 20;
 
 const SEVERITY_WEIGHTS: [(Severity, u32); 4] =
-    [(Severity::Minority, 9), (Severity::EpochChange, 2), (Severity::MajorityPerShard, 0), (Severity::DataLoss, 0)];
+    [(Severity::Minority, 9), (Severity::EpochChange, 2), (Severity::MajorityPerShard, 5), (Severity::DataLoss, 4)];
 
 const ACTIVITY_WEIGHTS: [(Activity, u32); 14] = [
     (Activity::Send, 100),

@@ -139,6 +139,18 @@ impl DurabilityOracle {
         self.find_outdated_quorums();
     }
 
+    /// Records that an operator has emptied the node's disk as the status advised, and checks that advice.
+    pub fn record_discard(&mut self, node_id: NodeId) -> CheckResult {
+        let count_risks = |this: &Self| this.ranges.values().filter(|model| model.is_at_risk()).count();
+        let risk_count = count_risks(self);
+        self.record_damage(node_id, Damage::Empty, Vec::new());
+        ensure!(
+            count_risks(self) == risk_count,
+            "the status advised to discard a surviving majority on node {node_id}"
+        );
+        Ok(())
+    }
+
     /// Records that the node has started with an old disk, and found nothing wrong with it.
     pub fn record_undetected_rollback(&mut self) {
         self.ranges.values_mut().for_each(|model| model.risk.is_undetectable = true);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ruvo_controller::{ClusterMap, Command};
-use ruvo_node::{ConnectionId, JobResult, Node, NodeConfig, NodeError};
+use ruvo_node::{ConnectionId, DiscardedHistory, JobResult, Node, NodeConfig, NodeError};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_storage::{DiskCondition, Job, JobQueue, SimulatedDisk, Storage, StorageError};
 
@@ -33,6 +33,7 @@ pub enum Input {
     JobResult(Box<Result<JobResult, StorageError>>),
     Command(Box<Command>),
     ForceRecovery(ShardId),
+    DiscardHistory,
     InvalidPushToken(DeviceAddress, String),
     Shutdown,
 }
@@ -239,6 +240,11 @@ impl Host {
                     let result = node.force_recovery(shard_id, ruvo_replication::RecoveryScope::OwnRange, false, now);
                     tracing::debug!(?result, "forced a recovery");
                     scheduler.add_count("forced_recoveries", u64::from(result.is_ok()));
+                }
+                Input::DiscardHistory => {
+                    let discarded = node.discard_conflicting_history();
+                    tracing::debug!(?discarded, "discarded a history");
+                    scheduler.add_count("discarded_histories", u64::from(discarded != DiscardedHistory::Nothing));
                 }
                 Input::InvalidPushToken(device, token) => node.handle_invalid_push_token(device, token, now),
                 Input::Shutdown => {

@@ -21,8 +21,18 @@ impl Cluster {
         maps.max_by_key(|map| map.version)
     }
 
+    /// Whether an operator would change the cluster that has `map`: the original one, or the only one that is left.
+    pub fn is_trusted(&self, map: &ClusterMap) -> bool {
+        let has_same_id = |id: Option<u64>| id.is_none_or(|id| Some(id) == map.find_bootstrap_id());
+        let mut processes = self.hosts.iter().flat_map(|host| &host.process);
+        map.find_bootstrap_id().is_some()
+            && processes.all(|process| has_same_id(process.node.cluster_map().find_bootstrap_id()))
+            && (has_same_id(self.first_bootstrap_id) || self.is_connected())
+    }
+
     /// Starts the nodes that `map` adds, with that map as their file, and notes those that it removes.
     pub fn update_memberships(&mut self, map: &ClusterMap, scheduler: &mut Scheduler) {
+        self.first_bootstrap_id = self.first_bootstrap_id.or(map.find_bootstrap_id());
         for node in &map.nodes {
             let host = self.get_host(node.node_id);
             if node.state == NodeState::Removed {

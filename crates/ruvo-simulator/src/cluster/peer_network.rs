@@ -38,9 +38,11 @@ impl Cluster {
                 self.get_host(from).push_input(Input::PeerDisconnected(to), scheduler);
             }
         }
-        if self.is_persistent_peer(first, second) || self.is_persistent_peer(second, first) {
-            let delay = scheduler.random.draw_millis(10..=200);
-            self.begin_peer_connect(first.min(second), first.max(second), delay, scheduler);
+        for (from, to) in [(first, second), (second, first)] {
+            if self.is_persistent_peer(from, to) {
+                let delay = scheduler.random.draw_millis(10..=200);
+                self.begin_peer_connect(from, to, delay, scheduler);
+            }
         }
     }
 
@@ -97,13 +99,13 @@ impl Cluster {
             return;
         }
         let directions = [(first, second), (second, first)];
+        // `first` needs the address of `second`, which refuses only a removed node.
         let is_possible = directions.iter().all(|&(from, to)| {
             self.get_peer_link(from, to).partition_count == 0
-                && self
-                    .get_host(from)
-                    .process
-                    .as_ref()
-                    .is_some_and(|process| !process.is_paused && process.node.cluster_map().has_member(to))
+                && self.get_host(from).process.as_ref().is_some_and(|process| {
+                    let map = process.node.cluster_map();
+                    !process.is_paused && (map.has_member(to) || (from == second && map.find_node(to).is_none()))
+                })
         });
         if !is_possible {
             return self.reset_peer_connection(first, second, scheduler);
