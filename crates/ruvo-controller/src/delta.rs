@@ -51,7 +51,8 @@ impl ClusterMap {
         }
     }
 
-    /// Applies `delta` and returns true, unless the map already has it, lacks its base or is from another bootstrap.
+    /// Applies what is newer in `delta`, unless the map lacks its base or is from another bootstrap. Returns whether the
+    /// map has changed. A delta that is not newer as a whole changes it only if the two have forked.
     pub fn apply_delta(&mut self, delta: MapDelta) -> bool {
         if self.is_from_other_bootstrap(&delta) {
             return false;
@@ -60,20 +61,20 @@ impl ClusterMap {
         if (delta.base_version..=delta.version).contains(&self.version) {
             self.retention = delta.retention.unwrap_or(self.retention);
         }
-        if !(delta.base_version..delta.version).contains(&self.version) {
+        if self.version < delta.base_version {
             return false;
         }
-        self.version = delta.version;
-        self.bootstrap_id = delta.bootstrap_id.unwrap_or(self.bootstrap_id);
-        // Not even a restored controller lowers it: the shards may have used it.
-        self.feature_version = self.feature_version.max(delta.feature_version);
-        self.controller_leader = delta.controller_leader;
-        self.controller_term = delta.controller_term;
-        self.controller_epoch = delta.controller_epoch;
-        self.policy = delta.policy;
-        delta.nodes.into_iter().for_each(|node| self.put_node(node));
-        delta.groups.into_iter().for_each(|group| self.put_group(group));
-        true
+        let rank = (delta.version, delta.controller_term, delta.controller_leader);
+        let is_newer = rank > (self.version, self.controller_term, self.controller_leader);
+        if is_newer {
+            (self.version, self.controller_term, self.controller_leader) = rank;
+            self.bootstrap_id = delta.bootstrap_id.unwrap_or(self.bootstrap_id);
+            // Not even a restored controller lowers it: the shards may have used it.
+            self.feature_version = self.feature_version.max(delta.feature_version);
+            self.controller_epoch = delta.controller_epoch;
+            self.policy = delta.policy;
+        }
+        self.merge_rows(delta.nodes, delta.groups) || is_newer
     }
 
     /// Whether `delta` descends from another run of `--bootstrap` than this map.

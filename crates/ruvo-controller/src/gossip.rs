@@ -28,6 +28,8 @@ pub struct MapGossip {
     next_subscribe_at: Instant,
     /// The upstream node and the subscribers.
     neighbors: BTreeMap<NodeId, Neighbor>,
+    /// A version of the map and its checksum, which takes time linear in the map.
+    cached_checksum: Option<(u64, u64)>,
 }
 
 struct Neighbor {
@@ -47,6 +49,7 @@ impl MapGossip {
             skipped_at: now,
             next_subscribe_at: now,
             neighbors: BTreeMap::new(),
+            cached_checksum: None,
         }
     }
 
@@ -65,19 +68,20 @@ impl MapGossip {
         let candidates = list_upstream_candidates(map, self.node_id);
         self.upstream = candidates.get(self.skipped_count % candidates.len().max(1)).copied();
         self.has_upstream_answered = false;
-        outbox.extend(self.upstream.map(|node_id| (node_id, Message::Subscribe { version: map.version })));
+        let subscription = Message::Subscribe { version: map.version, checksum: Some(self.get_checksum(map)) };
+        outbox.extend(self.upstream.map(|node_id| (node_id, subscription)));
         self.contact_adopted_nodes(map, outbox);
     }
 
     /// Tells the version to the nodes that should subscribe to this one and may not know it, until they do: dead nodes,
     /// the top nodes and the children of removed nodes. Every node that they know may be gone, or have an old map.
-    fn contact_adopted_nodes(&self, map: &ClusterMap, outbox: &mut Outbox) {
+    fn contact_adopted_nodes(&mut self, map: &ClusterMap, outbox: &mut Outbox) {
         let is_orphan = |node_id| find_parent(&node_id).is_none_or(|parent_id| !map.has_member(parent_id));
         for node in map.list_members().filter(|node| node.is_dead || is_orphan(node.node_id)) {
             if !self.neighbors.contains_key(&node.node_id)
                 && list_upstream_candidates(map, node.node_id).first() == Some(&self.node_id)
             {
-                outbox.push((node.node_id, Message::Version { version: map.version }));
+                self.announce_version(node.node_id, map, outbox);
             }
         }
     }
@@ -92,15 +96,21 @@ impl MapGossip {
         outbox: &mut Outbox,
     ) -> bool {
         let is_subscription = matches!(message, Message::Subscribe { .. });
-        let (version, is_changed) = match message {
-            Message::Subscribe { version } | Message::Version { version } => (version, false),
-            Message::Delta(delta) => (delta.version, map.apply_delta(delta)),
+        let (version, checksum, is_changed) = match message {
+            Message::Subscribe { version, checksum } | Message::Version { version, checksum } => {
+                (version, checksum, false)
+            }
+            Message::Delta(delta) => (delta.version, None, map.apply_delta(delta)),
             _ => return false,
         };
         if version < map.version {
             outbox.push((source, Message::Delta(map.build_delta(version))));
         } else if version > map.version || is_subscription {
-            outbox.push((source, Message::Version { version: map.version }));
+            self.announce_version(source, map, outbox);
+        }
+        if version == map.version && checksum.is_some_and(|checksum| checksum != self.get_checksum(map)) {
+            tracing::warn!(%source, version, "merging the map with another of the same version");
+            outbox.push((source, Message::Delta(map.build_delta(0))));
         }
         self.has_upstream_answered |= self.upstream == Some(source);
         let version = version.max(map.version);
@@ -112,12 +122,23 @@ impl MapGossip {
         is_changed
     }
 
-    /// Sends each neighbor the part of `map` that it lacks.
+    /// Sends the version of `map` to `node_id`.
+    pub fn announce_version(&mut self, node_id: NodeId, map: &ClusterMap, outbox: &mut Outbox) {
+        outbox.push((node_id, Message::Version { version: map.version, checksum: Some(self.get_checksum(map)) }));
+    }
+
+    /// Sends each neighbor the part of `map` that it lacks. Call it after each change of `map`.
     pub fn publish(&mut self, map: &ClusterMap, outbox: &mut Outbox) {
+        self.cached_checksum = None;
         for (&node_id, neighbor) in self.neighbors.iter_mut().filter(|(_, neighbor)| neighbor.version < map.version) {
             outbox.push((node_id, Message::Delta(map.build_delta(neighbor.version))));
             neighbor.version = map.version;
         }
+    }
+
+    fn get_checksum(&mut self, map: &ClusterMap) -> u64 {
+        self.cached_checksum.take_if(|(version, _)| *version != map.version);
+        self.cached_checksum.get_or_insert_with(|| (map.version, map.compute_checksum())).1
     }
 }
 

@@ -11,6 +11,7 @@ mod cluster_map;
 mod command;
 mod controller;
 mod delta;
+mod forks;
 mod gossip;
 mod liveness;
 mod load_meter;

@@ -17,10 +17,13 @@ pub enum Message {
     /// The sender has this version, and wants the changes of the next few seconds. It is always answered.
     Subscribe {
         version: u64,
+        checksum: Option<u64>,
     },
-    /// The sender has this version. The node with the older map gets the difference.
+    /// The sender has this version. The node with the older map gets the difference. If only the checksums differ, the
+    /// maps have forked, and each node gets all rows of the other.
     Version {
         version: u64,
+        checksum: Option<u64>,
     },
     Delta(MapDelta),
     /// To the controller's leader.

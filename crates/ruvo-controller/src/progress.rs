@@ -7,6 +7,8 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
     let Some(updated_group) = update_row(map, group, &report.configuration) else {
         if group.configuration.is_empty() && group.parent_version.is_none() && !group.has_started {
             delta.add_group(ShardInfo { has_started: true, ..group.clone() });
+        } else if has_met_other_target(group, &report.configuration) {
+            delta.set_target(group, group.get_desired_replicas().clone());
         }
         return;
     };
@@ -32,6 +34,13 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
         }
     }
     delta.add_group(updated_group);
+}
+
+/// Whether the shard ignores the target of `row`, because it has met one that a fork of the map numbered as high.
+fn has_met_other_target(row: &ShardInfo, configuration: &ConfigurationReport) -> bool {
+    configuration.version == row.configuration_version
+        && configuration.met_target_version >= Some(row.target_version)
+        && !(configuration.voters == *row.get_desired_replicas() && row.cancelled_nodes.is_empty())
 }
 
 fn update_row(map: &ClusterMap, row: &ShardInfo, configuration: &ConfigurationReport) -> Option<ShardInfo> {

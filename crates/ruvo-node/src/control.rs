@@ -97,6 +97,13 @@ impl ControllerReplica {
         self.get_term().is_some()
     }
 
+    /// Drops the controller, if there is one. Earlier proposals may still commit, so the next one starts after them.
+    fn restart_controller(&mut self, last_read_id: &mut u64, replication: &mut Replication) {
+        if let Role::Leader { term, .. } = self.role {
+            self.role = Role::Elected { term, read_id: request_read(last_read_id, replication) };
+        }
+    }
+
     fn get_term(&self) -> Option<u64> {
         match self.role {
             Role::Follower => None,
@@ -157,7 +164,9 @@ impl Node {
                 }
             }
             Ok(message) => {
-                control.gossip.handle_message(source, message, &mut self.cluster_map, now, &mut control.outbox);
+                if control.gossip.handle_message(source, message, &mut self.cluster_map, now, &mut control.outbox) {
+                    self.handle_received_map();
+                }
             }
             Err(error) => tracing::warn!(%source, %error, "ignoring a malformed message about the cluster map"),
         }
@@ -166,14 +175,27 @@ impl Node {
     /// Handles only what can give this node a map that lists `source`.
     pub(crate) fn handle_gossip_of_unlisted_node(&mut self, source: NodeId, message: &[u8]) {
         match decode_json(message) {
-            Ok(Message::Delta(delta)) => _ = self.cluster_map.apply_delta(delta),
+            Ok(Message::Delta(delta)) => {
+                if self.cluster_map.apply_delta(delta) {
+                    self.handle_received_map();
+                }
+            }
             _ => self.announce_map_version(source),
+        }
+    }
+
+    /// Acts on changes that another node has sent. If they are from a fork of the map, its version may be unchanged.
+    fn handle_received_map(&mut self) {
+        self.reconciled_version = None;
+        self.map_store.forget_stored_version();
+        if let Some(replica) = &mut self.control.replica {
+            replica.restart_controller(&mut self.control.last_read_id, &mut self.replication);
         }
     }
 
     /// A node whose map is very old may know no living ancestor, and learns the map from whoever connects to it.
     pub(crate) fn announce_map_version(&mut self, node_id: NodeId) {
-        self.control.outbox.push((node_id, Message::Version { version: self.cluster_map.version }));
+        self.control.gossip.announce_version(node_id, &self.cluster_map, &mut self.control.outbox);
     }
 
     pub(crate) fn publish_map(&mut self) {
@@ -271,14 +293,12 @@ impl Node {
                 Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, self.rng.random(), self.now);
             replica.role = Role::Leader { term, controller: Box::new(controller) };
         }
-        if let Role::Leader { term, ref mut controller } = replica.role {
+        if let Some(controller) = replica.get_controller() {
             let delta = controller.poll_delta();
             let is_proposed = delta
                 .is_none_or(|delta| self.replication.propose(CONTROLLER_SHARD_ID, encode_json(&delta).into()).is_ok());
             if !is_proposed || controller.get_version() < self.cluster_map.version {
-                // Earlier proposals may still commit, so the next controller starts after them.
-                let read_id = request_read(&mut self.control.last_read_id, &mut self.replication);
-                replica.role = Role::Elected { term, read_id };
+                replica.restart_controller(&mut self.control.last_read_id, &mut self.replication);
             }
         }
         if replica.is_checkpoint_required && !replica.is_writing_checkpoint {

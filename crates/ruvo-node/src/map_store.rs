@@ -40,6 +40,11 @@ impl MapStore {
         let (is_confirmed, is_restored) = (store.get(CONFIRMED_KEY)?.is_some(), store.get(RESTORED_KEY)?.is_some());
         Ok(Self { is_confirmed, is_restored, store, stored_version, next_write_at: now })
     }
+
+    /// Has the map stored again, even if its version is the stored one.
+    pub fn forget_stored_version(&mut self) {
+        self.stored_version = 0;
+    }
 }
 
 impl Node {

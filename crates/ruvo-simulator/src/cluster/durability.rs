@@ -196,8 +196,11 @@ impl DurabilityOracle {
     }
 
     /// Ends the risk of each range whose replicas on `member_ids` all follow one leader again.
-    pub fn update_risks(&mut self, member_ids: &[NodeId], now: Time) {
+    pub fn update_risks(&mut self, member_ids: &[NodeId], has_one_bootstrap: bool, now: Time) {
         for (&hash, model) in self.ranges.iter_mut().filter(|(_, model)| model.is_at_risk()) {
+            if model.risk.has_second_bootstrap && !has_one_bootstrap {
+                continue;
+            }
             let views: Vec<_> = member_ids
                 .iter()
                 .flat_map(|&node_id| Some((node_id, find_view(&self.views, node_id, hash)?)))
