@@ -1,11 +1,16 @@
 //! The difference between two versions of the map: the controller's log entry, and what nodes exchange and store.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, Policy, ShardInfo};
+
+/// The IDs at which the search for a child's ID starts.
+const CHILD_IDS: Range<u32> = 1_000_000..10_000_000;
 
 /// Everything that changed after `base_version`, through `version`. The other fields are those of [`ClusterMap`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,14 +146,23 @@ impl MapDelta {
         first_hash: u64,
         retired_ids: Vec<ShardId>,
     ) {
-        let shard_ids = map.shards.iter().chain(&self.groups).map(|shard| shard.shard_id);
-        let last_id = shard_ids.filter(|&id| id != CONTROLLER_SHARD_ID).max().expect("a map has a shard");
+        let child_id = self.select_child_id(map, first_hash);
         self.add_group(ShardInfo {
             is_splitting: true,
             parent_version: Some(parent.configuration_version),
             retired_ids,
-            ..ShardInfo::new(ShardId(last_id.0 + 1), first_hash, parent.list_nodes().collect())
+            ..ShardInfo::new(child_id, first_hash, parent.list_nodes().collect())
         });
+    }
+
+    /// Returns an unused ID that follows from `first_hash`. A controller that has lost data would otherwise give the ID of
+    /// a forgotten shard to another range, and the replicas of one would supersede those of the other.
+    fn select_child_id(&self, map: &ClusterMap, first_hash: u64) -> ShardId {
+        let is_unused = |id: &ShardId| {
+            map.shards.iter().chain(&self.groups).all(|row| row.shard_id != *id && !row.retired_ids.contains(id))
+        };
+        let offset = xxh3_64(&first_hash.to_le_bytes()) % CHILD_IDS.len() as u64;
+        (CHILD_IDS.start + offset as u32..).map(ShardId).find(is_unused).expect("a map has fewer than 2^31 shards")
     }
 
     pub(crate) fn has_rows(&self) -> bool {

@@ -4,13 +4,15 @@ use super::*;
 use crate::progress::record_progress;
 
 const MIDDLE: u64 = u64::MAX / 12;
+/// The first ID of a child that starts at `MIDDLE`.
+const CHILD_ID: ShardId = ShardId(3_190_598);
 
-/// Returns a map in which shard 0 should give its upper half to shard 6, and the end of that half.
+/// Returns a map in which shard 0 should give its upper half to `CHILD_ID`, and the end of that half.
 fn plan_split() -> (ClusterMap, u64) {
     let mut map = build_map(3, 3, 1);
     let last_hash = map.find_range(0).last;
     map.apply_delta(Command::SplitShard { shard_id: ShardId(0), last_hash }.build_delta(&map).unwrap().unwrap());
-    assert_eq!((map.shards[1].shard_id, map.shards[1].first_hash), (ShardId(6), MIDDLE));
+    assert_eq!((map.shards[1].shard_id, map.shards[1].first_hash), (CHILD_ID, MIDDLE));
     (map, last_hash)
 }
 
@@ -46,8 +48,8 @@ fn report_from_before_the_split_changes_nothing() {
 fn report_of_the_parent_completes_both_rows_even_if_the_controller_lost_them() {
     let (planned_map, last_hash) = plan_split();
     for mut map in [planned_map, build_map(3, 3, 1)] {
-        report_parent(&mut map, 2, MIDDLE - 1, vec![(ShardId(6), build_configuration(2, MIDDLE, last_hash))]);
-        assert_eq!(map.find_shard(MIDDLE).shard_id, ShardId(6));
+        report_parent(&mut map, 2, MIDDLE - 1, vec![(CHILD_ID, build_configuration(2, MIDDLE, last_hash))]);
+        assert_eq!(map.find_shard(MIDDLE).shard_id, CHILD_ID);
         assert!(map.shards.iter().all(|shard| shard.is_settled() && shard.parent_version.is_none()));
     }
 }
@@ -63,9 +65,20 @@ fn map_is_confirmed_although_the_first_leader_never_committed_its_version() {
 }
 
 #[test]
+fn controller_that_lost_a_split_gives_another_range_another_id() {
+    let mut map = build_map(3, 3, 1);
+    let last_hash = map.find_range(map.shards[1].first_hash).last;
+    map.apply_delta(Command::SplitShard { shard_id: ShardId(1), last_hash }.build_delta(&map).unwrap().unwrap());
+    assert_ne!(map.find_shard(last_hash).shard_id, plan_split().0.find_shard(MIDDLE).shard_id);
+}
+
+#[test]
 fn split_that_cannot_happen_gets_a_new_id() {
     let (mut map, last_hash) = plan_split();
     report_parent(&mut map, 2, last_hash, Vec::new());
     let child = &map.shards[1];
-    assert_eq!((child.shard_id, child.parent_version, &child.retired_ids), (ShardId(7), Some(2), &vec![ShardId(6)]));
+    assert_eq!(
+        (child.shard_id, child.parent_version, &child.retired_ids),
+        (ShardId(CHILD_ID.0 + 1), Some(2), &vec![CHILD_ID])
+    );
 }

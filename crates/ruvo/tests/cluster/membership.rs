@@ -78,10 +78,11 @@ async fn split_keeps_connections_open_and_forwards_in_flight() {
     let count_logins = || (0..3).map(|index| cluster.get_node_state(index).unwrap().counters.login_count).sum::<u64>();
     let login_count = count_logins();
 
-    for (shard_id, shard_count) in [("0", 7), ("0", 8), ("6", 9)] {
+    for (shard_index, shard_count) in [(0, 7), (0, 8), (2, 9)] {
+        let shard_id = cluster.administrator().fetch_cluster_map().shards[shard_index].shard_id.to_string();
         let config_path = cluster.admin_config_path().to_str().unwrap().to_owned();
         let split =
-            std::thread::spawn(move || run_command(&["admin", "--config", &config_path, "split-shard", shard_id]));
+            std::thread::spawn(move || run_command(&["admin", "--config", &config_path, "split-shard", &shard_id]));
         send_until(&cluster, &mut conversation, |map| map.shards.len() == shard_count).await;
         assert_eq!(split.join().unwrap().0, 0);
     }
