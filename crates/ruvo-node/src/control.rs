@@ -180,6 +180,12 @@ impl Node {
                     self.handle_received_map();
                 }
             }
+            // Only a fork of the map lists a node without being newer. Version 0 requests all of its rows.
+            Ok(Message::Subscribe { version, .. } | Message::Version { version, .. })
+                if (1..=self.cluster_map.version).contains(&version) =>
+            {
+                self.control.outbox.push((source, Message::Version { version: 0, checksum: None }));
+            }
             _ => self.announce_map_version(source),
         }
     }
