@@ -344,12 +344,22 @@ impl Cluster {
             self.get_host(node_id).has_lost_data = true;
             self.oracle.record_discard(node_id)?;
         }
+        if matches!(error, NodeError::RemovedNode { .. }) {
+            self.get_host(node_id).membership = Membership::Removed;
+        }
+        // The error tells the operator to move the data directory away.
+        let is_from_other_bootstrap =
+            matches!(error, NodeError::OtherBootstrap) && self.scenario.severity.may_lose_data();
+        if is_from_other_bootstrap {
+            self.get_host(node_id).wipe_disk();
+            self.oracle.record_discard(node_id)?;
+        }
         let host = self.get_host(node_id);
         let is_explained = matches!(error, NodeError::Storage(_) | NodeError::Replication(OpenError::Storage(_)))
             && (host.may_fail || host.has_hidden_damage);
-        // The operator learns of a removal only at its next poll.
         ensure!(
             is_explained
+                || is_from_other_bootstrap
                 || host.has_foreign_disk
                 || matches!(error, NodeError::RemovedNode { .. } | NodeError::HistoryDiscarded),
             "node {node_id} exited without cause: {error}"

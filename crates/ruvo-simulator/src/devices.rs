@@ -77,7 +77,8 @@ impl Devices {
         let index = match task {
             DeviceTask::Timeout(index) => {
                 let device = &mut self.devices[index];
-                let process = device.process.as_mut().filter(|_| device.timeout_alarm.take_if_due(scheduler.now));
+                let is_due = device.timeout_alarm.take_if_due(scheduler.now);
+                let process = device.process.as_mut().filter(|_| is_due);
                 process.map(|process| process.session.handle_timeout(scheduler.instant())).map(|()| index)
             }
             DeviceTask::Store(index) => {
@@ -320,6 +321,7 @@ impl Devices {
     /// Handles the session's events, executes its actions and sets its alarms.
     fn drive_device(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
         self.update_risks(cluster);
+        self.ledger.may_have_early_time = cluster.has_only_two_clocks(index);
         let store_delay = self.scenario.device_store_delay;
         let (device, mut context) = self.borrow_device(index, scheduler);
         let has_ended = device.handle_events(&mut context).map_err(|message| format!("device {index}: {message}"))?;

@@ -10,6 +10,7 @@ use ruvo_controller::{ClusterMap, Command, NodeState, Policy};
 use ruvo_protocol::FEATURE_VERSION;
 
 use self::recovery::RecoveryOperator;
+use crate::CheckResult;
 use crate::cluster::{Cluster, Input, Membership};
 use crate::scenario::Scenario;
 use crate::scheduler::Scheduler;
@@ -67,15 +68,16 @@ impl Operator {
         }
     }
 
-    pub fn run_task(&mut self, task: OperatorTask, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+    pub fn run_task(&mut self, task: OperatorTask, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
         match task {
             OperatorTask::ChangeCluster => self.change_cluster(cluster, scheduler),
             OperatorTask::CheckStatus => {
                 scheduler.schedule_after(RETRY_INTERVAL, OperatorTask::CheckStatus);
                 cluster.update_risks(scheduler.now);
-                self.recovery.check_status(cluster, scheduler);
+                self.recovery.check_status(cluster, scheduler)?;
             }
         }
+        Ok(())
     }
 
     fn change_cluster(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {

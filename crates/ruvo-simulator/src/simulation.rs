@@ -172,7 +172,7 @@ impl Simulation {
                 Task::Cluster(task) => cluster.run_task(task, scheduler)?,
                 Task::Device(task) => devices.run_task(task, cluster, scheduler)?,
                 Task::Fault(task) => faults.run_task(task, cluster, scheduler),
-                Task::Operator(task) => operator.run_task(task, cluster, scheduler),
+                Task::Operator(task) => operator.run_task(task, cluster, scheduler)?,
                 Task::ReceiveAtDevice(index) => devices.receive_segments(index, cluster, scheduler)?,
             }
             faults.handle_interruptions(cluster, scheduler);

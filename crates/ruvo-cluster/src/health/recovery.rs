@@ -87,7 +87,8 @@ impl ClusterSurvey {
                 if rank_side(true) <= rank_side(false) { list_ids(true).join(" ") } else { other_ids.clone() };
             return Some(format!(
                 "conflict with nodes {other_ids}, which are from another bootstrap of the cluster. Keep one side: \
-                 `ruvo admin discard-history {discarded_ids}` moves the data of those nodes aside"
+                 `ruvo admin discard-history {discarded_ids}` moves the data of those nodes aside. First give them \
+                 the other side's cluster.toml, and shut down those that it does not list"
             ));
         }
         let shard_id = list_conflicting_shards(status).next()?;

@@ -31,6 +31,8 @@ pub struct DeviceLink {
     /// The bytes in `to_device`. Above the socket buffer, the node is told that the connection is blocked.
     buffered_bytes: usize,
     is_blocked: bool,
+    /// Whether the node wrote a frame before its process had heard from two peers.
+    has_only_two_clocks: bool,
 }
 
 impl Cluster {
@@ -47,6 +49,7 @@ impl Cluster {
             is_silent: false,
             buffered_bytes: 0,
             is_blocked: false,
+            has_only_two_clocks: false,
         });
         self.send_segment_to_node(device_index, Segment::Open, scheduler);
     }
@@ -54,6 +57,12 @@ impl Cluster {
     pub fn send_from_device(&mut self, device_index: usize, frame: Bytes, scheduler: &mut Scheduler) {
         scheduler.record_trace((device_index, &frame));
         self.send_segment_to_node(device_index, Segment::Frame(frame), scheduler);
+    }
+
+    /// Whether the node of the device's connection has answered without knowing a third clock.
+    pub fn has_only_two_clocks(&self, device_index: usize) -> bool {
+        let connection_id = self.device_connections.get(&device_index);
+        connection_id.is_some_and(|id| self.device_links[id.0 as usize].has_only_two_clocks)
     }
 
     /// Ends the device's connection. What it has written may still arrive, possibly after its next login.
@@ -128,6 +137,8 @@ impl Cluster {
     }
 
     pub(super) fn send_to_device(&mut self, connection_id: ConnectionId, frame: Bytes, scheduler: &mut Scheduler) {
+        let link = &mut self.device_links[connection_id.0 as usize];
+        link.has_only_two_clocks |= self.hosts[link.node_id.0 as usize].heard_node_ids.len() < 2;
         scheduler.record_trace((connection_id.0, &frame));
         let link = &mut self.device_links[connection_id.0 as usize];
         if link.is_open_at_node {

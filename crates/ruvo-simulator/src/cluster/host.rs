@@ -1,6 +1,6 @@
 //! One machine: its disk, its clock, and the node process that runs on it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -65,6 +65,8 @@ pub struct Host {
     pub is_absent: bool,
     /// The size that the store reports.
     pub store_bytes: u64,
+    /// The peers from which the latest process has received a frame.
+    pub heard_node_ids: BTreeSet<NodeId>,
 }
 
 /// What a host's processes have done. No decision of a seed depends on it.
@@ -112,6 +114,7 @@ impl Host {
             has_foreign_disk: false,
             is_absent: false,
             store_bytes: 0,
+            heard_node_ids: BTreeSet::new(),
         };
         // A bootstrapped replica starts as after a reboot.
         host.has_rebooted = membership == Membership::Member && host.bootstrap_disk(&host.config.cluster_map);
@@ -132,6 +135,11 @@ impl Host {
             Node::bootstrap(&config, &storage).expect("an empty disk can be bootstrapped");
         }
         is_initial_member
+    }
+
+    pub fn wipe_disk(&mut self) {
+        self.disk.wipe();
+        (self.has_lost_data, self.has_hidden_damage, self.has_unchecked_rollback) = (true, false, false);
     }
 
     pub fn reboot(&mut self) {
@@ -164,6 +172,7 @@ impl Host {
         let seed = std::array::from_fn(|_| scheduler.random.draw_nonzero() as u8);
         let node = Node::open(self.config.clone(), storage.clone(), self.read_clocks(scheduler), seed)?;
         self.generation += 1;
+        self.heard_node_ids.clear();
         self.process = Some(Process {
             node,
             is_paused: false,
@@ -232,7 +241,10 @@ impl Host {
                 Input::DeviceDrained(connection_id) => node.handle_device_drained(connection_id),
                 Input::DeviceClosed(connection_id) => node.handle_device_closed(connection_id),
                 Input::PeerConnected(node_id) => node.handle_peer_connected(node_id, now),
-                Input::PeerFrame(node_id, frame) => node.handle_peer_frame(node_id, frame, now),
+                Input::PeerFrame(node_id, frame) => {
+                    self.heard_node_ids.insert(node_id);
+                    node.handle_peer_frame(node_id, frame, now);
+                }
                 Input::PeerDisconnected(node_id) => node.handle_peer_disconnected(node_id, now),
                 Input::JobResult(result) => node.handle_job_result(*result, now),
                 Input::Command(command) => _ = node.change_cluster(&command, now),

@@ -1,8 +1,10 @@
 //! Which hosts belong to the cluster, and whether it has finished changing.
 
 use ruvo_controller::{ClusterMap, NodeState, REPLICA_COUNT};
+use ruvo_protocol::NodeId;
 
-use super::{Cluster, ClusterTask};
+use super::{Cluster, ClusterTask, Damage};
+use crate::CheckResult;
 use crate::scheduler::Scheduler;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,18 +17,22 @@ pub enum Membership {
 }
 
 impl Cluster {
-    /// Returns the newest map of any running node.
+    /// Returns the newest map of any running member.
     pub fn find_newest_map(&self) -> Option<&ClusterMap> {
-        let maps = self.hosts.iter().flat_map(|host| &host.process).map(|process| process.node.cluster_map());
-        maps.max_by_key(|map| map.version)
+        self.list_maps().max_by_key(|map| map.version)
+    }
+
+    /// Lists the map of each running member.
+    pub fn list_maps(&self) -> impl Iterator<Item = &ClusterMap> {
+        let members = self.hosts.iter().filter(|host| host.membership == Membership::Member);
+        members.flat_map(|host| &host.process).map(|process| process.node.cluster_map())
     }
 
     /// Whether an operator would change the cluster that has `map`: the original one, or the only one that is left.
     pub fn is_trusted(&self, map: &ClusterMap) -> bool {
         let has_same_id = |id: Option<u64>| id.is_none_or(|id| Some(id) == map.find_bootstrap_id());
-        let mut processes = self.hosts.iter().flat_map(|host| &host.process);
         map.find_bootstrap_id().is_some()
-            && processes.all(|process| has_same_id(process.node.cluster_map().find_bootstrap_id()))
+            && self.list_maps().all(|map| has_same_id(map.find_bootstrap_id()))
             && (has_same_id(self.first_bootstrap_id) || self.is_connected())
     }
 
@@ -52,6 +58,44 @@ impl Cluster {
                 host.config.cluster_map = map.clone();
             }
         }
+    }
+
+    /// Starts an empty machine for each node whose removal all members have lost, since the status reports it as down.
+    pub fn replace_removed_nodes(&mut self, scheduler: &mut Scheduler) {
+        for node_id in self.scenario.list_node_ids() {
+            let has_removal = |map: &ClusterMap| map.find_node(node_id).is_some() && !map.has_member(node_id);
+            if self.hosts[node_id.0 as usize].membership == Membership::Removed
+                && self.is_connected()
+                && !self.list_maps().any(has_removal)
+                && let Some(map) = self.find_newest_map().filter(|map| map.has_member(node_id)).cloned()
+            {
+                tracing::debug!(node = node_id.0, "following the status, which reports a removed node as down");
+                self.stop_node(node_id, false, scheduler);
+                let host = self.get_host(node_id);
+                host.wipe_disk();
+                (host.membership, host.config.cluster_map) = (Membership::Member, map);
+                self.oracle.record_damage(node_id, Damage::Empty, Vec::new());
+                scheduler.schedule_at(scheduler.now, ClusterTask::Start(node_id));
+            }
+        }
+    }
+
+    /// Gives a node of a discarded bootstrap `kept_map` as its file. If that does not list it, it is shut down instead.
+    pub fn replace_map_file(
+        &mut self,
+        node_id: NodeId,
+        kept_map: &ClusterMap,
+        scheduler: &mut Scheduler,
+    ) -> CheckResult {
+        if kept_map.has_member(node_id) {
+            self.get_host(node_id).config.cluster_map = kept_map.clone();
+            return Ok(());
+        }
+        self.stop_node(node_id, false, scheduler);
+        let host = self.get_host(node_id);
+        host.wipe_disk();
+        host.membership = if kept_map.find_node(node_id).is_some() { Membership::Removed } else { Membership::Spare };
+        self.oracle.record_discard(node_id)
     }
 
     /// Whether every member runs and can reach every other, as an operator ensures before a command that may lose data.

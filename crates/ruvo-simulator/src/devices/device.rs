@@ -246,9 +246,11 @@ impl Device {
         let version = welcome.device_list_version;
         ensure!(version >= min_version, "Welcome has device_list_version {version}, expected at least {min_version}");
 
-        let error_ms = welcome.relay_time_ms.abs_diff(read_correct_wall_time_ms(context.scheduler));
+        let correct_time_ms = read_correct_wall_time_ms(context.scheduler);
+        let error_ms = welcome.relay_time_ms.abs_diff(correct_time_ms);
+        let is_earlier_clock = context.ledger.may_have_early_time && welcome.relay_time_ms < correct_time_ms;
         ensure!(
-            error_ms <= MAX_TIME_ERROR_MS || context.ledger.may_have_wrong_time,
+            error_ms <= MAX_TIME_ERROR_MS || context.ledger.may_have_wrong_time || is_earlier_clock,
             "the relay_time_ms of Welcome is off by {error_ms} ms, although only one clock is wrong"
         );
 

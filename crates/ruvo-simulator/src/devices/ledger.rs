@@ -31,6 +31,8 @@ pub struct Ledger {
     pub may_lose_link_records: bool,
     /// Whether all clocks may be wrong, or the feature version lets one wrong clock reach the devices.
     pub may_have_wrong_time: bool,
+    /// Whether the node of the current device cannot tell which of two clocks is wrong, and so uses the earlier one.
+    pub may_have_early_time: bool,
     pub accounts: Vec<AccountModel>,
     pub operations: Vec<OperationModel>,
     /// The one-time keys that the relay has handed out.
@@ -318,12 +320,13 @@ impl Ledger {
                 result.recipients.iter().filter(|report| report.account_id == account.identity.account_id().0[..]);
             let is_reported_deleted = reports.clone().any(|report| report.is_deleted);
             let versions: Vec<_> = reports.map(|report| report.device_list_version).collect();
+            // A loss may take the device list back to any version.
+            let min_version = if account.risk.loss_time.is_some() { 0 } else { recipient.min_version };
             let is_right = match versions[..] {
-                _ if account.risk.loss_time.is_some() => true,
                 [_] if is_reported_deleted => account.deletion.is_some(),
-                [] => account.has_devices && recipient.min_version <= recipient.named_version,
+                [] => account.has_devices && min_version <= recipient.named_version,
                 [version] => {
-                    (recipient.min_version..=account.requested_version()).contains(&version)
+                    (min_version..=account.requested_version()).contains(&version)
                         && (version == 0 || version > recipient.named_version)
                 }
                 _ => false,

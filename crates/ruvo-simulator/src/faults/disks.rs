@@ -104,10 +104,7 @@ impl FaultInjector {
                 }
                 host.has_unchecked_rollback = !views.is_empty() || state.has_unchecked_rollback;
             }
-            _ => {
-                host.disk.wipe();
-                host.has_unchecked_rollback = false;
-            }
+            _ => host.wipe_disk(),
         }
         if fault != Fault::TruncateFile {
             (host.has_lost_data, host.has_hidden_damage) = (true, false);

@@ -8,6 +8,7 @@ use ruvo_node::NodeStatus;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{RecoveryWaitReason, ReplicaStatus};
 
+use crate::CheckResult;
 use crate::cluster::{Cluster, Input, Membership};
 use crate::scheduler::{Scheduler, Time};
 
@@ -29,7 +30,8 @@ pub struct RecoveryOperator {
 
 impl RecoveryOperator {
     /// The status first tells the operator to start every node, so nothing happens until all are connected.
-    pub fn check_status(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+    pub fn check_status(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        cluster.replace_removed_nodes(scheduler);
         let remedies = match cluster.find_newest_map() {
             Some(map) if cluster.is_connected() => {
                 let members = cluster.hosts.iter().filter(|host| host.membership == Membership::Member);
@@ -46,15 +48,27 @@ impl RecoveryOperator {
             tracing::debug!(?remedy, "following the status");
             self.request_times.remove(&remedy);
             let (Remedy::DiscardHistory(node_ids) | Remedy::RecoverShard(_, node_ids)) = &remedy;
+            let kept_map = find_other_bootstrap(node_ids[0], cluster).cloned();
             for &node_id in node_ids {
                 let input = match remedy {
-                    Remedy::DiscardHistory(_) => Input::DiscardHistory,
+                    Remedy::DiscardHistory(_) => {
+                        kept_map.iter().try_for_each(|map| cluster.replace_map_file(node_id, map, scheduler))?;
+                        Input::DiscardHistory
+                    }
                     Remedy::RecoverShard(shard_id, _) => Input::ForceRecovery(shard_id),
                 };
                 cluster.get_host(node_id).push_input(input, scheduler);
             }
         }
+        Ok(())
     }
+}
+
+/// Returns the newest map that is from another bootstrap than the node, if there is one.
+fn find_other_bootstrap(node_id: NodeId, cluster: &Cluster) -> Option<&ClusterMap> {
+    let own_id = cluster.hosts[node_id.0 as usize].process.as_ref()?.node.status().bootstrap_id?;
+    let maps = cluster.list_maps().filter(|map| map.find_bootstrap_id().is_some_and(|id| id != own_id));
+    maps.max_by_key(|map| map.version)
 }
 
 /// Conflicts come first, then the controller, and then the shards.
