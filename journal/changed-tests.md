@@ -200,6 +200,7 @@ leave its child intact, where it retired it. The random faults force a recovery 
 | A new member must show conversation state that raced with its add only once all devices are online | Neither the writer nor the admin had the other's operation, so nothing that the member has received shows it |
 | An operation does not bind if its device was restored in place and the relay was restored before the next login. A message that one device displays must still reach all | No store and no shard differs from a run without the operation, in which `false_gap` forbids a gap |
 | A successful sync acknowledges each operation that is not held | Other operations than messages counted as unsent while any group had a hold |
+| An unsent operation needs a visible hold instead of a gap, and no hold may last unless a member has lost a store. `divergence` allows for a held operation's local effect | After a lost admin device, the only other member cannot confirm its own membership, although it has supplied every message |
 
 ## Orders of operations with two-step removals
 

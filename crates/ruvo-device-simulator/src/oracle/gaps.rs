@@ -37,12 +37,27 @@ impl Oracle<'_> {
             let (other_account, name) = (self.get_account(other), &self.record.devices[other.device].name);
             for (conversation, view) in observation.views.iter().filter(|(_, view)| !view.has_gap) {
                 let Some(other_view) = other.views.get(conversation).filter(|view| !view.has_gap) else { continue };
+                // A held operation takes effect only on its own device.
+                let is_held = |is_selected: fn(&Action) -> bool| {
+                    self.record.list_operations(*conversation).any(|it| {
+                        it.settled_at == NEVER
+                            && [observation.device, other.device].contains(&it.device)
+                            && is_selected(&it.action)
+                    })
+                };
+                let holds_change = is_held(|it| {
+                    matches!(it, Action::Add(_) | Action::Remove(_) | Action::Promote(_) | Action::Demote(_))
+                });
+                let holds_state = is_held(|it| matches!(it, Action::SetState(_)));
                 let are_members =
                     view.members.contains_key(&account) && other_view.members.contains_key(&other_account);
                 let is_same_account = account == other_account && !view.has_private_gap && !other_view.has_private_gap;
                 let differences = [
-                    ("members", are_members && view.members != other_view.members),
-                    ("conversation state", are_members && view.conversation_state != other_view.conversation_state),
+                    ("members", are_members && !holds_change && view.members != other_view.members),
+                    (
+                        "conversation state",
+                        are_members && !holds_state && view.conversation_state != other_view.conversation_state,
+                    ),
                     ("account state", is_same_account && view.account_state != other_view.account_state),
                     ("digest", is_same_account && view.digest != other_view.digest),
                 ];
@@ -116,7 +131,7 @@ impl Oracle<'_> {
     }
 
     /// Whether no device of `account` was lost or restored.
-    fn has_all_devices(&self, account: AccountNumber) -> bool {
+    pub(super) fn has_all_devices(&self, account: AccountNumber) -> bool {
         self.record.devices.iter().all(|device| device.account != account || !device.is_lost && !device.was_restored)
     }
 }

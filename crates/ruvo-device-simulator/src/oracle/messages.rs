@@ -74,11 +74,12 @@ impl Oracle<'_> {
             }
             let observation = self.final_observations.iter().find(|observation| observation.device == device);
             match observation.filter(|_| operation.settled_at == NEVER) {
-                Some(observation) if !observation.shows_gap(operation.conversation) => {
-                    findings.report("dead_end", format_args!("never sends {operation}, and shows no gap"));
+                Some(_) if !operation.was_held => {
+                    findings.report("dead_end", format_args!("never sends {operation}, and shows no hold"));
                 }
-                Some(observation) if self.has_two_witnesses(operation.conversation, observation) => {
-                    findings.report("endless_hold", format_args!("holds {operation}, although two members can answer"));
+                Some(observation) if self.can_confirm_members(operation.conversation, observation) => {
+                    findings
+                        .report("endless_hold", format_args!("holds {operation}, although its members can be known"));
                 }
                 _ => {}
             }
@@ -99,8 +100,14 @@ impl Oracle<'_> {
             }
     }
 
-    /// Whether the device lists two other accounts that are certainly members. One cannot confirm its own membership.
-    fn has_two_witnesses(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
+    /// Whether no account of the group has lost a store, or the device lists two other accounts that are certainly
+    /// members. One cannot confirm its own membership.
+    fn can_confirm_members(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
+        let is_intact =
+            |account| self.has_all_devices(account) || self.list_adds(conversation, account).next().is_none();
+        if (0..self.record.account_ids.len()).all(is_intact) {
+            return true;
+        }
         let (account, window) = (self.get_account(observation), Window::cover_observation(observation));
         let members = observation.views.get(&conversation).into_iter().flat_map(|view| view.members.keys());
         members.filter(|&&it| it != account && self.find_status(conversation, it, &window) == Status::Member).count()
