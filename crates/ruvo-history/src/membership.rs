@@ -246,6 +246,11 @@ impl Membership {
         if !header.payload.is_membership_operation() && self.list_omitted_state(account_id).any(is_omitted) {
             return false;
         }
+        // The missing part of its view may remove the account.
+        let has_complete_view = header.payload.audience.iter().flatten().all(|id| self.contains(id));
+        if matches!(header.payload.action, crate::Action::SetState { .. }) && !has_complete_view {
+            return false;
+        }
         if self.list_published_adds(account_id).any(|add| self.is_live(add, &self.current)) {
             return true;
         }

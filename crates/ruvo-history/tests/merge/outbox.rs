@@ -210,3 +210,18 @@ fn restored_backup_does_not_send_what_the_device_cancelled_after_the_backup() {
     assert_texts(&mut restored, id, &["sent"]);
     assert_eq!(list_members(&mut restored, id), [0, 1]);
 }
+
+#[test]
+fn supplier_that_lacks_a_removal_does_not_serve_the_state_that_follows_it() {
+    let ([mut admin, mut supplier, mut removed], id) = create_group(3);
+    let build_draft = |change| Draft::Change { conversation_id: id, change };
+    admin.publish_draft(build_draft(Change::RemoveMembers(vec![removed.account_id()])), 10);
+    let scope = ruvo_history::StateScope::Conversation;
+    let write = Change::SetState { scope, key: "title".to_owned(), value: "secret".into() };
+    let (_, operations) = admin.publish_draft(build_draft(write), 20);
+    supplier.receive(&operations);
+    removed.sync_from(&mut supplier);
+    let account_id = removed.account_id();
+    let vector = removed.open_history().get_version_vector(id, account_id).unwrap();
+    assert!(!vector.contains(operations[operations.len() - 1].header.dot()));
+}
