@@ -39,6 +39,7 @@ simulator's own fault with late links, which [changed-tests.md](changed-tests.md
 | `delivery_order` in a new epoch | Only a control operation opened the gap of an unknown direct conversation | Any operation does |
 | `silent_gap` on a new member | A new epoch fixed the recipients of pending operations, as if a backup had contained them | Only a restore does, and not for those created since the store was opened |
 | `failed_but_shown` | Only a message left the list of failures when it took effect after all | Any operation does |
+| `state_leak` to a removed member | A supplier that lacked the removal served the state that followed it | State with an incomplete view is not served |
 | `not_held` for a listed operation | A held delete cannot be undone | `not_cancellable` |
 
 Options for the inbox, none of which was timed:
@@ -51,3 +52,22 @@ Options for the inbox, none of which was timed:
 
 I first wanted to refuse the cancellation of anything that a backup may have contained. A device cannot tell those operations from
 ones that an earlier process created after the restore, and a restore is the usual cause of a hold, so the failure is withdrawn instead.
+
+I also blamed a `dead_end` on a hold, and let another own device's complete answer end holds. The seed still failed: its operation had
+been sent, and the simulator had missed the acknowledgement.
+
+## Open failures
+
+Seeds 0 to 7,499 are not clean. These failed when this was written, and a seed replays only with the same build:
+
+| Seeds | Violation | What is known |
+|---|---|---|
+| 1202, 4368 and 11 others | `silent_conversation` | In 1202, a recovered account shows no gap for a group without other members |
+| 5323 | `leak` | A block hides that a member without the admin role has left, and causes no hold |
+| 1834, 3043, 5418, 5745 | `leak` | In the first two, a restored or recovered device writes to a group that all members have left |
+| 6242 | `failed_but_shown` | A removal races with the admin's own leaving |
+| 1070 | `wrong_failure` | An admin that blocks another removes it, and voids an acknowledged promotion |
+| 1362 | `deleted_text` | Both accounts were restored twice, and the gap closed |
+| 6938, 6219, 6755, 4066 | `hidden_message`, `wrong_members`, `delivery_order`, `delayed_by_outage` | Not diagnosed |
+| 2784, 4818, 5901 | `false_gap` | Not diagnosed |
+| 136 with `--all-features` | `not_supplied` | A device that pruned a message shows its later edit, and cannot supply the original |
