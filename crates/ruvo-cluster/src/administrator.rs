@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
 use ruvo_node::{AccountStatus, ShardStatus, TraceEntry};
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
@@ -29,6 +30,8 @@ const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A deposed leader steps down within two checks of its quorum, a second each. The rest is for a slow machine.
 const LEADER_CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_CONFLICT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SURVEY_RESTART_TIMEOUT: Duration = Duration::from_secs(5);
+const SURVEY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The operator's credentials, and the map.
 pub struct Administrator {
@@ -155,15 +158,34 @@ impl Administrator {
         let recover = |node: &AdminNode| {
             self.client.recover_shard(node, shard_id, scope, dry_run).map(|plan| (node.node_id, plan))
         };
-        let (mut plans, mut reasons) = (Vec::new(), Vec::new());
-        for result in query_nodes(&nodes, recover) {
+        let (mut plans, mut refusals) = (Vec::new(), Vec::new());
+        for (node, result) in nodes.iter().zip(query_nodes(&nodes, recover)) {
             match result {
                 Ok(plan) => plans.push(plan),
-                Err(error) => reasons.push(error.to_string()),
+                Err(error) => refusals.push((node, error)),
             }
         }
         if plans.is_empty() {
-            return Err(ClusterError::RecoveryRefused { shard_id, reasons: reasons.join("; ") });
+            let reasons = refusals.iter().map(|(_, error)| error).join("; ");
+            return Err(ClusterError::RecoveryRefused { shard_id, reasons });
+        }
+        // The first replica's new configuration restarts the others' surveys, and they refuse until those have a quorum.
+        let is_waiting = |node: &AdminNode| {
+            self.client.inspect_shard(node, shard_id).is_ok_and(|ShardStatus { replica, .. }| {
+                replica.waiting_for.is_some() || replica.recovery_wait_reason.is_some()
+            })
+        };
+        let deadline = Instant::now() + SURVEY_RESTART_TIMEOUT;
+        for (node, _) in
+            refusals.into_iter().filter(|(_, error)| !dry_run && !matches!(error, AdminError::Connection { .. }))
+        {
+            while Instant::now() < deadline && is_waiting(node) {
+                if let Ok(plan) = recover(node) {
+                    plans.push(plan);
+                    break;
+                }
+                std::thread::sleep(SURVEY_POLL_INTERVAL);
+            }
         }
         Ok(plans)
     }
