@@ -73,6 +73,20 @@ async fn disk_that_another_program_fills_delivers_and_then_recovers() {
     assert!(
         !conversation.sender.run_for(Duration::from_secs(3), |device| device.session.completed_sequence() > 2000).await
     );
+    let (device_directory, config_path) =
+        (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), cluster.client_config_path());
+    let (directory, config) = (device_directory.path().to_str().unwrap(), config_path.to_str().unwrap());
+    let (_, result) = crate::fixture::run_command(&[
+        "device",
+        "--dir",
+        directory,
+        "--timeout",
+        "20s",
+        "create-account",
+        "--relay",
+        config,
+    ]);
+    assert!(result.to_string().contains("has a full disk"), "{result}");
 
     std::fs::remove_file(filler_path).unwrap();
     conversation.sender.complete_sends().await;
