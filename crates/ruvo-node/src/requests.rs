@@ -178,7 +178,7 @@ impl Node {
             if now >= pending.started_at + REQUEST_TIMEOUT {
                 let disk_level = self.find_local_shard(hash).map(|shard_id| self.get_shard_disk_level(shard_id));
                 let cause = match disk_level {
-                    Some(DiskLevel::Full) => "has a full disk, on which the relay's operator must free space",
+                    Some(DiskLevel::Full) => "has a full disk, on which an operator must free space",
                     _ => "did not answer",
                 };
                 let error = Error::new(
