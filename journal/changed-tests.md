@@ -206,3 +206,13 @@ leave its child intact, where it retired it. The random faults force a recovery 
 
 Confirmations made some cases of `check_every_order` longer than 8 operations, of which it samples 5,000 orders. **Not as strict:**
 those cases were exhaustive before. To do: also run all orders with each removal and its confirmation as one unit.
+
+## The relay simulator with replaced nodes
+
+| Change | Reason |
+|---|---|
+| `Welcome` may have an early time, never a late one, if its node has heard from fewer than two peers since its start | Of two clocks, a node cannot tell which is wrong |
+| A node may exit with `OtherBootstrap` if several disks are damaged. Its disk is then wiped, which must put no range at risk | An old image can be from another bootstrap than the map's file |
+| The operator reads only the maps of members, replaces the map's file on discarded nodes, and starts an empty machine for a node whose removal was lost | Without those steps, the seed waited for something that only an operator can do |
+| Stricter: after a loss, a recipient's result may only have an older device list version | It accepted any result |
+| Tests of splits expect the child's ID that follows from its range | IDs are no longer consecutive |

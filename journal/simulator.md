@@ -100,3 +100,38 @@ bound needs the follower to echo a time of the leader's, which changes the peer 
 The search for these last bugs took four runs. About 40,000 seeds from 200,000 showed the wrong setup time of the data-loss seeds
 ([changed-tests.md](changed-tests.md)), 65,000 from the same start an overtaken report ([controller.md](controller.md)), and 85,000
 from 300,000 this one. Seeds 300,000 to 399,999 then passed. Two real bugs in 150,000 seeds suggest that more seeds would find more.
+
+## Replaced nodes with empty, old and swapped disks
+
+Those seeds never damaged disks while the cluster changed, so they missed a split brain that real processes showed. The
+severities `MajorityPerShard` and `DataLoss` now combine the two. Commit `676606f` precedes the fixes, and 138 of its
+seeds 0 to 999 fail with only `MajorityPerShard` enabled:
+
+| Failure | Seeds |
+|---|---|
+| A second history: a leader lacks entries that a surviving majority committed | 25 |
+| `Welcome` has forgotten accepted sends, or a session stops without cause | 7 |
+| The recovery or the trimming stalls | 106 |
+
+No seed there reports a destroyed replica, since a seed ends at its first failure. Without the check for a second history,
+3 report that a node destroyed its intact replica.
+
+After the fixes, 30 of 6,000 seeds of all severities failed:
+
+| Seed, at the time | Whose fault | Cause | Fix |
+|---|---|---|---|
+| 5,504 | Product | Two forks of the map gave shard ID 9 to different ranges. One superseded an intact replica of the other | A child's ID follows from its first hash. A check of the range in the replica would still leave two shards with one ID |
+| 113 | Product | A discarded node took the bootstrap ID from its map's file, and conflicted again | `status` tells the operator to replace the file |
+| 2,344 and 3,899 | Product | The map lost a node's addition, and nobody asked for that node's map, which was not newer | A node requests all rows from such a peer. Only those seeds tested it |
+| 426 | Simulator | The controller lost a removal, and the operator ignored the node that was down | It starts an empty machine |
+| 680 | Simulator | A restarted node knew only two clocks | The check accepts the earlier one |
+| 585 | Simulator | An alarm that fired while its device was stopped blocked later ones. The first guess was a route from the second bootstrap | The alarm is cleared |
+
+At `b7f72aa`, 12 of 12,000 seeds fail. Only seed 560 has a diagnosis: old disks on drained nodes form a second controller.
+
+| Seeds | Symptom |
+|---|---|
+| 560, 6,041, 8,631 | `DeviceSuperseded` for a device without a copy |
+| 4,779, 6,394, 8,974 | After a second bootstrap, the operator's model of `status` discards a surviving majority |
+| 4,776, 8,119, 11,323 | A replica of the controller has no leader |
+| 7,229, 8,639, 11,614 | A shard has no leader, a node is not ready, or it has other replicas than its map lists |
