@@ -216,3 +216,16 @@ those cases were exhaustive before. To do: also run all orders with each removal
 | The operator reads only the maps of members, replaces the map's file on discarded nodes, and starts an empty machine for a node whose removal was lost | Without those steps, the seed waited for something that only an operator can do |
 | Stricter: after a loss, a recipient's result may only have an older device list version | It accepted any result |
 | Tests of splits expect the child's ID that follows from its range | IDs are no longer consecutive |
+
+
+
+## Tests that predate holds and the gaps of pruning
+
+| Test | Why it failed | Now |
+|---|---|---|
+| Both `convergence` tests | They run one device at a time, so nobody could answer while `send` waited for a hold, which was correct | A group operation is stored offline, and a sync follows. Operations may stay pending only during a hold, and none at the end |
+| `any_device_registers_an_account_that_a_restored_relay_lost` | The restore may have lost a member's leaving, and no member could answer | It asserts the hold and releases it |
+| `paused_node_does_not_revert_later_changes` | It compared the whole response, which gained the log of ended blocks | It compares the blocked accounts |
+| `random_pruning_changes_no_digest_vector_or_gap` | At seed 26, the unpruned device awaits a content, and pruning now ends that wait | Such a conversation must have fewer buffered operations instead. The linked device also syncs with the unpruned one |
+| `pruning_frees_disk_space_and_keeps_the_digest_through_an_audit_and_a_link` | It expected no gap on a new device that lacked 3,000 messages | It expects the gap, and then the messages |
+| Two tests of inherited pruning | They asserted the silent loss | `pruning_of_any_supplier_is_a_gap_until_the_contents_arrive_or_are_pruned` |

@@ -87,6 +87,28 @@ The device list is signed, so anyone may give it back. A login carries the missi
 that continue its list, which cannot undo a revocation. The login limit of 4 KiB holds about ten, so a long list takes several
 logins. A lost account still needs a sign-up token, or the restore would be a way around the operator's tokens.
 
+## One record of all causes
+
+Reproductions showed gaps that closed without their message, or never opened: a responder that blocked the author or had pruned
+counted as complete, and only known conversations could have a gap. Every cause is now a row of one table, by account, from which
+both the app's view and an answer's report are computed.
+
+| Problem | Chosen | Rejected |
+|---|---|---|
+| Conversations that the device does not know | `list_gaps`, from the senders that the relay lists for all of the account's mailboxes | |
+| Gaps that lacked nothing after a revocation or restore (170 of 223 in randomized runs) | The relay keeps each ended incarnation's send count | |
+| A new device took a sibling's pruning as its own | An absent content is a gap, which the device's own pruning ends | The flag `is_pruned` between own devices: the first answer won, although another device had the text |
+| A blocker never learned that the blocked member had left | An admin follows each leaving with a no-op, whose missing parent is a hole | Holding each operation while any member is blocked: every send would wait for another member |
+| Before feature version 2, a device that missed a whole block voided the withheld messages when it removed their author | Its cutoffs are incomplete until the relay logs ended blocks | |
+| A lost group without other members | The conversation with the own account is recorded as unrecoverable, which other devices already inherit | A new field in the store and in answers |
+
+Ending the inheritance at first reverted the pruning: the new device forwarded the contents that it had fetched, and the pruned
+device stored them again. A pruned content now stays erased.
+
+Two rules for holds were wrong at first. "Every member has answered" is vacuous when a former member's answer shows a group of one,
+so a recovered admin's message reached nobody; it now also waits for the correspondents. And a blocked admin held the blocker's
+leaving forever in a group of three, although leaving has no content to leak.
+
 ## Timeouts of the randomized test
 
 Six of 96 runs at a load average of 120 never reached their checks. That version of the test waited for five rounds without an

@@ -63,6 +63,7 @@ class ClientTest {
         runWithClients { laptop, friend, conversationId ->
             laptop.approveLink(requestLink(getPath("phone"), config))
             completeLink(getPath("phone")).use { phone ->
+                assertEquals(listOf(Gap(laptop.accountId(), "new_device")), phone.listGaps())
                 val messageId = laptop.sendText(conversationId, "Meet at seven").messageId
                 listOf(laptop, phone).forEach { it.sync() }
                 phone.disconnect()

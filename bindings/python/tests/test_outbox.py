@@ -21,6 +21,7 @@ async def test_held_messages_are_cancelled_or_released(friend: Client, config: s
         events = restored.subscribe()
         cancelled, released = (restored.send_text(group_id, text) for text in ["cancelled", "released"])
         assert (await restored.sync()).held_count == 2
+        assert (friend.account_id(), "restore") in [(gap.account_id, gap.cause) for gap in restored.list_gaps()]
         async for event in events:
             if isinstance(event, ruvo.Event.HoldChanged):
                 break

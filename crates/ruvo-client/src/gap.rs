@@ -33,12 +33,14 @@ pub enum GapCause {
     Undecryptable = 7,
     /// Their envelopes have an unknown cipher suite or format.
     UnknownFormat = 8,
+    /// Their only copy may have been on a lost or restored device of the own account. This gap never closes.
+    LostStore = 9,
 }
 
 impl GapCause {
-    pub(crate) const ALL: [Self; 8] = {
+    pub(crate) const ALL: [Self; 9] = {
         use GapCause::*;
-        [NewDevice, Restore, RelayLoss, Expiry, Block, EndedBlock, Undecryptable, UnknownFormat]
+        [NewDevice, Restore, RelayLoss, Expiry, Block, EndedBlock, Undecryptable, UnknownFormat, LostStore]
     };
 
     /// A stable identifier, such as `expiry`.
@@ -52,6 +54,7 @@ impl GapCause {
             Self::EndedBlock => "ended_block",
             Self::Undecryptable => "undecryptable",
             Self::UnknownFormat => "unknown_format",
+            Self::LostStore => "lost_store",
         }
     }
 }

@@ -552,3 +552,26 @@ fn mutated_device_messages_cause_no_error() {
         device.run_step();
     }
 }
+
+#[test]
+fn envelope_with_an_unknown_cipher_suite_is_a_gap() {
+    let mut device = ScriptedDevice::new();
+    let account_id = TestSender::new(&mut device, true).history.account_id();
+    device.log_in();
+    let body = Body { cipher_suite: 99, kind: None }.encode_to_vec().into();
+    let envelope =
+        Envelope { sender_account_id: account_id.to_bytes(), sender_device_index: 1, body, ..Envelope::default() };
+    device.store_envelopes(Deliver { first_sequence: 1, envelopes: vec![envelope], position: None });
+    let expected_gap = crate::Gap { account_id: Some(account_id), cause: crate::GapCause::UnknownFormat };
+    assert_eq!(device.device.list_gaps().unwrap(), [expected_gap]);
+}
+
+#[test]
+fn operations_may_be_missing_unless_the_relay_logs_ended_blocks() {
+    let mut scripted = ScriptedDevice::new();
+    let Device { sync, context, .. } = &mut scripted.device;
+    for logs_unblocking in [false, true] {
+        context.progress.are_unblocks_logged = logs_unblocking;
+        assert_eq!(sync.may_lack_operations(context, scripted.conversation_id).unwrap(), !logs_unblocking);
+    }
+}

@@ -59,11 +59,8 @@ impl History<'_> {
         let (conversation_id, subject) = (header.payload.conversation_id, Subject::from_payload(&header.payload));
         let records = self.load_dot(conversation_id, header.dot())?;
         match (records.iter().find(|record| record.header.encoded == header.encoded), &operation.content) {
-            (Some(record), Some(content))
-                if record.resolution.status == Status::AwaitsContent || record.resolution.is_pruned =>
-            {
+            (Some(record), Some(content)) if record.resolution.status == Status::AwaitsContent => {
                 self.store.put_content(record.handle, content)?;
-                self.store.put_resolution(record.handle, Resolution { is_pruned: false, ..record.resolution })?;
                 self.resolve_subject(&subject)
             }
             (Some(_), _) => Ok(()),

@@ -16,6 +16,7 @@ impl History<'_> {
     ///
     /// - An admin confirms removals that their authors have not confirmed, and the leaving of other admins.
     /// - An admin names concurrent membership operations, one of which omits a member.
+    /// - An admin names a member's leaving, which the relay withholds from the accounts that block that member.
     /// - A member follows its conversation state with a no-op if the state omits a member that was added concurrently.
     pub fn plan_maintenance(
         &mut self,
@@ -37,6 +38,7 @@ impl History<'_> {
         let state_view = decode_membership_ids(state_view, "last_state_view").map_err(StoreError::new)?;
         let heads = membership.heads();
         let is_due = !removals.is_empty()
+            || (membership.is_admin(account_id) && membership.ends_with_leave())
             || (!state_view.is_empty() && state_view != *heads && membership.omits_member(state_view))
             || (heads.len() > 1
                 && membership.is_admin(account_id)

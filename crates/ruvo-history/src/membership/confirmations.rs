@@ -77,6 +77,15 @@ impl Membership {
         limited_grants
     }
 
+    /// Whether a head is the final leaving of its author, which no other account's operation reveals.
+    pub fn ends_with_leave(&self) -> bool {
+        let mut heads = self.nodes.iter().enumerate().filter(|(_, node)| self.heads().contains(&node.id));
+        heads.any(|(index, node)| {
+            !node.copies[0].payload.action.is_provisional()
+                && self.list_grants(node.author(), Role::Member).any(|grant| grant.removal_indexes.contains(&index))
+        })
+    }
+
     pub(super) fn find_unconfirmed_grants(&self) -> Vec<UnconfirmedGrant> {
         let grants =
             self.grants.iter().flat_map(|(&account_id, grants)| grants.iter().map(move |grant| (account_id, grant)));

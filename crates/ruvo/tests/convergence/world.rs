@@ -54,6 +54,8 @@ pub struct Device {
     pub number: usize,
     pub account_index: usize,
     pub installation: Installation,
+    /// The operations that were held at the end of the last sync.
+    pub held_count: u64,
     id: String,
     offline_until: Instant,
     has_synced: bool,
@@ -65,6 +67,12 @@ pub struct Conversation {
     pub account_indexes: Vec<usize>,
     /// Whether the first account adds and removes the others. Nothing is promised about their operations then.
     pub has_changing_members: bool,
+}
+
+impl Conversation {
+    fn is_group(&self) -> bool {
+        self.account_indexes.len() > 2
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -145,12 +153,16 @@ impl World {
 
     pub fn sync(&mut self, index: usize, may_be_killed: bool) {
         let Ok(report) = self.run_command(index, &["sync"], may_be_killed) else { return };
-        assert_eq!(report["pending_count"], 0);
+        let held_count = report["held_count"].as_u64().unwrap_or(0);
+        // `held_count` omits the automatic operations that wait behind a held one.
+        assert_eq!(report["pending_count"] == 0, held_count == 0, "{report}");
         self.resync_count += usize::from(report["resync_required"] == true);
         let device = &mut self.devices[index];
         device.has_synced = true;
+        device.held_count = held_count;
         for promise in &mut self.promises {
-            promise.pending_device.take_if(|number| *number == device.number);
+            let may_be_held = held_count > 0 && self.conversations[promise.conversation_index].is_group();
+            promise.pending_device.take_if(|number| *number == device.number && !may_be_held);
         }
     }
 
@@ -187,15 +199,21 @@ impl World {
             (60..90, _) if is_admin => (None, vec!["add-member", &id, &member]),
             _ => (Some(Kind::Message), vec!["send", &id, &text]),
         };
-        if self.devices[index].offline_until > Instant::now() {
+        // An online command would wait for the end of a hold, and no other device runs meanwhile.
+        let (is_group, is_offline) = (conversation.is_group(), self.devices[index].offline_until > Instant::now());
+        if is_group || is_offline {
             arguments.insert(0, "--offline");
         }
         self.texts.push(text.clone());
-        let (Ok(result), Some(kind)) = (self.run_command(index, &arguments, true), kind) else { return };
-        let message_id =
-            target.clone().filter(|_| kind != Kind::Message).unwrap_or_else(|| get_text(&result, "message_id"));
-        let pending_device = (result["state"] != "acknowledged").then_some(self.devices[index].number);
-        self.promises.push(Promise { conversation_index, account_index, message_id, kind, pending_device });
+        if let (Ok(result), Some(kind)) = (self.run_command(index, &arguments, true), kind) {
+            let message_id =
+                target.clone().filter(|_| kind != Kind::Message).unwrap_or_else(|| get_text(&result, "message_id"));
+            let pending_device = (result["state"] != "acknowledged").then_some(self.devices[index].number);
+            self.promises.push(Promise { conversation_index, account_index, message_id, kind, pending_device });
+        }
+        if is_group && !is_offline {
+            self.sync(index, true);
+        }
     }
 
     fn link_device(&mut self, approver_index: usize) {
@@ -232,7 +250,15 @@ impl World {
         let result =
             installation.run_successfully(&[command, "--relay", self.cluster.client_config_path().to_str().unwrap()]);
         let (id, offline_until) = (get_text(&result, "device_id"), Instant::now());
-        self.devices.push(Device { number, account_index, installation, id, offline_until, has_synced: false });
+        self.devices.push(Device {
+            number,
+            account_index,
+            installation,
+            held_count: 0,
+            id,
+            offline_until,
+            has_synced: false,
+        });
         result
     }
 

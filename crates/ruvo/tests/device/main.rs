@@ -16,6 +16,7 @@ mod example;
 #[allow(dead_code)]
 #[path = "../cluster/fixture.rs"]
 mod fixture;
+mod gaps;
 #[allow(dead_code)]
 #[path = "../../../ruvo-push/tests/webhook/gateway.rs"]
 mod gateway;

@@ -81,10 +81,12 @@ fn pruning_frees_disk_space_and_keeps_the_digest_through_an_audit_and_a_link() {
     phone.schedule_history_audit().unwrap();
     let tablet = phone.link_device(&cluster);
     run_sync_rounds(&[&tablet, &phone]);
-    assert_converged(&[&phone, &tablet], conversation_id, &["new"]);
+    assert_converged(&[&phone], conversation_id, &["new"]);
+    assert_eq!(tablet.read_texts(conversation_id), ["new"]);
+    assert!(tablet.has_gap(conversation_id));
     run_sync_rounds(&[&tablet, &phone, &laptop]);
     assert_eq!(find_files_with_secret(&phone.directory), [] as [PathBuf; 0]);
-    assert_eq!(laptop.read_texts(conversation_id).len(), 3_001);
+    assert_eq!([&laptop, &tablet].map(|device| device.read_texts(conversation_id).len()), [3_001; 2]);
     let digests = [&phone, &laptop, &tablet].map(|device| device.get_conversation(conversation_id).unwrap().digest);
     assert_eq!(digests, [digests[0]; 3]);
 }

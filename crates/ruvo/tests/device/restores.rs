@@ -1,6 +1,6 @@
 //! Restored backups and clones of a device, and a restored relay, lose nothing.
 
-use ruvo_client::{Change, Error};
+use ruvo_client::{Change, Content, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, run_successfully};
 use crate::sdk_device::{
@@ -244,7 +244,7 @@ fn any_device_registers_an_account_that_a_restored_relay_lost() {
     run_sync_rounds(&devices);
 
     restore_relay(&cluster);
-    friend.send(conversation_id, "while the accounts were lost");
+    friend.publish_despite_hold(conversation_id, Change::Send(Content::from_text("while the accounts were lost")));
     for device in [&phone, &single_device] {
         assert!(matches!(device.sync(TIMEOUT), Err(Error::AccountLost)));
         device.register_again(cluster.client_config().sign_up_token.as_ref().unwrap(), TIMEOUT).unwrap();

@@ -103,11 +103,10 @@ fn paused_node_does_not_revert_later_changes() {
         // Either both requests are answered, or the connection is closed.
         old_changes.iter().for_each(|_| drop(old_connection.receive()));
 
-        let blocked = response::Kind::BlockedAccounts(wire::BlockedAccounts {
-            account_ids: vec![vec![1; 16].into()],
-            ..Default::default()
-        });
-        assert_eq!(complete(&list), Some(blocked), "node {paused_index}");
+        let Some(response::Kind::BlockedAccounts(blocked)) = complete(&list) else {
+            panic!("expected BlockedAccounts")
+        };
+        assert_eq!(blocked.account_ids, [vec![1; 16]], "node {paused_index}");
         assert_eq!(complete(&GET_RECORD), Some(response::Kind::Record("new".into())));
     }
 }

@@ -138,7 +138,8 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         }
         if self.outbox.mailbox_checks.covers(position) && self.sync.is_ready() {
             if prerequisite == Prerequisite::Membership
-                && self.sync.may_hide_member_change(self.context, conversation_id, position)?
+                && let is_leave = (self.sync.has_blocked_accounts() && self.is_leave(entry)?)
+                && self.sync.may_hide_member_change(self.context, conversation_id, position, is_leave)?
             {
                 return holds::start_hold(self.context, conversation_id, position).map(|()| Membership::Held);
             }
@@ -153,6 +154,17 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         }
         self.wait_for_mailbox(position)?;
         Ok(if is_held { Membership::Held } else { Membership::Unchecked })
+    }
+
+    /// Whether the operation only ends roles of the own account.
+    fn is_leave(&mut self, entry: &OutboxEntry) -> Result<bool> {
+        let header = super::load_header(self.context, entry.handle)?;
+        Ok(
+            matches!(&header.payload.action, ruvo_history::Action::ChangeMembers { add_members, add_admins, removals, .. }
+            if add_members.is_empty()
+                && add_admins.is_empty()
+                && removals.iter().all(|removal| removal.account_id == self.context.account_id())),
+        )
     }
 
     fn wait_for_mailbox(&mut self, position: i64) -> Result<()> {

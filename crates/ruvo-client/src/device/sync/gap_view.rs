@@ -31,8 +31,12 @@ pub(in crate::device) struct GapView {
 }
 
 impl HistorySync {
-    /// Whether a gap affects the conversation `id`. It ignores the holes that the history itself shows.
+    /// Whether a gap may affect the conversation `id`. It ignores the holes that the history itself shows.
     pub(in crate::device) fn may_lack_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
+        // A block may have begun and ended while the device was offline.
+        if !context.progress.are_unblocks_logged {
+            return Ok(true);
+        }
         let view = GapView::load(context)?;
         context.history.run(&context.store, |history| view.affects_conversation(history, id))
     }
@@ -80,8 +84,16 @@ impl GapView {
         let rows = self.own_gap.iter().map(|entry| &entry.0).chain(&self.gaps);
         let mut gaps: Vec<_> = rows.map(|gap| Gap { account_id: Some(gap.account_id), cause: gap.cause }).collect();
         gaps.extend(self.has_unknown_authors.then_some(Gap { account_id: None, cause: GapCause::RelayLoss }));
+        let lost_gap = Gap { account_id: Some(self.own_account_id), cause: GapCause::LostStore };
+        gaps.extend(self.has_lost_own_conversations().then_some(lost_gap));
         gaps.dedup();
         gaps
+    }
+
+    /// Whether the only copy of a conversation without other members may have been on a lost or restored device.
+    fn has_lost_own_conversations(&self) -> bool {
+        self.unrecoverable_conversations
+            .contains(&ConversationId::derive_direct(self.own_account_id, self.own_account_id))
     }
 
     pub fn affects_conversation(&self, history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {
@@ -97,7 +109,11 @@ impl GapView {
                 || gap.account_id == self.own_account_id
                 || id == ConversationId::derive_direct(self.own_account_id, gap.account_id)
         };
-        self.has_unknown_authors || self.own_gap.is_some() || self.gaps.iter().any(may_be_member)
+        self.has_unknown_authors
+            || self.unrecoverable_conversations.contains(&id)
+            || (id.is_group() && self.has_lost_own_conversations())
+            || self.own_gap.is_some()
+            || self.gaps.iter().any(may_be_member)
     }
 
     pub(super) fn has_repairable_gap(&self) -> bool {

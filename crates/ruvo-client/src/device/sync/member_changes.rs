@@ -27,14 +27,16 @@ struct Suspect {
 
 impl HistorySync {
     /// Whether the operation at `position` of the outbox must wait for an answer about the members of the group `id`.
-    /// It then asks the devices that can know.
+    /// It then asks the devices that can know. A block does not hold an operation that `is_leave`, which has no content.
     pub(in crate::device) fn may_hide_member_change(
         &mut self,
         context: &mut Context,
         id: ConversationId,
         position: i64,
+        is_leave: bool,
     ) -> Result<bool> {
-        let gaps = context.store.gaps().load_all()?;
+        let mut gaps = context.store.gaps().load_all()?;
+        gaps.retain(|gap| !is_leave || gap.cause != GapCause::Block);
         if gaps.is_empty() && !context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap {
             return Ok(false);
         }
@@ -182,7 +184,19 @@ fn is_exhausted(
     Ok(witnesses.iter().all(|&account_id| gap.list_answers(peers, account_id).next().is_some())
         && resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices))
         && context.store.unverified().is_empty()?
+        && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?)
         && (members.len() == 1 || confirms_members(context, id, &witnesses, suspect)?))
+}
+
+/// Whether an account has yet to answer that a lost or restored device of the own account may have added to a group.
+fn awaits_correspondents(context: &Context, peers: &Peers) -> Result<bool> {
+    let own_gap = context.progress.own_gap;
+    let is_awaited = |gap: &GapRow| {
+        gap.is_unbounded
+            && gap.account_id != context.account_id()
+            && gap.list_answers(peers, gap.account_id).next().is_none()
+    };
+    Ok(own_gap.is_unbounded && (!own_gap.has_read_record || context.store.gaps().load_all()?.iter().any(is_awaited)))
 }
 
 /// Whether the answers of `witnesses` confirm every member, including each witness that may have been removed.

@@ -135,7 +135,10 @@ impl HistorySync {
     /// Returns whether every correspondent has supplied the own account's operations, and asks those that have not.
     fn review_suppliers(&mut self, context: &mut Context, gap: GapRow, peers: &mut Peers) -> Result<bool> {
         let mut is_supplied = true;
-        for account_id in context.store.gaps().list_correspondents()? {
+        let mut account_ids = context.store.gaps().list_correspondents()?;
+        // A conversation that started after the gap opened would otherwise be recorded as unrecoverable.
+        account_ids.extend(context.history.run(&context.store, |history| history.list_correspondents())?);
+        for account_id in account_ids {
             if account_id != gap.account_id && !gap.is_supplied_by(peers, account_id) {
                 let devices = resolve_peers(context, account_id)?;
                 is_supplied &= devices.as_ref().is_some_and(Vec::is_empty);
@@ -162,6 +165,10 @@ fn record_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()
     for peer in gap.list_answers(peers, gap.account_id) {
         lost_ids.extend(parse_ids::<ConversationId>(&peer.reported_gaps.unrecoverable_conversation_ids));
         context.progress.has_lost_private_operations |= peer.reported_gaps.has_lost_private_operations;
+    }
+    if context.progress.own_gap.is_unbounded && !context.progress.own_gap.has_shared_operations {
+        // The conversation with the own account also stands for the unknown groups that have no other member.
+        lost_ids.insert(ConversationId::derive_direct(gap.account_id, gap.account_id));
     }
     let view = GapView::load(context)?;
     context.history.run(&context.store, |history| {

@@ -1,0 +1,225 @@
+//! Whatever a device lacks is a visible gap until it is supplied, and no longer.
+
+use ruvo_client::{Change, Client, Error, GapCause};
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::restores::{back_up_relay, restore_relay};
+use crate::sdk_device::{
+    SdkDevice, assert_converged, create_directory_path, run_sync_rounds, start_cluster_with_short_retention,
+    wait_for_expiry, wait_for_trim,
+};
+
+fn list_causes(device: &SdkDevice) -> Vec<GapCause> {
+    device.list_gaps().unwrap().iter().map(|gap| gap.cause).collect()
+}
+
+fn has_gap_of(device: &SdkDevice, author: &SdkDevice) -> bool {
+    device.list_gaps().unwrap().iter().any(|gap| gap.account_id == Some(author.account_id()))
+}
+
+#[test]
+fn block_is_a_gap_that_unblocking_repairs_on_every_device() {
+    let cluster = TestCluster::start();
+    let [laptop, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (phone, id) = (laptop.link_device(&cluster), author.open_conversation(&laptop));
+    run_sync_rounds(&[&phone, &laptop, &author]);
+    laptop.set_blocked(author.account_id(), true, TIMEOUT).unwrap();
+    author.send(id, "withheld");
+    laptop.sync_once();
+    assert!(laptop.has_gap(id));
+    assert_eq!(list_causes(&laptop), [GapCause::Block]);
+
+    laptop.set_blocked(author.account_id(), false, TIMEOUT).unwrap();
+    laptop.disconnect();
+    // The phone was offline during the whole block.
+    for device in [&phone, &laptop] {
+        run_sync_rounds(&[device, &author]);
+        assert_converged(&[device], id, &["withheld"]);
+        assert_eq!(list_causes(device), []);
+    }
+}
+
+#[test]
+fn expiry_is_listed_and_outlasts_the_answer_of_a_member_that_blocks_the_author() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, author, blocker] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = laptop.upload(laptop.create_group(&[author.account_id(), blocker.account_id()])).conversation_id;
+    run_sync_rounds(&[&author, &blocker, &laptop]);
+    blocker.set_blocked(author.account_id(), true, TIMEOUT).unwrap();
+    let direct_id = author.open_conversation(&laptop);
+    for id in [group_id, direct_id] {
+        author.send(id, "expired");
+    }
+    wait_for_expiry();
+    run_sync_rounds(&[&laptop, &blocker]);
+    assert!(laptop.has_gap(group_id) && has_gap_of(&laptop, &author));
+
+    run_sync_rounds(&[&laptop, &author]);
+    for id in [group_id, direct_id] {
+        assert_converged(&[&laptop], id, &["expired"]);
+    }
+    assert_eq!(list_causes(&laptop), []);
+}
+
+#[test]
+fn pruning_of_a_supplier_is_a_gap_until_another_device_supplies_the_contents() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = friend.open_conversation(&phone);
+    friend.send(id, "pruned");
+    phone.sync_once();
+    assert_eq!(phone.prune_history(None, u64::MAX).unwrap(), 1);
+    let tablet = phone.link_device(&cluster);
+    run_sync_rounds(&[&tablet, &phone]);
+    assert!(tablet.has_gap(id) && !phone.has_gap(id));
+
+    run_sync_rounds(&[&tablet, &phone, &friend]);
+    assert_converged(&[&tablet], id, &["pruned"]);
+    assert!(phone.read_texts(id).is_empty(), "the repair of the tablet reverted the pruning");
+}
+
+#[test]
+fn conversation_in_a_revoked_mailbox_is_a_gap_until_its_author_answers() {
+    let cluster = TestCluster::start();
+    let [old_device, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = friend.open_conversation(&old_device);
+    friend.send(id, "unread");
+    let new_device = old_device.link_device(&cluster);
+    new_device.revoke_device(old_device.device_id(), TIMEOUT).unwrap();
+    new_device.sync_once();
+    assert!(has_gap_of(&new_device, &friend));
+
+    run_sync_rounds(&[&new_device, &friend]);
+    assert_converged(&[&new_device], id, &["unread"]);
+    assert_eq!(list_causes(&new_device), []);
+}
+
+#[test]
+fn restored_device_lists_a_correspondent_that_only_its_other_copy_knew() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    laptop.sync_once();
+    let restored = laptop.copy(&cluster);
+    let id = friend.open_conversation(&laptop);
+    friend.send(id, "first");
+    laptop.sync_once();
+    wait_for_trim(&cluster, &laptop);
+    restored.sync_once();
+    assert!(has_gap_of(&restored, &friend));
+
+    run_sync_rounds(&[&restored, &friend]);
+    assert_converged(&[&restored], id, &["first"]);
+    assert_eq!(list_causes(&restored), []);
+}
+
+#[test]
+fn device_that_is_restored_in_a_new_epoch_shows_its_own_and_unknown_losses() {
+    let cluster = TestCluster::start();
+    let [laptop, friend, stranger] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let id = laptop.open_conversation(&friend);
+    run_sync_rounds(&[&laptop, &friend]);
+    let restored = laptop.copy(&cluster);
+    back_up_relay(&cluster);
+    laptop.send(id, "lost");
+    let unknown_id = stranger.open_conversation(&laptop);
+    stranger.send(unknown_id, "first");
+    restore_relay(&cluster);
+    run_sync_rounds(&[&restored, &friend]);
+    assert!(restored.has_gap(id) && friend.has_gap(id));
+    assert!(restored.list_gaps().unwrap().iter().any(|gap| gap.account_id.is_none()));
+
+    run_sync_rounds(&[&restored, &stranger]);
+    assert_eq!(restored.read_texts(unknown_id), ["first"]);
+}
+
+#[test]
+fn recovered_account_keeps_a_gap_only_if_its_lost_device_had_the_only_copy() {
+    let cluster = TestCluster::start();
+    for has_own_group in [false, true] {
+        let ((lost, key), friend) =
+            (SdkDevice::create_recoverable_account(&cluster), SdkDevice::create_account(&cluster));
+        let id = lost.open_conversation(&friend);
+        lost.send(id, "shared");
+        if has_own_group {
+            lost.send(lost.upload(lost.create_group(&[])).conversation_id, "no other copy");
+        }
+        run_sync_rounds(&[&lost, &friend]);
+        let recovered = SdkDevice::recover_account(&cluster, &key);
+        recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+        let new_friend = SdkDevice::create_account(&cluster);
+        recovered.sync_once();
+        let new_id = new_friend.open_conversation(&recovered);
+        new_friend.send(new_id, "later");
+        run_sync_rounds(&[&recovered, &friend, &new_friend]);
+        assert_converged(&[&recovered], new_id, &["later"]);
+        assert_converged(&[&recovered], id, &["shared"]);
+        assert_eq!(list_causes(&recovered), Vec::from_iter(has_own_group.then_some(GapCause::LostStore)));
+    }
+}
+
+#[test]
+fn answer_of_a_former_member_does_not_end_the_hold_of_a_recovered_admin() {
+    let cluster = TestCluster::start();
+    let (lost, key) = SdkDevice::create_recoverable_account(&cluster);
+    let [former_member, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = lost.upload(lost.create_group(&[former_member.account_id()])).conversation_id;
+    lost.publish(id, Change::RemoveMembers(vec![former_member.account_id()]));
+    lost.publish(id, Change::AddMembers(vec![member.account_id()]));
+    run_sync_rounds(&[&lost, &former_member, &member]);
+    let recovered = SdkDevice::recover_account(&cluster, &key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered, &former_member]);
+    recovered.send_text(id, "held").unwrap();
+    assert_eq!(recovered.sync_once().held_count, 1);
+
+    run_sync_rounds(&[&recovered, &former_member, &member]);
+    assert_converged(&[&recovered, &member], id, &["held"]);
+}
+
+#[test]
+fn member_leaves_a_group_whose_admin_it_blocks() {
+    let cluster = TestCluster::start();
+    let [admin, blocker, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let id = admin.upload(admin.create_group(&[blocker.account_id(), member.account_id()])).conversation_id;
+    blocker.sync_once();
+    blocker.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    blocker.submit(id, Change::RemoveMembers(vec![blocker.account_id()])).unwrap();
+    assert_eq!(blocker.sync_once().held_count, 0);
+    member.sync_once();
+    assert_eq!(member.list_members(id).unwrap().len(), 2);
+}
+
+#[test]
+fn blocker_learns_that_the_blocked_member_has_left() {
+    let cluster = TestCluster::start();
+    let [admin, blocker, blocked] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let id = admin.upload(admin.create_group(&[blocker.account_id(), blocked.account_id()])).conversation_id;
+    blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+    blocked.sync_once();
+    blocked.publish(id, Change::RemoveMembers(vec![blocked.account_id()]));
+    run_sync_rounds(&[&admin, &blocker]);
+    blocker.send(id, "secret");
+    run_sync_rounds(&[&admin, &blocker, &blocked]);
+    assert_eq!(admin.read_texts(id), ["secret"]);
+    assert!(blocked.read_texts(id).is_empty());
+}
+
+#[test]
+fn link_whose_approval_the_relay_lost_completes_after_another_approval() {
+    let cluster = TestCluster::start();
+    let (laptop, directory) = (SdkDevice::create_account(&cluster), create_directory_path(&cluster));
+    let id = laptop.open_conversation(&laptop);
+    laptop.send(id, "note");
+    back_up_relay(&cluster);
+    let code = Client::request_link(&directory, cluster.client_config(), TIMEOUT).unwrap();
+    laptop.approve_link(&code, TIMEOUT).unwrap();
+    laptop.disconnect();
+    restore_relay(&cluster);
+    assert!(matches!(Client::complete_link(&directory, TIMEOUT), Err(Error::LinkPending)));
+
+    laptop.approve_link(&code, TIMEOUT).unwrap();
+    drop(Client::complete_link(&directory, TIMEOUT).unwrap());
+    let phone = SdkDevice::open(directory);
+    run_sync_rounds(&[&phone, &laptop]);
+    assert_converged(&[&phone, &laptop], id, &["note"]);
+}
