@@ -229,3 +229,8 @@ those cases were exhaustive before. To do: also run all orders with each removal
 | `random_pruning_changes_no_digest_vector_or_gap` | At seed 26, the unpruned device awaits a content, and pruning now ends that wait | Such a conversation must have fewer buffered operations instead. The linked device also syncs with the unpruned one |
 | `pruning_frees_disk_space_and_keeps_the_digest_through_an_audit_and_a_link` | It expected no gap on a new device that lacked 3,000 messages | It expects the gap, and then the messages |
 | Two tests of inherited pruning | They asserted the silent loss | `pruning_of_any_supplier_is_a_gap_until_the_contents_arrive_or_are_pruned` |
+
+## Removal of a blocked admin
+
+The new test assumed that this removal is held. It is not, because its pending first step already ends the admin's role. The test
+now uploads it directly, with the same assertions on members and texts.

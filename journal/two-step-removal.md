@@ -25,6 +25,6 @@ They cost a second operation and a check of the mailbox, and the rules became lo
 ## What failed
 
 - A confirmation with a gap spared messages by timestamp, but still voided adds, because views read only payloads. The
-  removal of a blocked admin thus removed a member that it had added. This is not fixed.
-  Postponing the confirmation until a member answers kept the member, but the removed admin's later message was then shown.
+  removal of a blocked admin thus removed a member that it had added. Such a confirmation now waits for a member's answer.
+  Never confirming with a gap would let a blocked account write forever.
 - The first migration left out the messages of an account whose add was voided. The rule for missed adds restores them.

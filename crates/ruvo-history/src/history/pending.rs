@@ -75,6 +75,18 @@ impl History<'_> {
         Ok(handles)
     }
 
+    /// Replaces the pending confirmation `handle` with a no-op, which leaves it to [`Self::plan_maintenance`]. Returns
+    /// `false` if it was sealed before.
+    pub fn postpone_confirmation(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
+        let header = self.load_record(handle)?.header;
+        if header.is_published() || self.find_sealed_copy(&header)?.is_some() {
+            return Ok(false);
+        }
+        let records = self.list_pending_records(header.payload.conversation_id)?;
+        // A pending confirmation changes no role, so no other operation fails with it.
+        self.update_records(header.payload.conversation_id, &records, &[handle]).map(|_| true)
+    }
+
     /// Returns the shared operations that follow the last sealed one of their stream, in the order of their creation.
     fn list_pending_records(&mut self, conversation_id: ConversationId) -> Result<Vec<Record>, HistoryError> {
         let mut records = Vec::new();

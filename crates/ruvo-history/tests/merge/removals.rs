@@ -293,3 +293,16 @@ fn removal_that_missed_an_add_keeps_the_earlier_messages_of_the_added_account() 
         assert_eq!(list_members(device, id), [0, 2]);
     }
 }
+
+#[test]
+fn device_confirms_its_postponed_removal_without_a_timeout() {
+    let ([mut admin, mut removed], id) = create_group(2);
+    let [removal, confirmation] = create_steps(&mut admin, id, build_removal(1));
+    admin.seal(removal, 20);
+    assert!(admin.open_history().postpone_confirmation(confirmation).unwrap());
+    assert_eq!(admin.seal(confirmation, 20).operation.header.payload.action, Action::NoOp);
+    admin.receive([&removed.send_text(id, "supplied", 10)]);
+    assert_eq!(run_maintenance(&mut admin, id, 30).len(), 1);
+    admin.receive([&removed.send_text(id, "voided", 40)]);
+    assert_texts(&mut admin, id, &["supplied"]);
+}

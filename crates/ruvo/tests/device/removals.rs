@@ -66,6 +66,28 @@ fn removal_of_a_blocked_member_keeps_what_the_block_withheld() {
 }
 
 #[test]
+fn removal_of_a_blocked_admin_keeps_its_earlier_add_and_is_confirmed_after_an_answer() {
+    let cluster = TestCluster::start();
+    let ([creator, blocked, reader], group_id) = create_group(&cluster);
+    let added = SdkDevice::create_account(&cluster);
+    creator.publish(group_id, Change::AddAdmins(vec![blocked.account_id()]));
+    creator.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+    blocked.sync_once();
+    blocked.publish(group_id, Change::AddMembers(vec![added.account_id()]));
+    creator.publish(group_id, Change::RemoveMembers(vec![blocked.account_id()]));
+    reader.sync_once();
+    assert_members(&reader, group_id, &[&creator, &reader, &added]);
+
+    run_sync_rounds(&[&creator, &reader, &added]);
+    added.send(group_id, "joined");
+    let blocked = blocked.lose_mailbox(&cluster, group_id);
+    blocked.publish_despite_hold(group_id, Change::Send(Content::from_text("too late")));
+    reader.sync_once();
+    assert_members(&reader, group_id, &[&creator, &reader, &added]);
+    assert_eq!(reader.read_texts(group_id), ["joined"]);
+}
+
+#[test]
 fn removed_author_erases_its_voided_message_from_every_device() {
     let cluster = TestCluster::start();
     let ([admin, removed, reader], group_id) = create_group(&cluster);

@@ -107,6 +107,11 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             self.context.history.run(&self.context.store, |history| history.list_recipients(entry.handle))?;
         if recipients.is_confirmation && !self.outbox.checked_confirmations.contains(&entry.position) {
             membership = self.start_confirmation_check(entry)?;
+        } else if recipients.is_confirmation
+            && membership == Membership::Current
+            && self.postpone_confirmation(entry)?
+        {
+            return self.upload_entry(entry);
         }
         let context = &mut *self.context;
         // The requests of all conversations run at the same time, whatever else they wait for.
@@ -180,10 +185,26 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             self.outbox.is_waiting_for_acceptance = true;
         } else {
             self.outbox.checked_confirmations.insert(entry.position);
+            // An automatic confirmation already follows an answer.
+            if !entry.is_automatic {
+                let header = super::load_header(self.context, entry.handle)?;
+                self.sync.check_removed_admins(self.context, &header.payload)?;
+            }
             self.outbox.mailbox_checks.invalidate(entry.position);
             self.wait_for_mailbox(entry.position)?;
         }
         Ok(Membership::Unchecked)
+    }
+
+    /// Replaces the confirmation with a no-op if a gap may hide a change of members, and returns whether it did.
+    fn postpone_confirmation(&mut self, entry: &OutboxEntry) -> Result<bool> {
+        let context = &mut *self.context;
+        let is_postponed = self.sync.must_postpone_confirmation(context, entry.conversation_id)?
+            && context.history.run(&context.store, |history| history.postpone_confirmation(entry.handle))?;
+        if is_postponed {
+            self.outbox.checked_confirmations.remove(&entry.position);
+        }
+        Ok(is_postponed)
     }
 
     /// Tells the history if the device lacks nothing that the removed accounts have sent.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{ConversationId, Member};
+use ruvo_history::{Action, ConversationId, Member, Payload, Role};
 use ruvo_protocol::AccountId;
 
 use super::group_suppliers::{is_small_group, list_suppliers};
@@ -62,6 +62,52 @@ impl HistorySync {
             }
         }
         context.store.group_checks().save(id, GroupCheck { confirmed_at: opened_at, ..check }).map(|()| false)
+    }
+
+    /// Whether the confirmation of a removal in the group `id` must wait, because it would void the changes of members
+    /// that a gap hides. Releasing a hold does not end that. It then asks the devices that can know.
+    pub(in crate::device) fn must_postpone_confirmation(
+        &mut self,
+        context: &mut Context,
+        id: ConversationId,
+    ) -> Result<bool> {
+        let (gaps, check) = (context.store.gaps().load_all()?, context.store.group_checks().load(id)?);
+        let members = context.history.run(&context.store, |history| history.list_members(id))?;
+        // Any former member may have been an admin.
+        let mut authors = members.clone();
+        for &GapRow { account_id, .. } in &gaps {
+            if let Err(index) = authors.binary_search_by_key(&account_id, |member| member.account_id)
+                && context.history.run(&context.store, |history| history.is_shared(id, account_id))?
+            {
+                authors.insert(index, Member { account_id, is_admin: true });
+            }
+        }
+        let suspects = list_suspects(context, id, &authors, &gaps, check)?.into_iter();
+        let gaps = suspects.filter(|suspect| suspect.may_concern_others).map(|suspect| suspect.gap);
+        let Some(gap) = gaps.filter(|gap| gap.opened_at > 0).max_by_key(|gap| gap.opened_at) else { return Ok(false) };
+
+        let (mut peers, own_account_id) = (context.store.sync_peers().load_all()?, context.account_id());
+        let is_answered = members.iter().any(|member| is_witness(id, &peers, gap, member.account_id))
+            || list_suppliers(&members).all(|account_id| {
+                account_id == own_account_id || gap.list_answers(&peers, account_id).next().is_some()
+            });
+        if is_answered && context.store.unverified().is_empty()? {
+            return Ok(false);
+        }
+        // Each answer starts a review of the groups whose `confirmed_at` is not 0.
+        context.store.group_checks().save(id, GroupCheck { confirmed_at: check.confirmed_at.max(1), ..check })?;
+        self.ask_witnesses(context, &mut peers, id, &members, gap.opened_at).map(|()| true)
+    }
+
+    /// Makes `confirmation` wait for a new answer if it removes a blocked admin, whose changes the relay has withheld.
+    pub(in crate::device) fn check_removed_admins(&self, context: &mut Context, confirmation: &Payload) -> Result<()> {
+        let Action::ChangeMembers { removals, .. } = &confirmation.action else { return Ok(()) };
+        if removals.iter().any(|it| it.role == Role::Admin && self.blocked_accounts.contains(it.account_id)) {
+            let (id, block_checked_at) = (confirmation.conversation_id, advance_sync_clock(context));
+            let checks = context.store.group_checks();
+            checks.save(id, GroupCheck { block_checked_at, ..checks.load(id)? })?;
+        }
+        Ok(())
     }
 
     /// Stops holding the operations of the group `id` for the present gaps, which perhaps no device can fill.
@@ -158,16 +204,18 @@ fn is_witnessed(
             .gap
             .list_answers(peers, context.account_id())
             .any(|peer| peer.reported_gaps.complete_group_ids.iter().any(|reported_id| *reported_id == id.0[..]));
-    let is_witness = |member: &&Member| {
-        suspect.gap.list_answers(peers, member.account_id).any(|peer| {
-            let mut group_ids =
-                peer.reported_gaps.complete_group_ids.iter().chain(&peer.reported_gaps.current_group_ids);
-            group_ids.any(|reported_id| *reported_id == id.0[..])
-        })
-    };
-    let witnesses: BTreeSet<_> = members.iter().filter(is_witness).map(|member| member.account_id).collect();
+    let account_ids = members.iter().map(|member| member.account_id);
+    let witnesses = account_ids.filter(|&account_id| is_witness(id, peers, suspect.gap, account_id)).collect();
     Ok(context.store.unverified().is_empty()?
         && (is_confirmed_by_own_device || confirms_members(context, id, &witnesses, suspect)?))
+}
+
+/// Whether a device of `account_id` has answered, since `gap` opened, that it lacks no change of the group `id`.
+fn is_witness(id: ConversationId, peers: &Peers, gap: GapRow, account_id: AccountId) -> bool {
+    gap.list_answers(peers, account_id).any(|peer| {
+        let mut group_ids = peer.reported_gaps.complete_group_ids.iter().chain(&peer.reported_gaps.current_group_ids);
+        group_ids.any(|reported_id| *reported_id == id.0[..])
+    })
 }
 
 /// Whether everybody has answered who could supply the change, so that no other device will ever learn of it.

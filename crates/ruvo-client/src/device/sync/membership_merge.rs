@@ -1,7 +1,7 @@
 //! Reveals concurrent membership operations to the members that they omitted. Those would otherwise keep sending to the
 //! wrong accounts, without a gap on either side.
 
-use ruvo_history::ConversationId;
+use ruvo_history::{ConversationId, Draft};
 
 use super::{HistorySync, resolve_peers};
 use crate::Result;
@@ -21,6 +21,8 @@ impl HistorySync {
         if plan(context, false)?.is_some()
             && let has_gap = self.may_lack_operations(context, conversation_id)?
             && let Some(draft) = plan(context, has_gap)?
+            && !(matches!(&draft, Draft::MergeMembership { removals, .. } if !removals.is_empty())
+                && self.must_postpone_confirmation(context, conversation_id)?)
         {
             outbox::add_draft(context, draft, context.relay_time_ms)?;
             context.has_more_work = true;

@@ -98,6 +98,7 @@ impl HistorySync {
         }
         if self.must_review {
             self.changed_conversations.extend(context.store.holes().list_conversations()?);
+            self.changed_conversations.extend(context.store.group_checks().list_confirmed_groups()?);
         }
         self.review_holes(context)?;
         if self.must_review {

@@ -73,6 +73,11 @@ impl HoleTable<'_> {
 }
 
 impl GroupCheckTable<'_> {
+    /// Returns the groups that have had a hold or a postponed confirmation of a removal.
+    pub fn list_confirmed_groups(&self) -> Result<Vec<ConversationId>> {
+        self.0.query_all("SELECT conversation_id FROM group_checks WHERE confirmed_at > 0", (), read_conversation_id)
+    }
+
     pub fn load(&self, id: ConversationId) -> Result<GroupCheck> {
         let sql = "SELECT complete_at, confirmed_at, block_position, block_checked_at FROM group_checks
                    WHERE conversation_id = ?";
