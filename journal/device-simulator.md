@@ -63,6 +63,7 @@ Seeds 0 to 7,499 are not clean. These failed when this was written, and a seed r
 | Seeds | Violation | What is known |
 |---|---|---|
 | 1202, 4368 and 11 others | `silent_conversation` | In 1202, a recovered account shows no gap for a group without other members |
+| 16, 432, 1608, 4977, 5085, 6464 | The seed never ends | Not diagnosed. It also happened in 4 of 300 seeds with `--all-features`. The counts above omit such seeds |
 | 5323 | `leak` | A block hides that a member without the admin role has left, and causes no hold |
 | 1834, 3043, 5418, 5745 | `leak` | In the first two, a restored or recovered device writes to a group that all members have left |
 | 6242 | `failed_but_shown` | A removal races with the admin's own leaving |
