@@ -116,7 +116,12 @@ fn every_fixture_reads_sends_and_receives() {
     if std::env::var_os("RUVO_WRITE_FIXTURES").is_some() {
         list_variants().into_iter().for_each(|(name, key)| write_fixture(&current_directory.join(name), key));
     }
-    assert!(root.join(format!("store-{OLDEST_FORMAT_VERSION}")).exists(), "each released format needs a fixture");
+    for version in OLDEST_FORMAT_VERSION..=FORMAT_VERSION {
+        assert!(
+            root.join(format!("store-{version}")).exists(),
+            "version {version} has no fixture; run: {WRITE_COMMAND}"
+        );
+    }
     for entry in fs::read_dir(root).unwrap().map(Result::unwrap) {
         println!("opening {}; until its format is released, replace it with: {WRITE_COMMAND}", entry.path().display());
         list_variants().into_iter().for_each(|(name, key)| check_fixture(&entry.path().join(name), key));
