@@ -285,7 +285,9 @@ impl Inbox {
             && byte_count < MAX_BATCH_BYTES
             && let Some(envelope) = self.envelopes.pop_front()
         {
-            let list = resolve_sender_list(context, &envelope)?;
+            let body = Body::decode(envelope.body.clone());
+            let body_kind = body.as_ref().ok().and_then(|body| body.kind.as_ref());
+            let list = resolve_sender_list(context, &envelope, body_kind)?;
             if list.is_none() && has_timed_out {
                 self.unresolved_accounts.insert(envelope.sender.account_id);
             } else if list.is_none() && !self.unresolved_accounts.contains(&envelope.sender.account_id) {
@@ -296,7 +298,8 @@ impl Inbox {
             self.stall_deadline = None;
             let sender_keys =
                 list.and_then(|list| list.find_device(envelope.sender.device_index).map(PublicKeys::from));
-            self.is_draining = (has_earlier_messages || !tasks.is_empty()) && may_change_history(context, &envelope)?;
+            self.is_draining =
+                (has_earlier_messages || !tasks.is_empty()) && may_change_history(context, &envelope, body_kind)?;
             if self.is_draining {
                 self.envelopes.push_front(envelope);
                 break;
@@ -304,7 +307,7 @@ impl Inbox {
             (envelope_count, byte_count) =
                 (envelope_count + 1, byte_count + envelope.body.len() + envelope.header.len());
             cursor = Some(envelope.position);
-            tasks.extend(self.open_envelope(context, sync, envelope, sender_keys)?);
+            tasks.extend(self.open_envelope(context, sync, envelope, body, sender_keys)?);
         }
         let Some(cursor) = cursor else { return Ok(()) };
         let job = DecryptionJob { batch_id: rand::random(), tasks };
@@ -324,10 +327,11 @@ impl Inbox {
         context: &mut Context,
         sync: &mut HistorySync,
         envelope: QueuedEnvelope,
+        body: Result<Body, prost::DecodeError>,
         sender_keys: Option<PublicKeys>,
     ) -> Result<Option<DecryptionTask>> {
-        let QueuedEnvelope { position, sender, header, body } = envelope;
-        let body = match Body::decode(body) {
+        let QueuedEnvelope { position, sender, header, .. } = envelope;
+        let body = match body {
             Ok(body) if body.cipher_suite() == CipherSuite::OlmMegolmV1 => body,
             result => {
                 let reason = result.map_or_else(
@@ -404,15 +408,19 @@ impl Inbox {
 
 /// Returns the sender's device list, or `None` while it is being fetched. The stored one may have forked if it lacks the
 /// key with which `envelope` starts an Olm session.
-fn resolve_sender_list(context: &mut Context, envelope: &QueuedEnvelope) -> Result<Option<Arc<DeviceList>>> {
+fn resolve_sender_list(
+    context: &mut Context,
+    envelope: &QueuedEnvelope,
+    body_kind: Option<&body::Kind>,
+) -> Result<Option<Arc<DeviceList>>> {
     let Some(list) = context.directory.resolve_device(&context.store, envelope.sender)? else { return Ok(None) };
-    let ciphertext = match Body::decode(envelope.body.clone()).unwrap_or_default().kind {
+    let ciphertext = match body_kind {
         Some(body::Kind::Olm(ciphertext)) => ciphertext,
         _ if envelope.header.is_empty() => return Ok(Some(list)),
-        _ => OlmCiphertext::decode(envelope.header.clone()).unwrap_or_default(),
+        _ => &OlmCiphertext::decode(envelope.header.clone()).unwrap_or_default(),
     };
     let listed_key = list.find_device(envelope.sender.device_index).map(|device| device.identity_key);
-    if read_identity_key(&ciphertext).is_none_or(|key| Some(key) == listed_key) {
+    if read_identity_key(ciphertext).is_none_or(|key| Some(key) == listed_key) {
         return Ok(Some(list));
     }
     context.directory.compare_list(list.account_id(), context.relay_time_ms);
@@ -420,15 +428,15 @@ fn resolve_sender_list(context: &mut Context, envelope: &QueuedEnvelope) -> Resu
 }
 
 /// Whether the Olm messages of `envelope` may apply operations or close a gap.
-fn may_change_history(context: &Context, envelope: &QueuedEnvelope) -> Result<bool> {
+fn may_change_history(context: &Context, envelope: &QueuedEnvelope, body_kind: Option<&body::Kind>) -> Result<bool> {
     if !envelope.header.is_empty() && context.store.undecryptable().has_messages(envelope.sender)? {
         return Ok(true);
     }
-    let Some(body::Kind::Olm(ciphertext)) = Body::decode(envelope.body.clone()).unwrap_or_default().kind else {
+    let Some(body::Kind::Olm(ciphertext)) = body_kind else {
         return Ok(false);
     };
     // A backlog may have as many receipts as messages.
-    let kind = context.open_channel(envelope.sender).peek_in_stored_session(&ciphertext)?.and_then(|it| it.kind);
+    let kind = context.open_channel(envelope.sender).peek_in_stored_session(ciphertext)?.and_then(|it| it.kind);
     Ok(!matches!(kind, Some(device_message::Kind::DeliveryReceipt(_))))
 }
 
