@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::administrator::{Administrator, select_nodes};
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, create_toml_file};
-use crate::polling::select_leader;
+use crate::polling::{list_replica_statuses, select_leader};
 use crate::provisioning::CLUSTER_MAP_NAME;
 use crate::status::query_nodes;
 
@@ -201,9 +201,7 @@ fn select_follower<'a>(
     shard_id: ShardId,
     statuses: impl Iterator<Item = (NodeId, &'a RelayStatus)>,
 ) -> Option<(NodeId, u64)> {
-    let replicas = statuses.filter_map(|(node_id, status)| {
-        Some((node_id, status.node.shards.iter().find(|shard| shard.shard_id == shard_id)?.replica))
-    });
+    let replicas = list_replica_statuses(shard_id, statuses).map(|(node_id, shard)| (node_id, shard.replica));
     let replicas = replicas.filter(|(_, replica)| replica.applied_index > 0);
     let best = replicas.max_by_key(|(_, replica)| (replica.term, replica.applied_index));
     best.map(|(node_id, replica)| (node_id, replica.applied_index))

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use ruvo_controller::ClusterMap;
+use ruvo_node::ShardStatus;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::{AdminClient, AdminError, AdminNode, RelayStatus};
 use ruvo_replication::ReplicaStatus;
@@ -137,11 +138,19 @@ pub(crate) fn select_leader<'a>(
     shard_id: ShardId,
     statuses: impl Iterator<Item = (NodeId, &'a RelayStatus)>,
 ) -> Option<(NodeId, ReplicaStatus)> {
-    let find_shard = |status: &'a RelayStatus| status.node.shards.iter().find(|shard| shard.shard_id == shard_id);
-    let shards = statuses.filter_map(|(node_id, status)| Some((node_id, find_shard(status)?))).collect_vec();
+    let shards = list_replica_statuses(shard_id, statuses).collect_vec();
     let leaders = shards.iter().filter(|(_, shard)| shard.replica.is_leader && shard.replica.is_current);
     let &(leader_id, leader) = leaders.max_by_key(|(_, shard)| shard.replica.term)?;
     let confirmations =
         shards.iter().filter(|(id, shard)| leader.voters.contains(id) && shard.replica.term == leader.replica.term);
     (confirmations.count() > leader.voters.len() / 2).then_some((leader_id, leader.replica))
+}
+
+/// Returns the replica of `shard_id` in each of `statuses` that has one.
+pub(crate) fn list_replica_statuses<'a>(
+    shard_id: ShardId,
+    statuses: impl Iterator<Item = (NodeId, &'a RelayStatus)>,
+) -> impl Iterator<Item = (NodeId, &'a ShardStatus)> {
+    let find_shard = move |status: &'a RelayStatus| status.node.shards.iter().find(|shard| shard.shard_id == shard_id);
+    statuses.filter_map(move |(node_id, status)| Some((node_id, find_shard(status)?)))
 }

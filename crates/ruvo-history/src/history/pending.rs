@@ -57,8 +57,7 @@ impl History<'_> {
     pub fn cancel(&mut self, handle: OperationHandle) -> Result<Vec<OperationHandle>, HistoryError> {
         let header = self.load_record(handle)?.header;
         let Payload { conversation_id, identity, lane, ref action, .. } = header.payload;
-        let is_sent = header.is_published() || self.find_sealed_copy(&header)?.is_some();
-        if is_sent || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
+        if self.was_sealed(&header)? || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
             return Ok(Vec::new());
         } else if !conversation_id.is_group() || lane == Lane::Private {
             return Ok(Vec::from_iter(self.replace_with_no_op(handle)?.then_some(handle)));
@@ -79,7 +78,7 @@ impl History<'_> {
     /// `false` if it was sealed before.
     pub fn postpone_confirmation(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
         let header = self.load_record(handle)?.header;
-        if header.is_published() || self.find_sealed_copy(&header)?.is_some() {
+        if self.was_sealed(&header)? {
             return Ok(false);
         }
         let records = self.list_pending_records(header.payload.conversation_id)?;
@@ -167,6 +166,11 @@ impl History<'_> {
                 && classify(&payload.action) == classify(action)
         });
         Ok(copies.min_by_key(|record| record.header.position()))
+    }
+
+    /// Whether `header` is published, or another copy of its operation is sealed.
+    fn was_sealed(&self, header: &Header) -> Result<bool, HistoryError> {
+        Ok(header.is_published() || self.find_sealed_copy(header)?.is_some())
     }
 
     /// Whether the original of this restored device has sent a no-op in place of the reissued operation `header`.
