@@ -75,3 +75,24 @@ its result. All three are corrected. These exemptions remain at 26b057c:
 - An operation that a restore of both its device and the relay made untraceable is not required.
 
 It generates no account deletion, damaged header or old device, and rule 6's cancellations, full disks and forks rest on other tests.
+
+## Cost of a catch-up
+
+300,000 operations on one 8-core guest, with fat LTO, in three alternating rounds of three runs:
+
+| Build | Median | Range | CPU time |
+|---|---|---|---|
+| 571889e | 2.96 s | 2.72 to 3.56 s | 16.8 to 18.9 s |
+| 74aa062 | 3.48 s | 2.87 to 3.80 s | 17.5 to 21.8 s |
+
+That is 18% slower, against a limit of 10%. The newer build won the first round, so noise may explain part of it. A profile showed no
+dominant function on the applying thread. `--compare` fails between these builds, because the older one cannot open store format 6.
+
+Work that was added later, and is not measured:
+
+- `may_change_history` decrypts an Olm body behind a backlog, and `open_envelope` decrypts it again.
+- `undo_if_damaged` reads and hashes each outgoing content, and `seal` does so again. `seal` should report the damage itself.
+- After any pruning, `mark_read` scans each stream from its first range with a readable message.
+
+`first_created_handle` is not stored, so it cannot tell that an earlier process created an operation after a restore. That is why an
+offline send still omits a new member. Each outbox entry should record the copy of the store that created it.

@@ -69,3 +69,17 @@ Both patches change `conflicts.rs`. The causes of their test failures are unknow
 |---|---|---|
 | [stale-controller](unmerged/stale-controller.patch) | 1, 2, 3, 7, 11 | Simulator seed 181, and the routing test in which nodes join |
 | [forgotten-children](unmerged/forgotten-children.patch) | 4, 5, 6, `/readyz` | The superseded child's file is missing, and former voters do not all stop |
+
+## Tests that fail in some runs
+
+No fix explains their passing runs, so the causes are still present.
+
+| Test | Failure | Evidence |
+|---|---|---|
+| Both tests that call `find_intermediate_node` | No node relays a message, before any fault | One of them failed in each of three runs of the cluster suite without either patch. They pass alone. Untested guesses: another node leads the sender's shard, or links that were down at the start leave direct routes |
+| `reinstalled_controller_waits_for_the_map_of_slow_nodes` | Two shards get no leader | 1 of 6 runs, and 0 of 8 with the second patch |
+| `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` | Not every old replica stops | Seen only with the second patch |
+| A full btrfs disk | A node was down before the disk filled | 1 of 12 runs, without a log. A port collision also failed one cluster test |
+
+`Administrator::recover_shard` repeats its request on replicas whose survey the first request restarted. The replicas should follow a
+peer's forced recovery themselves. The simulator's `list_remedies` is a second implementation of the advice of `status`.

@@ -57,3 +57,9 @@ destination's last answer and returns it with the next batch.
 
 `welcome_that_forgets_a_send_is_a_violation` asserted the endless reconnect. `welcome_that_forgets_a_send_stops_the_incarnation`
 replaces it. The load generator counted that violation as a lost send; it now fails at once, as for any stopped session.
+
+## Lost blocks
+
+A rollback silently ended a block. The first fix repeated a device's blocks only after it had detected a loss on the relay, and its
+test failed, probably because the device's last position had survived. A block that is missing without a logged unblock now counts as
+proof too. If the rollback also lost an unblock, a device that never saw it blocks the account again. That is visible, and leaks nothing.
