@@ -59,6 +59,16 @@ class ClientTest {
         }
 
     @Test
+    fun silentMessageIsNeitherUnreadNorLast() =
+        runWithClients { laptop, friend, conversationId ->
+            laptop.sendContent(conversationId, Content("example/receipt", byteArrayOf(1)), isSilent = true)
+            listOf(laptop, friend).forEach { it.sync() }
+            assertTrue(friend.readMessages(conversationId, Direction.BACKWARD).single().isSilent)
+            assertEquals(0uL, friend.getConversation(conversationId).unreadCount)
+            assertNull(friend.getConversation(conversationId).lastMessage)
+        }
+
+    @Test
     fun deleteOnLinkedDeviceWinsOverConcurrentEdit() =
         runWithClients { laptop, friend, conversationId ->
             laptop.approveLink(requestLink(getPath("phone"), config))

@@ -64,6 +64,16 @@ async def test_typed_content_keeps_its_bytes_and_relation(laptop: Client, friend
     assert (message.text, message.content, message.relates_to) == (None, content, question)
 
 
+async def test_silent_message_is_neither_unread_nor_last(laptop: Client, friend: Client, conversation_id: str) -> None:
+    question = ruvo.MessageReference(laptop.account_id(), laptop.send_text(conversation_id, "Lunch?").message_id)
+    laptop.send_content(conversation_id, ruvo.Content("example/reaction", b"+1"), question, is_silent=True)
+    await sync_clients(laptop, friend)
+    reaction, message = friend.read_messages(conversation_id, Direction.BACKWARD)
+    assert (reaction.is_silent, reaction.is_unread, message.is_silent) == (True, False, False)
+    conversation = friend.get_conversation(conversation_id)
+    assert (conversation.unread_count, conversation.last_message) == (1, message)
+
+
 async def test_pages_cover_the_history_in_both_directions(laptop: Client, conversation_id: str) -> None:
     texts = [str(index) for index in range(600)]
     receipts = laptop.send_batch(conversation_id, [ruvo.Content("text/plain", text.encode()) for text in texts])

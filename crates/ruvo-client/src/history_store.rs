@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keys::Keys;
-pub(crate) use migration::migrate_resolutions;
+pub(crate) use migration::{index_silent_messages, migrate_resolutions};
 use operations::{HeaderKeys, Operations, select_records};
 use ruvo_history::{
     ConversationId, Direction, Header, HistoryStore, OperationHandle, Position, Record, Resolution, StoreError, Stream,
@@ -43,12 +43,42 @@ impl<'a> SqliteHistoryStore<'a> {
         Self { database, keys: Keys::new(database).into(), operations: Operations::new(store).into() }
     }
 
-    /// Returns the `limit` conversations with the latest displayed messages, and those with equal times by ascending ID.
-    /// It reads one index entry per conversation.
+    /// Returns the `limit` conversations with the latest messages that are not silent, and those with equal times by
+    /// ascending ID. It reads one index entry per conversation.
     pub(crate) fn list_recent_conversation_ids(&self, limit: usize) -> Result<Vec<ConversationId>, StoreError> {
         let sql = "SELECT id FROM history_conversations WHERE state IS NOT NULL ORDER BY
-                   (SELECT max(timestamp) FROM history_operations WHERE conversation_key = key AND resolution >= 80) DESC, id";
+                   (SELECT max(timestamp) FROM history_operations
+                    WHERE conversation_key = key AND resolution >= 80 AND resolution < 128) DESC, id";
         self.database.query_rows(sql, (), limit, |row| row.get(0).map(ConversationId))
+    }
+
+    /// Like [`HistoryStore::list_displayed`], but reads only the index of the silent messages or that of the others.
+    fn list_messages(
+        &self,
+        conversation_id: ConversationId,
+        is_silent: bool,
+        direction: Direction,
+        after: Option<Position>,
+        limit: usize,
+    ) -> Result<Vec<Record>, StoreError> {
+        let condition = if is_silent { "resolution >= 128" } else { "resolution >= 80 AND resolution < 128" };
+        let (operator, order, first_timestamp) = match direction {
+            Direction::Forward => (">", "ASC", 0),
+            Direction::Backward => ("<", "DESC", i64::MAX),
+        };
+        let sql = format!(
+            "{} WHERE operation.conversation_key = ?1 AND {condition} AND timestamp {operator}= ?2
+                 AND (timestamp {operator} ?2 OR (stream, counter) {operator} (?3, ?4))
+             ORDER BY timestamp {order}, stream {order}, counter {order}",
+            select_records!("history_operations AS operation CROSS JOIN history_streams ON key = stream_key")
+        );
+        let parameters = (
+            self.find_conversation_key(conversation_id)?,
+            after.map_or(first_timestamp, |position| to_integer(position.timestamp)),
+            after.map(|position| position.dot.stream.to_bytes()),
+            after.map(|position| to_integer(position.dot.counter)),
+        );
+        self.operations.borrow_mut().query_records(&sql, parameters, limit)
     }
 
     fn find_conversation_key(&self, conversation_id: ConversationId) -> Result<Option<i64>, StoreError> {
@@ -187,14 +217,14 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         self.operations.borrow_mut().list_by_handle(&handles)
     }
 
-    fn count_readable(
+    fn count_unread_candidates(
         &self,
         conversation_id: ConversationId,
         stream: Stream,
         counters: RangeInclusive<u64>,
     ) -> Result<u64, StoreError> {
         let handles = self.list_handles(conversation_id, stream, counters, OperationHandle::default(), usize::MAX)?;
-        self.operations.borrow_mut().count_readable(&handles)
+        self.operations.borrow_mut().count_unread_candidates(&handles)
     }
 
     fn list_displayed(
@@ -204,33 +234,21 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Record>, StoreError> {
-        let (sql, first_timestamp) = match direction {
-            Direction::Forward => (
-                select_records!(
-                    "history_operations AS operation CROSS JOIN history_streams ON key = stream_key
-                     WHERE operation.conversation_key = ?1 AND resolution >= 80 AND timestamp >= ?2
-                       AND (timestamp > ?2 OR (stream, counter) > (?3, ?4))
-                     ORDER BY timestamp, stream, counter"
-                ),
-                0,
-            ),
-            Direction::Backward => (
-                select_records!(
-                    "history_operations AS operation CROSS JOIN history_streams ON key = stream_key
-                     WHERE operation.conversation_key = ?1 AND resolution >= 80 AND timestamp <= ?2
-                       AND (timestamp < ?2 OR (stream, counter) < (?3, ?4))
-                     ORDER BY timestamp DESC, stream DESC, counter DESC"
-                ),
-                i64::MAX,
-            ),
-        };
-        let parameters = (
-            self.find_conversation_key(conversation_id)?,
-            after.map_or(first_timestamp, |position| to_integer(position.timestamp)),
-            after.map(|position| position.dot.stream.to_bytes()),
-            after.map(|position| to_integer(position.dot.counter)),
-        );
-        self.operations.borrow_mut().query_records(sql, parameters, limit)
+        let list_messages = |is_silent| self.list_messages(conversation_id, is_silent, direction, after, limit);
+        let (mut records, mut silent_records) = (list_messages(false)?, list_messages(true)?);
+        if !silent_records.is_empty() {
+            records.append(&mut silent_records);
+            records.sort_by_key(|record| record.header.position());
+            if direction == Direction::Backward {
+                records.reverse();
+            }
+            records.truncate(limit);
+        }
+        Ok(records)
+    }
+
+    fn find_last_message(&self, conversation_id: ConversationId) -> Result<Option<Record>, StoreError> {
+        Ok(self.list_messages(conversation_id, false, Direction::Backward, None, 1)?.pop())
     }
 
     fn list_waiting(

@@ -38,7 +38,7 @@ pub enum Notification {
         /// Its author and ID.
         identity: Identity,
     },
-    /// Nothing to show: any other operation, an invalid one, or one that the device has already received.
+    /// Nothing to show: a silent message, any other operation, an invalid one, or one that the device has already received.
     Silent,
     /// The store lacks the key, the sender's device list or the group's membership, or the app has not opened it since
     /// an upgrade. The next sync obtains them.
@@ -122,7 +122,7 @@ impl Reader {
             Action::Delete { target } if target.author == identity.author => {
                 Notification::Deletion { conversation_id, identity: target }
             }
-            Action::Message if identity.author != self.local_device.address.account_id => {
+            Action::Message if !header.payload.is_silent && identity.author != self.local_device.address.account_id => {
                 let (mut store, mut cache) = (SqliteHistoryStore::new(&self.store), MembershipCache::default());
                 let status =
                     ruvo_history::History::new(&mut store, &mut cache, self.local_device).preview(authentic)?;

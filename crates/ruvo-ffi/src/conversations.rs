@@ -32,15 +32,17 @@ impl Client {
         self.submit(conversation_id, Change::Send(sdk::Content { relates_to, ..sdk::Content::from_text(text) }))
     }
 
-    /// Sends typed bytes.
-    #[uniffi::method(default(relates_to = None))]
+    /// Sends typed bytes. With `is_silent`, the message is never unread or a `last_message`, and notifies nobody.
+    #[uniffi::method(default(relates_to = None, is_silent = false))]
     pub fn send_content(
         &self,
         conversation_id: ConversationId,
         content: Content,
         relates_to: Option<MessageReference>,
+        is_silent: bool,
     ) -> Result<Receipt> {
-        self.submit(conversation_id, Change::Send(content.into_sdk_content(relates_to)))
+        let build_change = if is_silent { Change::SendSilent } else { Change::Send };
+        self.submit(conversation_id, build_change(content.into_sdk_content(relates_to)))
     }
 
     /// Sends all of `contents` or none, in one transaction, which is much faster than one call for each.

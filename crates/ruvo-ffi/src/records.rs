@@ -80,6 +80,9 @@ pub struct Message {
     /// Why an own message that this account still shows did not reach its recipient, whatever its `state`.
     #[uniffi(default = None)]
     pub failure_reason: Option<Reason>,
+    /// Whether it was sent with `is_silent`, as a reaction or a receipt usually is.
+    #[uniffi(default = false)]
+    pub is_silent: bool,
 }
 
 impl From<sdk::Message> for Message {
@@ -99,6 +102,7 @@ impl From<sdk::Message> for Message {
             is_deleted,
             is_edited,
             is_unread,
+            is_silent: message.is_silent,
             state,
             hold_reason: message.hold_reason.map(Into::into),
             failure_reason: message.failure_reason.map(Into::into),

@@ -139,10 +139,10 @@ impl TryFrom<wire::Removal> for Removal {
     }
 }
 
-fn encode_action(action: &Action) -> Option<WireAction> {
+fn encode_action(Payload { action, is_silent, .. }: &Payload) -> Option<WireAction> {
     Some(match action {
         Action::NoOp => return None,
-        Action::Message => WireAction::Message(wire::NewMessage {}),
+        Action::Message => WireAction::Message(wire::NewMessage { is_silent: *is_silent }),
         Action::Edit { target, supersedes } => WireAction::Edit(wire::Edit {
             target: Some((*target).into()),
             supersedes: supersedes.iter().map(|id| id.to_bytes()).collect(),
@@ -196,7 +196,7 @@ impl From<&Payload> for wire::Payload {
             audience: payload.audience.iter().map(|heads| wire::View { heads: encode_membership_ids(heads) }).collect(),
             authorization: encode_membership_ids(&payload.authorization),
             content_hash: payload.content_hash.map(|hash| hash.to_vec().into()).unwrap_or_default(),
-            action: encode_action(&payload.action),
+            action: encode_action(payload),
         }
     }
 }
@@ -217,6 +217,7 @@ impl TryFrom<wire::Payload> for Payload {
                 .collect::<Result<_, _>>()?,
             authorization: decode_membership_ids(&message.authorization, "authorization")?,
             content_hash: message.content_hash[..].try_into().ok(),
+            is_silent: matches!(message.action, Some(WireAction::Message(wire::NewMessage { is_silent: true }))),
             action: message.action.map_or(Ok(Action::NoOp), decode_action)?,
         })
     }

@@ -181,14 +181,14 @@ impl HistoryStore for MemoryStore {
         Ok(keys.take(limit).map(|key| self.load_record(key.2)).collect())
     }
 
-    fn count_readable(
+    fn count_unread_candidates(
         &self,
         conversation_id: ConversationId,
         stream: Stream,
         counters: RangeInclusive<u64>,
     ) -> Result<u64, StoreError> {
         let records = self.list_by_dot(conversation_id, stream, counters, MIN_HANDLE, usize::MAX)?;
-        Ok(records.iter().filter(|record| record.resolution.status.is_readable()).count() as u64)
+        Ok(records.iter().filter(|record| record.resolution.can_be_unread()).count() as u64)
     }
 
     fn list_displayed(
@@ -205,6 +205,11 @@ impl HistoryStore for MemoryStore {
             Direction::Backward => Box::new(displayed.range((Bound::Unbounded, build_bound(MIN_HANDLE))).rev()),
         };
         Ok(keys.take(limit).map(|key| self.load_record(key.1)).collect())
+    }
+
+    fn find_last_message(&self, conversation_id: ConversationId) -> Result<Option<Record>, StoreError> {
+        let keys = self.displayed.get(&conversation_id).into_iter().flatten().rev();
+        Ok(keys.map(|key| self.load_record(key.1)).find(|record| !record.resolution.is_silent))
     }
 
     fn list_waiting(

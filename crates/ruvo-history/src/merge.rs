@@ -144,6 +144,7 @@ pub(crate) fn resolve(
         let is_complete = header.payload.list_membership_references().all(|id| membership.contains(id));
         resolution.status = Status::Inactive;
         resolution.digest_term = 0;
+        resolution.is_silent = false;
         resolution.lacks_membership = (is_winner || !header.placement.withheld.is_empty()) && !is_complete;
         match header.payload.action {
             Action::Message | Action::Edit { .. }
@@ -222,6 +223,8 @@ fn resolve_message(
         }
         None => Status::Original,
     };
+    let Record { header, resolution, .. } = &mut records[original_index];
+    resolution.is_silent = header.payload.is_silent && resolution.status.is_displayed();
 
     let original = &records[original_index].header;
     if !original.is_pending() {

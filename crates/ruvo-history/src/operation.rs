@@ -58,6 +58,8 @@ pub struct Payload {
     pub content_hash: Option<[u8; 32]>,
     /// What the operation does.
     pub action: Action,
+    /// Whether this is a message that is never unread. It is no part of `action`, which the equivocation rule compares.
+    pub is_silent: bool,
 }
 
 /// A state of a group's membership: the listed membership operations and all of their ancestors.
@@ -249,7 +251,8 @@ impl Operation {
 
 impl Header {
     /// Creates a header without a signature.
-    pub fn new(payload: Payload, placement: Placement) -> Self {
+    pub fn new(mut payload: Payload, placement: Placement) -> Self {
+        payload.is_silent &= payload.action == Action::Message;
         let encoded_payload: Bytes = wire::Payload::from(&payload).encode_to_vec().into();
         let encoded = placement.to_message(encoded_payload.clone()).encode_to_vec().into();
         Self { payload, placement, encoded_payload, encoded, signature: Bytes::new() }

@@ -86,8 +86,8 @@ pub trait HistoryStore {
         limit: usize,
     ) -> Result<Vec<Record>, StoreError>;
 
-    /// Counts a stream's records within `counters` whose status [`is_readable`](Status::is_readable).
-    fn count_readable(
+    /// Counts a stream's records within `counters` whose resolution [`can_be_unread`](Resolution::can_be_unread).
+    fn count_unread_candidates(
         &self,
         conversation_id: ConversationId,
         stream: Stream,
@@ -103,6 +103,9 @@ pub trait HistoryStore {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Record>, StoreError>;
+
+    /// Returns the last record of [`Self::list_displayed`] whose resolution is not silent.
+    fn find_last_message(&self, conversation_id: ConversationId) -> Result<Option<Record>, StoreError>;
 
     /// Returns the first `limit` records whose resolution [`is_waiting`](Resolution::is_waiting), by ascending handle
     /// above `after`.
@@ -151,11 +154,18 @@ pub struct Resolution {
     pub is_outranked: bool,
     /// Whether this device has erased the content to save space, or has stopped waiting for it.
     pub is_pruned: bool,
+    /// Whether the record represents a displayed message that is silent.
+    pub is_silent: bool,
     /// For a displayed or pruned record, the message's contribution to the digest.
     pub digest_term: u128,
 }
 
 impl Resolution {
+    /// Whether the record represents a message that is neither deleted nor silent.
+    pub fn can_be_unread(self) -> bool {
+        self.status.is_readable() && !self.is_silent
+    }
+
     /// Whether the record shows that another operation is missing.
     pub fn is_waiting(self) -> bool {
         self.status.is_buffered() || self.lacks_membership

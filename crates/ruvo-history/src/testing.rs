@@ -199,6 +199,8 @@ impl<S: HistoryStore> TestDevice<S> {
             let mut messages = history.read_messages(summary.id, Direction::Forward, None, usize::MAX)?;
             messages.iter_mut().for_each(|message| message.handle = OperationHandle::default());
             assert_eq!(summary.unread_count, messages.iter().filter(|message| message.is_unread).count() as u64);
+            let last_position = messages.iter().rfind(|message| !message.is_silent).map(|message| message.position);
+            assert_eq!(history.find_last_message(summary.id)?.map(|message| message.position), last_position);
             let get_state = |scope| history.get_state(summary.id, scope, Snapshot::STATE_KEY);
             Ok(Snapshot {
                 messages,

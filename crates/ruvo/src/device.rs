@@ -183,7 +183,9 @@ impl Invocation {
             ChangeCommand::CreateConversation { group, account_ids } => {
                 return self.create_conversation(group, &account_ids);
             }
-            ChangeCommand::Send { conversation_id, content } => return self.send_messages(conversation_id, &content),
+            ChangeCommand::Send { conversation_id, content, silent } => {
+                return self.send_messages(conversation_id, &content, silent);
+            }
             ChangeCommand::Edit { conversation_id, message_id, content } => {
                 (conversation_id, Change::Edit { message_id, content: build_content(&content, content.text.clone()) })
             }
@@ -233,6 +235,7 @@ impl Invocation {
         &mut self,
         conversation_id: ConversationId,
         content: &ContentArguments,
+        is_silent: bool,
     ) -> Result<ExitCode, Failure> {
         let reads_input = content.text == input::STANDARD_INPUT;
         let texts = if reads_input { input::read_lines(std::io::stdin().lock())? } else { vec![content.text.clone()] };
@@ -242,7 +245,8 @@ impl Invocation {
         if texts.is_empty() {
             client.get_conversation(conversation_id)?;
         }
-        let changes = Vec::from_iter(texts.into_iter().map(|text| Change::Send(build_content(content, text))));
+        let build_change = if is_silent { Change::SendSilent } else { Change::Send };
+        let changes = Vec::from_iter(texts.into_iter().map(|text| build_change(build_content(content, text))));
         let receipts = self.submit_changes(&client, conversation_id, &changes)?;
         let message_ids: Vec<_> = receipts.iter().map(|receipt| receipt.operation_id).collect();
         let result =

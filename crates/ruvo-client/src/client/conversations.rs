@@ -41,7 +41,7 @@ impl Client {
         self.submit(conversation_id, Change::MarkRead)
     }
 
-    /// Makes any change: typed content, members, admins or app state.
+    /// Makes any change: typed content, a silent message, members, admins or app state.
     pub fn submit(&self, conversation_id: ConversationId, change: Change) -> Result<Receipt> {
         self.submit_draft(Draft::Change { conversation_id, change })
     }

@@ -23,9 +23,9 @@ pub struct Conversation {
     pub id: ConversationId,
     /// The other account of a direct conversation, or `None` for a group and for a conversation that is entirely in a gap.
     pub direct_peer: Option<AccountId>,
-    /// The undeleted messages of other accounts that no read marker covers.
+    /// The messages of other accounts that are not deleted, silent or covered by a read marker.
     pub unread_count: u64,
-    /// The last message in display order.
+    /// The last message in display order that is not silent.
     pub last_message: Option<Message>,
     /// Whether operations may be missing. The device keeps asking other devices for them.
     pub has_gap: bool,
@@ -54,6 +54,8 @@ pub struct Message {
     pub is_edited: bool,
     /// Whether the message counts as unread.
     pub is_unread: bool,
+    /// Whether it was sent with [`Change::SendSilent`](crate::Change::SendSilent).
+    pub is_silent: bool,
     /// How far the message has come.
     pub state: MessageState,
     /// Why a pending message is held, if it is.
@@ -230,7 +232,7 @@ impl Device {
                     hold_reason,
                     digest,
                 };
-                Ok((conversation, history.read_messages(id, Direction::Backward, None, 1)?))
+                Ok((conversation, Vec::from_iter(history.find_last_message(id)?)))
             })?;
             Ok(Conversation { last_message: self.describe_messages(id, last_messages)?.pop(), ..conversation })
         };
@@ -263,6 +265,7 @@ impl Device {
                 content,
                 is_edited,
                 is_unread,
+                is_silent: message.is_silent,
                 state,
                 hold_reason,
                 failure_reason,

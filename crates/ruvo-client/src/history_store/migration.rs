@@ -7,6 +7,18 @@ use crate::Result;
 use crate::profile::{Enrollment, Profile};
 use crate::store::Store;
 
+/// Gives the silent messages, whose `resolution` has 128 added, an index of their own. A conversation's last message is
+/// then one lookup, however many of them follow it.
+pub(crate) fn index_silent_messages(store: &Store) -> Result<()> {
+    Ok(store.connection().execute_batch(
+        "DROP INDEX history_operations_displayed;
+         CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp)
+             WHERE resolution >= 80 AND resolution < 128;
+         CREATE INDEX history_operations_silent ON history_operations (conversation_key, timestamp)
+             WHERE resolution >= 128",
+    )?)
+}
+
 /// Updates the stored resolutions. A store without an account has none.
 pub(crate) fn migrate_resolutions(store: &Store) -> Result<()> {
     let Some(Profile { enrollment: Enrollment::Complete(membership), .. }) = Profile::load(store)? else {

@@ -203,13 +203,13 @@ impl<'a> Operations<'a> {
         Ok(records)
     }
 
-    /// Counts the records of `handles` whose status is readable.
-    pub fn count_readable(&mut self, handles: &[OperationHandle]) -> Result<u64, StoreError> {
+    /// Counts the records of `handles` that can be unread.
+    pub fn count_unread_candidates(&mut self, handles: &[OperationHandle]) -> Result<u64, StoreError> {
         self.write_rows()?;
-        let mut statement = self.database.prepare("SELECT resolution >> 4 FROM history_operations WHERE handle = ?")?;
+        let mut statement = self.database.prepare("SELECT resolution FROM history_operations WHERE handle = ?")?;
         let count_record = |handle: &OperationHandle| {
-            let status = statement.query_row([handle.0], |row| row.get(0)).map_err(StoreError::new)?;
-            Ok(u64::from(Status::from_number(status).is_some_and(Status::is_readable)))
+            let bits = statement.query_row([handle.0], |row| row.get(0)).map_err(StoreError::new)?;
+            Ok(u64::from(decode_resolution(bits, None).is_some_and(Resolution::can_be_unread)))
         };
         handles.iter().map(count_record).sum()
     }
@@ -296,13 +296,7 @@ impl<'a> Operations<'a> {
             handle: row.handle,
             header: Arc::new(decode_header(bytes).ok_or_else(build_error)?),
             has_content: row.content_location.is_some(),
-            resolution: Resolution {
-                status: Status::from_number(row.resolution >> 4).ok_or_else(build_error)?,
-                is_pruned: row.resolution & 8 != 0,
-                lacks_membership: row.resolution & 2 != 0,
-                is_outranked: row.resolution & 1 != 0,
-                digest_term: row.digest_term.map_or(0, u128::from_be_bytes),
-            },
+            resolution: decode_resolution(row.resolution, row.digest_term).ok_or_else(build_error)?,
         })
     }
 }
@@ -321,7 +315,19 @@ impl StoredRow {
 
 fn encode_resolution(resolution: Resolution) -> u8 {
     let flags = [resolution.is_pruned, resolution.is_waiting(), resolution.lacks_membership, resolution.is_outranked];
-    flags.into_iter().fold(resolution.status as u8, |bits, flag| (bits << 1) | u8::from(flag))
+    let high_bits = (u8::from(resolution.is_silent) << 3) | resolution.status as u8;
+    flags.into_iter().fold(high_bits, |bits, flag| (bits << 1) | u8::from(flag))
+}
+
+fn decode_resolution(bits: u8, digest_term: Option<[u8; 16]>) -> Option<Resolution> {
+    Some(Resolution {
+        is_silent: bits & 128 != 0,
+        status: Status::from_number((bits >> 4) & 7)?,
+        is_pruned: bits & 8 != 0,
+        lacks_membership: bits & 2 != 0,
+        is_outranked: bits & 1 != 0,
+        digest_term: digest_term.map_or(0, u128::from_be_bytes),
+    })
 }
 
 fn encode_digest_term(resolution: Resolution) -> Option<[u8; 16]> {

@@ -107,8 +107,9 @@ impl History<'_> {
             }
             let mut read_count = state.unread_count;
             if read_count > 0 && !subtract(&state.known, &state.read).is_empty() {
-                let counts =
-                    newly_read.into_iter().map(|range| self.store.count_readable(conversation_id, stream, range));
+                let counts = newly_read
+                    .into_iter()
+                    .map(|range| self.store.count_unread_candidates(conversation_id, stream, range));
                 read_count = counts.sum::<Result<_, _>>()?;
             }
             let stream_count = &mut self.edit_stream(conversation_id, stream)?.unread_count;

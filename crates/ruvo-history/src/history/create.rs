@@ -74,6 +74,8 @@ pub enum Draft {
 pub enum Change {
     /// Adds a message.
     Send(Content),
+    /// Adds a message that is never unread or a conversation's last message, and notifies nobody, such as a reaction.
+    SendSilent(Content),
     /// Replaces the content of an undeleted message of the local account.
     Edit {
         /// The message.
@@ -214,7 +216,13 @@ impl<R: Rng> Builder<'_, '_, R> {
 
     fn add_change(&mut self, change: Change) -> Result<(), HistoryError> {
         match change {
-            Change::Send(content) => self.add_content(Action::Message, None, &content),
+            Change::Send(content) => {
+                self.add_content(self.build_payload(Lane::Message, Action::Message), None, &content)
+            }
+            Change::SendSilent(content) => {
+                let payload = Payload { is_silent: true, ..self.build_payload(Lane::Message, Action::Message) };
+                self.add_content(payload, None, &content)
+            }
             Change::Edit { message_id, content } => self.edit_message(message_id, content),
             Change::Delete { message_id } => self.delete_message(message_id),
             Change::MarkRead => self.mark_read(),
@@ -249,7 +257,8 @@ impl<R: Rng> Builder<'_, '_, R> {
         let superseded = collect_superseded(edits.iter().map(|record| &*record.header));
         let ids = edits.iter().map(|record| record.header.payload.identity.id);
         let supersedes = ids.filter(|id| !superseded.contains(id)).take(MAX_SUPERSEDED_COUNT).collect();
-        self.add_content(Action::Edit { target, supersedes }, original.audience.first(), &content)
+        let payload = self.build_payload(Lane::Message, Action::Edit { target, supersedes });
+        self.add_content(payload, original.audience.first(), &content)
     }
 
     /// Adds a delete for each audience to which a copy of the message was sent.
@@ -268,7 +277,7 @@ impl<R: Rng> Builder<'_, '_, R> {
     /// Adds a message, or an edit of a message that was sent to `target_view`.
     fn add_content(
         &mut self,
-        action: Action,
+        payload: Payload,
         target_view: Option<&View>,
         content: &Content,
     ) -> Result<(), HistoryError> {
@@ -277,7 +286,7 @@ impl<R: Rng> Builder<'_, '_, R> {
         let mut salt = [0; 16];
         self.rng.fill_bytes(&mut salt);
         let content = content.encode(salt);
-        let mut payload = self.authorize(self.build_payload(Lane::Message, action))?;
+        let mut payload = self.authorize(payload)?;
         payload.content_hash = Some(Content::compute_hash(&content));
         if let Some(view) = target_view.filter(|view| !payload.audience.contains(view)) {
             payload.audience.insert(0, view.clone());
@@ -328,7 +337,7 @@ impl<R: Rng> Builder<'_, '_, R> {
             // Pruned messages stay unmarked, and would otherwise be scanned by every call.
             while has_pruned
                 && let Some(range) = counters.first().cloned()
-                && self.history.store.count_readable(conversation_id, stream, range.clone())? == 0
+                && self.history.store.count_unread_candidates(conversation_id, stream, range.clone())? == 0
             {
                 counters.remove(range);
             }
@@ -427,6 +436,7 @@ impl<R: Rng> Builder<'_, '_, R> {
             authorization: Vec::new(),
             content_hash: None,
             action,
+            is_silent: false,
         }
     }
 

@@ -9,8 +9,8 @@ use crate::{ConversationId, HistoryError, Lane};
 impl History<'_> {
     /// Resolves again every stored operation on which the rules of store format 5 can differ from the current ones.
     ///
-    /// Those are the operations of accounts that were removed, and of devices that may have reissued one. The others,
-    /// which are nearly all, are not read.
+    /// Those are the operations of accounts that were removed and of devices that may have reissued one, and silent
+    /// messages, which format 5 took for ordinary ones.
     pub fn migrate_resolutions(&mut self) -> Result<(), HistoryError> {
         for conversation_id in self.list_conversation_ids()? {
             if conversation_id.is_group() {
@@ -38,6 +38,10 @@ impl History<'_> {
                 || (stream.lane != Lane::Private && is_affected(stream.device.account_id))
             {
                 self.scan_stream(conversation_id, stream, 1, Self::resolve_dependent)?;
+            } else if stream.lane == Lane::Message {
+                self.scan_stream(conversation_id, stream, 1, |history, record| {
+                    if record.header.payload.is_silent { history.resolve_dependent(record) } else { Ok(()) }
+                })?;
             }
         }
         Ok(())

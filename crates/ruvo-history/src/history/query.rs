@@ -21,7 +21,7 @@ pub struct ConversationSummary {
     pub id: ConversationId,
     /// The other account of a direct conversation, or `None` for a group.
     pub direct_peer: Option<AccountId>,
-    /// The undeleted messages of other accounts that no read marker covers.
+    /// The messages of other accounts that are not deleted, silent or covered by a read marker.
     pub unread_count: u64,
     /// The operations that wait for a dependency.
     pub buffered_count: u64,
@@ -55,6 +55,8 @@ pub struct Message {
     pub is_edited: bool,
     /// Whether the message counts as unread.
     pub is_unread: bool,
+    /// Whether it was sent with [`Change::SendSilent`](crate::Change::SendSilent).
+    pub is_silent: bool,
     /// Whether the message is not sealed yet.
     pub is_pending: bool,
     /// The message's operation.
@@ -118,6 +120,12 @@ impl History<'_> {
         self.require_conversation(conversation_id)?;
         let records = self.store.list_displayed(conversation_id, direction, after, limit)?;
         records.iter().map(|record| Ok(self.build_message(record)?)).collect()
+    }
+
+    /// Returns the last message that is not silent.
+    pub fn find_last_message(&mut self, conversation_id: ConversationId) -> Result<Option<Message>, HistoryError> {
+        let record = self.store.find_last_message(conversation_id)?;
+        Ok(record.map(|record| self.build_message(&record)).transpose()?)
     }
 
     /// Returns one message, or `None` if it is not displayed.
@@ -196,6 +204,7 @@ impl History<'_> {
             content: content.map(Content::decode).transpose().map_err(StoreError::new)?,
             is_edited: resolution.status == Status::Edited,
             is_unread: self.is_unread(record)?,
+            is_silent: resolution.is_silent,
             is_pending: header.is_pending(),
             handle,
         })

@@ -168,10 +168,10 @@ impl History<'_> {
         Ok(())
     }
 
-    /// Whether `record` is an undeleted message of another account that no read marker covers.
+    /// Whether `record` is another account's message that is not deleted, silent or covered by a read marker.
     pub(super) fn is_unread(&mut self, record: &Record) -> Result<bool, StoreError> {
         let dot = record.header.dot();
-        Ok(record.resolution.status.is_readable()
+        Ok(record.resolution.can_be_unread()
             && dot.stream.device.account_id != self.local_account_id()
             && !self.load_stream(record.header.payload.conversation_id, dot.stream)?.read.contains(&dot.counter))
     }

@@ -110,7 +110,8 @@ impl<S: HistoryStore> Simulation<S> {
         let account_ids = vec![TestDevice::derive_account_id(self.rng.random_range(0..ACCOUNT_COUNT))];
         let content = Content::from_text(format!("text {}", self.rng.random::<u32>()));
         let change = match self.rng.random_range(0..100) {
-            0..35 => Change::Send(content),
+            0..25 => Change::Send(content),
+            25..35 => Change::SendSilent(content),
             35..55 => Change::Edit { message_id, content },
             55..61 => Change::Delete { message_id },
             61..69 => Change::MarkRead,

@@ -132,6 +132,7 @@ impl Scenario {
                 key: STATE_KEYS[self.rng.random_range(0..STATE_KEYS.len())].to_owned(),
                 value: text.into(),
             },
+            (9, _) => Change::SendSilent(Content::from_text(text)),
             _ => Change::Send(Content::from_text(text)),
         }
     }

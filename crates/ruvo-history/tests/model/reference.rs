@@ -238,7 +238,10 @@ impl<'a> Model<'a> {
             identity,
             content: content.map(|bytes| Content::decode(bytes.clone()).expect("content is well-formed")),
             is_edited: content.is_some() && latest_edit.is_some(),
-            is_unread: content.is_some() && identity.author != self.account_id && !is_read,
+            is_unread: content.is_some()
+                && identity.author != self.account_id
+                && !is_read
+                && !original.payload.is_silent,
         })
     }
 

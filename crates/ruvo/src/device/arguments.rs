@@ -142,6 +142,9 @@ pub enum ChangeCommand {
         conversation_id: ConversationId,
         #[command(flatten)]
         content: ContentArguments,
+        /// The message is never unread or a conversation's last message, and notifies nobody.
+        #[arg(long)]
+        silent: bool,
     },
     /// Replace the content of one of the account's messages.
     Edit {

@@ -36,6 +36,8 @@ pub struct MessageView {
     #[serde(skip_serializing_if = "Option::is_none")]
     relates_to: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
+    silent: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pending: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     delivered: bool,
@@ -122,6 +124,7 @@ impl From<&Message> for MessageView {
             relates_to: content
                 .and_then(|content| content.relates_to)
                 .map(|target| format!("{}/{}", target.author, target.id)),
+            silent: message.is_silent,
             pending: message.state == MessageState::Pending,
             delivered: message.state == MessageState::Delivered,
             hold_reason: message.hold_reason.map(HoldReason::code),
@@ -150,7 +153,12 @@ impl fmt::Display for MessageView {
             Some(text) => write!(formatter, "{}", Quoted(text))?,
             None => write!(formatter, "(deleted)")?,
         }
-        let labels = [(self.edited, " (edited)"), (self.pending, " (pending)"), (self.delivered, " (delivered)")];
+        let labels = [
+            (self.silent, " (silent)"),
+            (self.edited, " (edited)"),
+            (self.pending, " (pending)"),
+            (self.delivered, " (delivered)"),
+        ];
         write_labels(formatter, labels)?;
         self.hold_reason.iter().try_for_each(|code| write!(formatter, " (held: {code})"))?;
         self.failure_reason.iter().try_for_each(|code| write!(formatter, " (failed: {code})"))

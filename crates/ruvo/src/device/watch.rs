@@ -168,9 +168,11 @@ impl Watcher {
 fn find_last_positions(client: &Client) -> Result<BTreeMap<ConversationId, Position>, Error> {
     let mut positions = BTreeMap::new();
     for conversation in client.list_conversations()? {
-        let mut message = conversation.last_message;
+        // `last_message` omits silent messages.
+        let read_previous = |position| client.read_messages(conversation.id, Direction::Backward, position, 1);
+        let mut message = read_previous(None)?.pop();
         while let Some(pending) = message.take_if(|message| message.time_ms().is_none()) {
-            message = client.read_messages(conversation.id, Direction::Backward, Some(pending.position), 1)?.pop();
+            message = read_previous(Some(pending.position))?.pop();
         }
         positions.extend(message.map(|message| (conversation.id, message.position)));
     }

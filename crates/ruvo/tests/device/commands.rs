@@ -350,3 +350,17 @@ fn store_key_comes_from_a_file_or_the_environment() {
     assert_eq!(run_with_variable(&"5b".repeat(32)), expected);
     assert!(run_with_variable("").starts_with("error: RUVO_STORE_KEY is invalid: a store key must be"));
 }
+
+#[test]
+fn silent_message_is_neither_unread_nor_last() {
+    let cluster = TestCluster::start();
+    let [(laptop, _), (friend, friend_account)] = [(); 2].map(|()| CommandDevice::create_account(&cluster));
+    let created = laptop.run(&["create-conversation", &get_text(&friend_account, "account_id")]);
+    let id = &get_text(&created, "conversation_id");
+    laptop.run(&["send", id, "question"]);
+    laptop.run(&["send", "--silent", id, "+1"]);
+    friend.run(&["sync"]);
+    let row = &friend.run(&["list-conversations"])["conversations"][0];
+    assert_eq!((&row["unread_count"], &row["last_message"]["text"]), (&json!(1), &json!("question")));
+    assert_eq!(friend.run(&["history", id])["messages"][1]["silent"], true);
+}

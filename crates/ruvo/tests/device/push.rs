@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use ruvo_client::{Change, Event, Notification, fetch_notification};
+use ruvo_client::{Change, Content, Direction, Event, Identity, Notification, fetch_notification};
 use ruvo_relay::PushConfig;
 use serde_json::{Value, json};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::gateway::Gateway;
-use crate::sdk_device::{SdkDevice, count_envelopes, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds};
 
 fn start_cluster(gateway: &Gateway) -> TestCluster {
     let push = PushConfig {
@@ -118,4 +118,34 @@ fn wake_up_is_decrypted_beside_the_connected_app_which_still_receives_it() {
     assert_eq!(fetch_notification(&friend.directory, sequence, TIMEOUT).unwrap(), Notification::Silent);
     let mut events = std::iter::from_fn(|| events.wait_for_event(Duration::ZERO));
     assert!(!events.any(|event| matches!(event, Event::Disconnected(_) | Event::RestoreDetected)));
+}
+
+#[test]
+fn silent_message_is_in_the_history_but_is_not_unread_last_or_notified() {
+    let gateway = Gateway::start("http");
+    let cluster = start_cluster(&gateway);
+    let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let (id, other_id) = (laptop.open_conversation(&friend), colleague.open_conversation(&friend));
+    let relates_to = Some(Identity { author: laptop.account_id(), id: laptop.send(id, "question") });
+    colleague.send(other_id, "later");
+    friend.sync_once();
+    friend.set_push_token(Some("friend"), TIMEOUT).unwrap();
+    disconnect_devices(&cluster, &[&friend]);
+
+    let reaction = Change::SendSilent(Content { relates_to, ..Content::from_text("+1") });
+    let message_id = laptop.upload(laptop.submit(id, reaction)).operation_id;
+    let wake_ups = receive_wake_ups(&gateway, 1);
+    assert_eq!(list_priorities(&wake_ups), json!([["friend", "normal"]]));
+    let sequence = wake_ups[0]["sequence"].as_u64().unwrap();
+    assert_eq!(fetch_notification(&friend.directory, sequence, TIMEOUT).unwrap(), Notification::Silent);
+
+    laptop.upload(laptop.edit_text(id, message_id, "+2"));
+    let phone = friend.link_device(&cluster);
+    run_sync_rounds(&[&phone, &friend, &laptop]);
+    assert_converged(&[&phone, &friend, &laptop], id, &["question", "+2"]);
+    let conversations = phone.list_conversations().unwrap().into_iter();
+    let rows: Vec<_> = conversations.map(|row| json!([row.unread_count, row.last_message.unwrap().text()])).collect();
+    assert_eq!(rows, [json!([1, "later"]), json!([1, "question"])]);
+    let reaction = phone.read_messages(id, Direction::Backward, None, 1).unwrap().remove(0);
+    assert_eq!((reaction.is_silent, reaction.is_unread), (true, false));
 }
