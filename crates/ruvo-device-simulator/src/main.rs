@@ -5,6 +5,7 @@
 
 mod monitor;
 mod oracle;
+mod panics;
 mod record;
 mod scenario;
 mod system;
@@ -12,8 +13,9 @@ mod users;
 mod world;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::Parser;
 use ruvo_simulator::Outcome;
@@ -50,6 +52,9 @@ struct Arguments {
     /// Do not generate these features.
     #[arg(long, value_delimiter = ',')]
     without: Vec<Feature>,
+    /// Fail a seed as a livelock once it has used this CPU time.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    cpu_timeout: u64,
 }
 
 fn main() -> ExitCode {
@@ -67,8 +72,9 @@ fn main() -> ExitCode {
         start_trace();
     }
     system::disable_sqlite_statistics();
+    panics::install_panic_hook();
     let is_json = arguments.json;
-    let summary = ruvo_simulator::run_simulations(arguments.seed..end, move |seed| simulate_seed(seed, &arguments));
+    let summary = ruvo_simulator::run_simulations(arguments.seed..end, move |seed| run_seed(seed, arguments.clone()));
     for failure in &summary.failures {
         eprintln!("error: seed {} failed: {}", failure.seed, failure.message);
     }
@@ -84,17 +90,23 @@ fn start_trace() {
     subscriber.with_ansi(false).with_target(false).with_writer(std::io::stderr).init();
 }
 
-/// Must run on a new thread, whose generators are not seeded yet.
-fn simulate_seed(seed: u64, arguments: &Arguments) -> Outcome {
+fn run_seed(seed: u64, arguments: Arguments) -> Outcome {
     let temporary_directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir());
     let temporary_directory = temporary_directory.expect("a temporary directory can be created");
-    let directory = arguments.output_directory.as_deref().unwrap_or(temporary_directory.path());
+    let directory = arguments.output_directory.as_deref().unwrap_or(temporary_directory.path()).to_owned();
+    panics::run_on_new_thread(seed, move || simulate_seed(seed, &arguments, &directory))
+}
+
+/// Must run on a new thread, whose generators are not seeded yet.
+fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome {
     system::virtualize_thread(seed);
 
     let is_allowed = |feature: &Feature| {
         (arguments.only.is_empty() || arguments.only.contains(feature)) && !arguments.without.contains(feature)
     };
-    let mut users = Users::new(Scenario::generate(seed, arguments.all_features, is_allowed), directory);
+    let scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
+    world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
+    let mut users = Users::new(scenario, directory);
     users.run();
     let record = users.finish();
     let (trace_hash, mut counters) = world::take_results();

@@ -43,6 +43,15 @@ pub fn disable_sqlite_statistics() {
     unsafe { rusqlite::ffi::sqlite3_config(rusqlite::ffi::SQLITE_CONFIG_MEMSTATUS, 0) };
 }
 
+/// Returns the CPU time that the calling thread has used. It is the only real clock, and must not influence a seed.
+#[allow(unsafe_code, reason = "the standard library has no CPU clock")]
+pub fn read_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for writing.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 pub fn get_time() -> Time {
     TIME.get()
 }
@@ -90,7 +99,7 @@ mod c_library {
     /// `output` must be valid for writing.
     #[unsafe(no_mangle)]
     unsafe extern "C" fn clock_gettime(clock_id: clockid_t, output: *mut timespec) -> c_int {
-        if GENERATOR.with_borrow(Option::is_none) {
+        if clock_id == libc::CLOCK_THREAD_CPUTIME_ID || GENERATOR.with_borrow(Option::is_none) {
             // SAFETY: the system call has this function's contract.
             return unsafe { libc::syscall(libc::SYS_clock_gettime, clock_id, output) as c_int };
         }

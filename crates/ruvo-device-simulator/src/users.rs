@@ -109,10 +109,9 @@ pub struct Users {
 }
 
 impl Users {
-    /// Starts the thread's world. The devices' stores will be in `directory`.
+    /// The thread's world must have started. The devices' stores will be in `directory`.
     pub fn new(scenario: Scenario, directory: &Path) -> Self {
         tracing::info!("{scenario:?}");
-        world::start(&scenario);
         let last_loss_at = if scenario.has_feature(Feature::Expiry) { NEVER } else { Duration::ZERO };
         Self {
             random: Xoshiro256PlusPlus::seed_from_u64(scenario.seed.rotate_left(16) ^ 2),
@@ -254,12 +253,5 @@ impl Users {
 
     fn log_action(&self, device: DeviceNumber, description: impl std::fmt::Display) {
         tracing::info!("{} {description}", self.record.borrow().devices[device].name);
-    }
-}
-
-impl Drop for Users {
-    /// After a panic, the futures must end while the thread still has its world.
-    fn drop(&mut self) {
-        (0..self.apps.len()).for_each(world::kill_process);
     }
 }

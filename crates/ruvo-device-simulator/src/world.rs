@@ -25,8 +25,8 @@ use crate::record::DeviceNumber;
 use crate::scenario::Scenario;
 use crate::system::{self, Time};
 
-/// About 100 times the usual count. A seed beyond it is in a loop that takes almost no virtual time.
-const MAX_TASK_COUNT: u64 = 20_000_000;
+/// The tasks between two readings of the CPU time, which need a system call.
+const CPU_CHECK_INTERVAL: u64 = 64;
 
 thread_local! {
     static WORLD: RefCell<Option<World>> = const { RefCell::new(None) };
@@ -43,6 +43,9 @@ pub struct World {
     futures: BTreeMap<u64, SpawnedFuture>,
     future_count: u64,
     woken_futures: (Sender<u64>, Receiver<u64>),
+    /// A count of tasks would not end a livelock, whose steps get slower as its operations accumulate.
+    cpu_timeout: Duration,
+    popped_task_count: u64,
 }
 
 pub struct Process {
@@ -68,8 +71,8 @@ impl Wake for FutureWaker {
     }
 }
 
-/// Creates the thread's world, and starts its relay.
-pub fn start(scenario: &Scenario) {
+/// Creates the thread's world, and starts its relay. It panics once the thread has used `cpu_timeout`.
+pub fn start(scenario: &Scenario, cpu_timeout: Duration) {
     let mut scheduler = Scheduler::new(scenario.seed);
     WORLD.set(Some(World {
         relay: Relay::bootstrap(scenario, &mut scheduler),
@@ -80,6 +83,8 @@ pub fn start(scenario: &Scenario) {
         futures: BTreeMap::new(),
         future_count: 0,
         woken_futures: channel(),
+        cpu_timeout,
+        popped_task_count: 0,
     }));
     ruvo_client::runtime::set_thread_executor(&WorldExecutor);
 }
@@ -137,7 +142,13 @@ impl World {
                 self.scheduler.schedule_after(delay, Task::Poll(future_id));
             }
         }
-        assert!(self.scheduler.task_count <= MAX_TASK_COUNT, "the seed has more than {MAX_TASK_COUNT} tasks");
+        self.popped_task_count += 1;
+        assert!(
+            !self.popped_task_count.is_multiple_of(CPU_CHECK_INTERVAL) || system::read_cpu_time() <= self.cpu_timeout,
+            "livelock: the seed exceeds its --cpu-timeout of {:?} at the virtual time {:.3?}",
+            self.cpu_timeout,
+            system::get_time(),
+        );
         self.scheduler.pop_task(limit)
     }
 }
@@ -204,9 +215,7 @@ impl Executor for WorldExecutor {
 
     fn block_until(&self, timeout: Duration, is_done: &mut dyn FnMut() -> bool) {
         let limit = system::get_time().saturating_add(timeout);
-        // A panic has ended the seed, and the clients are only being dropped.
         while !is_done()
-            && !std::thread::panicking()
             && let Some(task) = access(|world| world.pop_task(limit))
         {
             run_task(task);

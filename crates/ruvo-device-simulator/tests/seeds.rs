@@ -48,6 +48,13 @@ fn seeds_replay_in_any_process_and_with_any_thread_count() {
 }
 
 #[test]
+fn seed_beyond_its_cpu_timeout_fails_and_the_scan_continues() {
+    let output = run_simulator("--seed 0 --seed-count 3 --cpu-timeout 0", 1);
+    assert_eq!((output.status.code(), &parse_summary(&output)["failure_count"]), (Some(1), &3.into()));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("seed 2 failed: panic: livelock"), "{output:?}");
+}
+
+#[test]
 fn trace_changes_no_frame() {
     let [plain, traced, other] = ["--seed 3", "--seed 3 --trace", "--seed 4"].map(|it| run_simulator(it, 1));
     assert_eq!(parse_summary(&plain), parse_summary(&traced));
