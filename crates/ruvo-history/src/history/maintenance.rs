@@ -28,6 +28,8 @@ impl History<'_> {
         if !membership.has_role(account_id, Role::Member) {
             return Ok(None);
         }
+        // With either kind of gap the cutoff stays incomplete, and the same confirmation would be due again.
+        let has_gap = has_gap || self.get_conversation(conversation_id)?.has_gap;
         let mut removals = membership.list_confirmations(self.local_device.address, relay_time_ms, has_gap);
         // A pending confirmation has no effect yet.
         if !removals.is_empty() && self.has_pending_confirmation(conversation_id)? {

@@ -29,9 +29,11 @@ const MAX_DOT_BYTES: usize = 60;
 impl History<'_> {
     /// Declares that this device lacks nothing that the accounts which the pending confirmation `handle` removes have
     /// sent to it. The confirmation then also voids their other operations that claim an earlier timestamp.
+    ///
+    /// It has no effect while the history itself shows a gap.
     pub fn complete_cutoff(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
-        if !record.header.is_published() {
+        if !record.header.is_published() && !self.get_conversation(record.header.payload.conversation_id)?.has_gap {
             let placement = Placement { is_cutoff_complete: true, ..record.header.placement.clone() };
             self.replace_header(&record, Header::new(record.header.payload.clone(), placement))?;
         }

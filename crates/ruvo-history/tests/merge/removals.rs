@@ -82,6 +82,19 @@ fn confirmation_with_a_gap_keeps_earlier_timestamps_until_an_admin_completes_it(
 }
 
 #[test]
+fn admin_with_a_hole_completes_a_cutoff_only_once_the_hole_is_filled() {
+    let ([mut admin, _, mut reader], id) = create_group(3);
+    let [missing, received] = ["missing", "received"].map(|text| reader.send_text(id, text, 10));
+    admin.receive([&received]);
+    assert!(!admin.publish(id, build_removal(1), 20)[1].header.placement.is_cutoff_complete);
+    assert_eq!(run_maintenance(&mut admin, id, 30), []);
+
+    admin.receive([&missing]);
+    let [confirmation] = &run_maintenance(&mut admin, id, 40)[..] else { panic!("expected one confirmation") };
+    assert!(confirmation.header.placement.is_cutoff_complete);
+}
+
+#[test]
 fn admin_confirms_a_removal_whose_author_does_not() {
     let ([mut admin, mut member], id) = create_group(2);
     let mut stale = link_device(&member, 1);

@@ -213,9 +213,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         if self.sync.may_lack_operations(self.context, conversation_id)? {
             return Ok(());
         }
-        self.context.history.run(&self.context.store, |history| {
-            if history.get_conversation(conversation_id)?.has_gap { Ok(()) } else { history.complete_cutoff(handle) }
-        })
+        self.context.history.run(&self.context.store, |history| history.complete_cutoff(handle))
     }
 
     /// Returns whether an operation for `account_ids` may be sent now, although the overdue `awaited_accounts` get its
