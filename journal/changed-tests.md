@@ -234,3 +234,13 @@ those cases were exhaustive before. To do: also run all orders with each removal
 
 The new test assumed that this removal is held. It is not, because its pending first step already ends the admin's role. The test
 now uploads it directly, with the same assertions on members and texts.
+
+## Intermediate node of the routing tests
+
+`find_intermediate_node` assumed that the first 20 messages take the grid. It failed in 1 of 18 runs on a loaded machine, with node 0
+leading its shard. A log of `Paths` showed the cause: node 0 started before nodes 3, 4 and 5, node 6 reported 4 and 5 as unreachable,
+and node 0 took direct fallback routes to both. Those last 10 s by design, and deliver everything.
+
+The helper now waits for the preferred leader, and repeats its round until one node has relayed 20 messages in it. The threshold and
+the faults are unchanged, and it still fails if the source never returns to the grid. In 36 runs it passed, once after 9.4 s; that run
+had also restarted nodes 3 and 6.

@@ -1,5 +1,7 @@
 //! Forwarding while links fail, and while the grid's intermediate nodes fail, join and leave.
 
+use std::time::Instant;
+
 use ruvo_cluster::LocalNode;
 use ruvo_controller::ShardInfo;
 use ruvo_node::Routing;
@@ -26,16 +28,25 @@ fn count_relayed_messages(cluster: &TestCluster, index: usize) -> u64 {
 }
 
 /// Sends messages to every shard, and returns the node other than the source that relayed the most of them.
+///
+/// Nodes start one after another, so a link of the grid may be down at first. The source then keeps its fallback routes,
+/// which may all be direct, for 10 s. The rounds continue until it has returned to the grid.
 async fn find_intermediate_node<'a>(cluster: &'a TestCluster, conversation: &mut Conversation) -> &'a LocalNode {
+    wait_until("the preferred leader", || cluster.find_leader(cluster.list_shard_ids()[0]).index() == SOURCE_INDEX);
     let count_relayed = |index| count_relayed_messages(cluster, index);
-    let earlier_counts: Vec<_> = (0..CLUSTER_SIZE).map(count_relayed).collect();
-    for _ in 0..20 {
-        conversation.send_messages(1).await;
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let earlier_counts: Vec<_> = (0..CLUSTER_SIZE).map(count_relayed).collect();
+        for _ in 0..20 {
+            conversation.send_messages(1).await;
+        }
+        let indexes = (0..CLUSTER_SIZE).filter(|&index| index != SOURCE_INDEX);
+        let (count, index) = indexes.map(|index| (count_relayed(index) - earlier_counts[index], index)).max().unwrap();
+        if count >= 20 {
+            return &cluster.nodes()[index];
+        }
+        assert!(Instant::now() < deadline, "no node relayed more than {count} messages");
     }
-    let indexes = (0..CLUSTER_SIZE).filter(|&index| index != SOURCE_INDEX);
-    let (count, index) = indexes.map(|index| (count_relayed(index) - earlier_counts[index], index)).max().unwrap();
-    assert!(count >= 20, "no node relayed more than {count} messages");
-    &cluster.nodes()[index]
 }
 
 #[tokio::test]
