@@ -244,3 +244,7 @@ and node 0 took direct fallback routes to both. Those last 10 s by design, and d
 The helper now waits for the preferred leader, and repeats its round until one node has relayed 20 messages in it. The threshold and
 the faults are unchanged, and it still fails if the source never returns to the grid. In 36 runs it passed, once after 9.4 s; that run
 had also restarted nodes 3 and 6.
+## Setup of two conflict tests
+
+Both failed on their first run. The test of a forgotten child assumed its ID, and now reads it from `split-shard`. The
+test of an earlier bootstrap removed two nodes with common shards, which then had no majority; it now uses one zone.

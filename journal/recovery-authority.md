@@ -22,12 +22,32 @@ On real processes, one run each: one leader and no lost message, also with the p
 
 - Treating every unknown committed position as proof of a loss. Two empty replicas that are forced together each start
   at index 1 in a random term, so the leader stepped down for the other's "entry". Index 1 is now no proof.
+- Stopping for any two nodes of another bootstrap. One old disk and an empty node that adopted its ID stopped intact nodes.
+- Retiring children only through the map. A controller that lost the split too left the child running, and reused its ID.
 - Map versions order only one history. A controller on old disks reuses them, so a delta omitted nodes that its shard
   rows named, and the stored map was invalid. A delta now includes those nodes.
-- Unsolved: a former controller that starts an epoch gets a map version from the wall clock, and the current nodes adopt
-  its map. Maps need an ancestry, so that this becomes a conflict. Nobody contacts removed nodes that resume from old disks.
 - Not built: a confirmation for a rebooted majority. It would stop old disks while the controller runs, and make every
   shard wait for the controller after a power loss.
+
+## A stale controller
+
+Drained voters with two old disks and an empty one, or with a backup, started an epoch. Its map had a version from the
+wall clock, the current nodes adopted it, and both sides acknowledged sends without end. So did removed nodes.
+
+| Option | Result |
+|---|---|
+| A recovery records its voters, their configuration and its last node | Chosen. In one run of each case, the stale side stopped and `discard-history` restored a healthy cluster |
+| Only the controller's configuration | Not enough: shards can move to later nodes while the controller stays |
+| A check of deltas alone | Not enough: a replication message of the new generation supersedes replicas too, so each frame is checked |
+| An ancestry in each shard's configuration | Not built. It would also cover a stale controller that keeps its epoch |
+
+- Nodes that the stale map lists need no conflict: the controller's automatic epoch now waits for their answers.
+- Former nodes acknowledged a send in their first second, since gossip contacted them every 2 s. With a contact every
+  200 ms and no login in the first second after a reboot, the same run has no conflict.
+- The first notice of a removal had no effect: the old map does not list its sender, so the node dropped it.
+- A recovery rewrote the retention along with the rows. It now has its own version, which peers exchange on connecting.
+- The simulator's oracle still excuses losses in a range with a quorum of old disks.
+- Open: of seeds 0 to 1,999, seed 181 fails with a false `DeviceSuperseded` after five machines revert to snapshots.
 
 ## RaftCore
 

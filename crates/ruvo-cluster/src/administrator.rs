@@ -65,11 +65,16 @@ impl Administrator {
                 cluster_map.list_members().enumerate().filter(is_source).map(|(_, node)| node.into()).collect();
             let is_first_round = asked_nodes.is_empty();
             asked_nodes.extend(sources.iter().map(|node| node.node_id));
-            let deltas = match self.fetch_deltas(sources, cluster_map.version, is_first_round) {
+            let mut deltas = match self.fetch_deltas(sources, cluster_map.version, is_first_round) {
                 Err(error) if is_first_round => return Err(ClusterError::Unreachable(error)),
                 result => result.unwrap_or_default(),
             };
-            if deltas.into_iter().filter(|delta| cluster_map.apply_delta(delta.clone())).count() == 0 {
+            // A map that can refute a recovery goes before the map from that recovery.
+            deltas.sort_by_key(|delta| delta.recoveries.len());
+            let apply_delta = |delta: &MapDelta| {
+                cluster_map.find_stale_recovery(&delta.recoveries).is_none() && cluster_map.apply_delta(delta.clone())
+            };
+            if deltas.into_iter().filter(apply_delta).count() == 0 {
                 return Ok(cluster_map);
             }
             *self.cluster_map.lock().expect("no holder of the lock panics") = cluster_map;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use ruvo_protocol::{ClusterId, FEATURE_VERSION, HashRange, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::Policy;
 use crate::placement::{plan_controller, plan_shards};
+use crate::{ControllerRecovery, Policy};
 
 /// The Raft group of the controller.
 pub const CONTROLLER_SHARD_ID: ShardId = ShardId(u32::MAX);
@@ -26,6 +26,9 @@ pub struct ClusterMap {
     /// How long an unacknowledged envelope is kept. With feature version 1, each node takes it from its own file.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    /// The `version` at which an operator last set `retention`. A recovery of the controller does not raise it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub retention_version: u64,
     /// The Ed25519 public key that verifies sign-up tokens. Each node takes it from its own file.
     #[serde(with = "hex")]
     pub token_public_key: [u8; 32],
@@ -43,6 +46,9 @@ pub struct ClusterMap {
     pub controller_term: u64,
     /// The epoch of the controller's Raft group, without its highest bit.
     pub controller_epoch: u64,
+    /// The recoveries of the controller from which the map descends, oldest first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recoveries: Vec<ControllerRecovery>,
     /// The operator's settings.
     pub policy: Policy,
     /// The placement of the controller's Raft group.
@@ -174,6 +180,8 @@ impl ClusterMap {
             controller_leader: None,
             controller_term: 0,
             controller_epoch: 0,
+            recoveries: Vec::new(),
+            retention_version: 0,
             controller: plan_controller(&nodes, policy.controller_replica_count),
             shards: plan_shards(&nodes, policy.shards_per_node),
             nodes,

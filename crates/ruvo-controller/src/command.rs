@@ -90,7 +90,10 @@ impl Command {
             }
             &Self::SetRetention { retention } => {
                 check_retention(retention)?;
-                delta.retention = Some(retention);
+                if retention != map.retention {
+                    (delta.retention, delta.retention_version) =
+                        (Some(retention), delta.version.max(map.retention_version + 1));
+                }
             }
             Self::SetPolicy { policy } => {
                 policy.validate()?;

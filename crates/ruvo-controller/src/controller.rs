@@ -34,9 +34,9 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Takes over as the leader `node_id`. `epoch` is that of the controller's Raft group. In a map of version 0,
+    /// Takes over as the leader `node_id`. `epoch` and `voters` are those of the controller's Raft group. In a map of version 0,
     /// `random_value` selects the `bootstrap_id`.
-    pub fn new(node_id: NodeId, map: ClusterMap, epoch: u64, random_value: u64, now: Now) -> Self {
+    pub fn new(node_id: NodeId, map: ClusterMap, epoch: u64, voters: Vec<NodeId>, random_value: u64, now: Now) -> Self {
         let mut controller = Self {
             polled_version: map.version,
             liveness: Liveness::default(),
@@ -56,6 +56,7 @@ impl Controller {
                 .map
                 .list_groups()
                 .for_each(|group| delta.set_target(group, group.get_desired_replicas().clone()));
+            delta.recoveries.push(controller.map.describe_recovery(delta.controller_epoch, voters));
             controller.polled_version = 0;
         }
         (delta.controller_leader, delta.controller_term) = (Some(node_id), delta.version);

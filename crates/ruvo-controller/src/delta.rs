@@ -7,7 +7,7 @@ use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, Policy, ShardInfo};
+use crate::{CONTROLLER_SHARD_ID, ClusterMap, ControllerRecovery, NodeInfo, Policy, ShardInfo};
 
 /// The IDs at which the search for a child's ID starts.
 const CHILD_IDS: Range<u32> = 1_000_000..10_000_000;
@@ -24,9 +24,13 @@ pub struct MapDelta {
     /// `None` with feature version 1.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "humantime_serde")]
     pub retention: Option<Duration>,
+    #[serde(default)]
+    pub retention_version: u64,
     pub controller_leader: Option<NodeId>,
     pub controller_term: u64,
     pub controller_epoch: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recoveries: Vec<ControllerRecovery>,
     pub policy: Policy,
     pub nodes: Vec<NodeInfo>,
     /// The changed shards, and the controller if it changed.
@@ -50,6 +54,8 @@ impl ClusterMap {
             controller_leader: self.controller_leader,
             controller_term: self.controller_term,
             controller_epoch: self.controller_epoch,
+            recoveries: self.recoveries.clone(),
+            retention_version: self.retention_version,
             policy: self.policy.clone(),
             nodes: self.nodes.iter().filter(is_included).cloned().collect(),
             groups,
@@ -63,11 +69,15 @@ impl ClusterMap {
             return false;
         }
         // The map may come from a file of the same version, in which the retention was edited.
-        if (delta.base_version..=delta.version).contains(&self.version) {
+        let is_retention_current = delta.retention_version == self.retention_version
+            && (delta.base_version..=delta.version).contains(&self.version);
+        let is_retention_newer = delta.retention_version > self.retention_version;
+        if is_retention_newer || is_retention_current {
+            self.retention_version = delta.retention_version;
             self.retention = delta.retention.unwrap_or(self.retention);
         }
         if self.version < delta.base_version {
-            return false;
+            return is_retention_newer;
         }
         let rank = (delta.version, delta.controller_term, delta.controller_leader);
         let is_newer = rank > (self.version, self.controller_term, self.controller_leader);
@@ -77,9 +87,13 @@ impl ClusterMap {
             // Not even a restored controller lowers it: the shards may have used it.
             self.feature_version = self.feature_version.max(delta.feature_version);
             self.controller_epoch = delta.controller_epoch;
+            // A node of an earlier release omits them.
+            if !delta.recoveries.is_empty() {
+                self.recoveries = delta.recoveries;
+            }
             self.policy = delta.policy;
         }
-        self.merge_rows(delta.nodes, delta.groups) || is_newer
+        self.merge_rows(delta.nodes, delta.groups) || is_newer || is_retention_newer
     }
 
     /// Whether `delta` descends from another run of `--bootstrap` than this map.

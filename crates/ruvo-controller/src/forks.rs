@@ -12,11 +12,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, ShardInfo, encode_json};
 
 impl ClusterMap {
-    /// Covers the leader and the rows that have changed since bootstrap, and takes time linear in their number.
+    /// Covers the leader, the retention and the rows that have changed since bootstrap, and takes time linear in their number.
     pub(crate) fn compute_checksum(&self) -> u64 {
         let node_ranks = self.nodes.iter().filter(|node| node.version > 0).map(rank_node);
         let group_ranks = self.list_groups().filter(|group| group.version > 0).map(rank_group);
-        let leader_hash = compute_hash(&(self.controller_term, self.controller_leader));
+        let leader_hash = compute_hash(&(self.controller_term, self.controller_leader, self.retention_version));
         node_ranks.chain(group_ranks).fold(leader_hash, |sum, (_, hash)| sum.wrapping_add(hash))
     }
 

@@ -3,7 +3,7 @@
 //! | Group | Authority |
 //! |---|---|
 //! | A shard | A linearizable read of the controller, which starts after the replica has asked |
-//! | The controller | An operator's `--bootstrap` or `restore`, once every node has answered without a newer map |
+//! | The controller | A majority of its disks, `--bootstrap` or `restore`, once every node has answered without a newer map |
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rand::RngExt;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, Message, ShardInfo};
 use ruvo_protocol::NodeId;
-use ruvo_replication::{Confirmation, ConfirmationRequest, RecoveryWaitReason};
+use ruvo_replication::{Confirmation, ConfirmationRequest, RecoveryWaitReason, ReplicaCondition};
 
 use crate::node::Node;
 
@@ -112,7 +112,9 @@ impl Node {
         // One node of an existing cluster is enough to refute a bootstrap.
         let has_started = self.output.bootstrap_id.is_some();
         let is_complete = poll.list_silent_nodes(map).next().is_none() && poll.version <= map.version;
-        if is_complete || (has_started && !self.map_store.is_restored) {
+        let is_bootstrapped =
+            self.replication.replica_status(request.shard).condition == ReplicaCondition::Bootstrapped;
+        if is_complete || (has_started && is_bootstrapped) {
             let confirmation =
                 Confirmation { nodes: map.controller.list_nodes().collect(), has_started, next_shard: None };
             self.replication.confirm_recovery(request, confirmation);

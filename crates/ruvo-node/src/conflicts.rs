@@ -3,9 +3,10 @@
 //! Nodes that are all bootstrapped again cannot know of the nodes that were added later, so they start a second cluster
 //! with the same cluster ID. Its frames have another `bootstrap_id`. Neither side reads those of the other, and a node
 //! stops serving if the other side has several running nodes and counts it as a member. No clock decides that: nodes
-//! that were added later know the first ones, and the first map does not know them.
+//! that were added later know the first ones, and the first map does not know them. Between nodes that know each other,
+//! a side continues only if it is the larger one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{NodeId, ShardId};
@@ -14,12 +15,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::{Node, NodeError};
 use crate::peer_wire::{self, PeerFrame, peer_message::Kind};
+use crate::stale_recoveries::StaleRecoveries;
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time in which the operator gets the answer, before the node exits.
 const DISCARD_DELAY: Duration = Duration::from_millis(300);
 
-/// The nodes from another bootstrap that a node has met.
+/// The nodes from another bootstrap, or across a stale recovery of the controller, that a node has met.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BootstrapConflict {
     /// Those nodes.
@@ -42,25 +44,47 @@ pub enum DiscardedHistory {
 
 pub struct Conflicts {
     storage: Storage,
-    /// The nodes from another bootstrap, each with whether it has told this one to stop.
-    foreign_nodes: BTreeMap<NodeId, bool>,
-    /// Whether another node of this bootstrap has been heard.
-    has_peer: bool,
+    foreign_nodes: BTreeMap<NodeId, ForeignNode>,
+    /// The other nodes of this bootstrap that have been heard.
+    peers: BTreeSet<NodeId>,
+    pub stale_recoveries: StaleRecoveries,
+    /// Whether a peer has reported that this node was removed from the cluster.
+    pub is_removed: bool,
     next_notice_at: Instant,
     discard_at: Option<Instant>,
 }
 
+/// A node from another bootstrap.
+struct ForeignNode {
+    /// Whether this node's map has it.
+    is_listed: bool,
+    has_requested_stop: bool,
+}
+
 impl Conflicts {
     pub fn new(storage: Storage, now: Instant) -> Self {
-        Self { storage, foreign_nodes: BTreeMap::new(), has_peer: false, next_notice_at: now, discard_at: None }
+        Self {
+            storage,
+            foreign_nodes: BTreeMap::new(),
+            peers: BTreeSet::new(),
+            stale_recoveries: StaleRecoveries::default(),
+            is_removed: false,
+            next_notice_at: now,
+            discard_at: None,
+        }
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.discard_at.is_some() || self.foreign_nodes.values().any(|&must_stop| must_stop)
+        let is_larger_side = self.peers.len() >= self.foreign_nodes.len();
+        self.discard_at.is_some()
+            || self.is_removed
+            || self.stale_recoveries.is_refuted()
+            || self.foreign_nodes.values().any(|node| node.has_requested_stop && !(node.is_listed && is_larger_side))
     }
 
     pub fn describe(&self) -> Option<BootstrapConflict> {
-        let nodes = Vec::from_iter(self.foreign_nodes.keys().copied());
+        let nodes =
+            Vec::from_iter(self.foreign_nodes.keys().copied().chain(self.stale_recoveries.list_conflicting_nodes()));
         (!nodes.is_empty()).then(|| BootstrapConflict { nodes, is_stopped: self.is_stopped() })
     }
 
@@ -77,7 +101,7 @@ impl Conflicts {
 impl Node {
     /// Gives up the data that conflicts with that of other nodes, so that this node can rejoin them.
     pub fn discard_conflicting_history(&mut self) -> DiscardedHistory {
-        if !self.conflicts.foreign_nodes.is_empty() {
+        if self.conflicts.describe().is_some() {
             self.conflicts.discard_at.get_or_insert(self.now.instant + DISCARD_DELAY);
             return DiscardedHistory::Disk;
         }
@@ -94,15 +118,17 @@ impl Node {
         let conflicts = &mut self.conflicts;
         if frame.bootstrap_id.is_none() || frame.bootstrap_id == own_id {
             conflicts.foreign_nodes.remove(&source);
-            conflicts.has_peer = true;
+            conflicts.peers.extend(frame.bootstrap_id.map(|_| source));
             return !conflicts.is_stopped();
         }
-        let must_stop = conflicts.foreign_nodes.entry(source).or_insert_with(|| {
+        conflicts.peers.remove(&source);
+        let node = conflicts.foreign_nodes.entry(source).or_insert_with(|| {
             tracing::error!(%source, "that node is from another bootstrap of the cluster; see `ruvo admin status`");
-            false
+            ForeignNode { is_listed: self.cluster_map.has_member(source), has_requested_stop: false }
         });
         for message in &frame.messages {
-            *must_stop |= matches!(message.kind, Some(Kind::BootstrapConflict(notice)) if notice.must_stop);
+            node.has_requested_stop |=
+                matches!(message.kind, Some(Kind::BootstrapConflict(notice)) if notice.must_stop);
         }
         false
     }
@@ -110,15 +136,21 @@ impl Node {
     /// During a conflict, contacts every node: one that has only peers of its own side would continue to serve.
     pub(crate) fn send_conflict_notices(&mut self) {
         let conflicts = &mut self.conflicts;
-        if conflicts.foreign_nodes.is_empty() || self.now.instant < conflicts.next_notice_at {
+        let is_removed =
+            |node_id| self.cluster_map.find_node(node_id).is_some() && !self.cluster_map.has_member(node_id);
+        conflicts.foreign_nodes.retain(|&node_id, _| !is_removed(node_id));
+        conflicts.peers.retain(|&node_id| !is_removed(node_id));
+        if conflicts.describe().is_none() || self.now.instant < conflicts.next_notice_at {
             return;
         }
         conflicts.next_notice_at = self.now.instant + NOTICE_INTERVAL;
         let map = &self.cluster_map;
         let unlisted_ids = conflicts.foreign_nodes.keys().copied().filter(|&node_id| !map.has_member(node_id));
         for node_id in map.list_members().map(|node| node.node_id).chain(unlisted_ids) {
-            let notice = peer_wire::BootstrapConflict { must_stop: conflicts.has_peer && map.has_member(node_id) };
+            let notice =
+                peer_wire::BootstrapConflict { must_stop: !conflicts.peers.is_empty() && map.has_member(node_id) };
             self.output.send_to_peer(node_id, Kind::BootstrapConflict(notice));
         }
+        self.send_stale_epochs();
     }
 }

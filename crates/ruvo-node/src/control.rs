@@ -204,6 +204,13 @@ impl Node {
         self.control.gossip.announce_version(node_id, &self.cluster_map, &mut self.control.outbox);
     }
 
+    /// A peer whose map is from a backup must have the retention before it has the envelopes.
+    pub(crate) fn announce_retention(&mut self, node_id: NodeId) {
+        if self.cluster_map.retention_version > 0 {
+            self.control.outbox.push((node_id, Message::Delta(self.cluster_map.build_delta(self.cluster_map.version))));
+        }
+    }
+
     pub(crate) fn publish_map(&mut self) {
         self.control.gossip.publish(&self.cluster_map, &mut self.control.outbox);
     }
@@ -272,6 +279,7 @@ impl Node {
         }
         self.needs_reconciliation |= self.replication.list_confirmation_requests().next().is_some();
         self.send_conflict_notices();
+        self.contact_former_node();
         self.propose_splits();
         self.store_map();
     }
@@ -295,8 +303,15 @@ impl Node {
             && self.replication.begin_checkpoint(CONTROLLER_SHARD_ID).index() == self.replication.replica_status(CONTROLLER_SHARD_ID).last_index
         {
             tracing::info!(term, "this node leads the controller");
-            let controller =
-                Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, self.rng.random(), self.now);
+            let voters = self.replication.configuration(CONTROLLER_SHARD_ID).list_voters().collect();
+            let controller = Controller::new(
+                self.node_id,
+                self.cluster_map.clone(),
+                replica.epoch,
+                voters,
+                self.rng.random(),
+                self.now,
+            );
             replica.role = Role::Leader { term, controller: Box::new(controller) };
         }
         if let Some(controller) = replica.get_controller() {

@@ -80,6 +80,9 @@ impl Node {
         if self.conflicts.is_stopped() {
             return Err(Error::new(ErrorCode::Unavailable, "this node's data conflicts with that of other nodes"));
         }
+        if self.now.instant < self.former_nodes.first_login_at {
+            return Err(Error::new(ErrorCode::Unavailable, "this node has just rebooted"));
+        }
         if login.incarnation == 0 && login.device_index != 0 && !login.is_peek_only {
             return Err(Error::new(ErrorCode::Malformed, "incarnation must not be 0"));
         }

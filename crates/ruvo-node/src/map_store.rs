@@ -33,7 +33,9 @@ impl MapStore {
     pub fn open(store: Arc<dyn Store>, cluster_map: &mut ClusterMap, now: Instant) -> Result<Self, NodeError> {
         let delta = store.get(MAP_KEY)?.map(|value| decode_stored_delta(&value)).transpose()?;
         let stored_version = delta.as_ref().map_or(0, |delta| delta.version);
-        if delta.as_ref().is_some_and(|delta| cluster_map.is_from_other_bootstrap(delta)) {
+        if delta.as_ref().is_some_and(|delta| {
+            cluster_map.is_from_other_bootstrap(delta) || cluster_map.find_stale_recovery(&delta.recoveries).is_some()
+        }) {
             return Err(NodeError::OtherBootstrap);
         }
         delta.map(|delta| cluster_map.apply_delta(delta));

@@ -20,6 +20,7 @@ use crate::conflicts::Conflicts;
 use crate::connection::Connections;
 use crate::control::Control;
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
+use crate::former_nodes::FormerNodes;
 use crate::held_logins::HeldLogins;
 use crate::map_store::{MapStore, set_map_confirmed};
 use crate::output::Output;
@@ -63,6 +64,7 @@ pub struct Node {
     pub(crate) map_store: MapStore,
     pub(crate) confirmations: Confirmations,
     pub(crate) conflicts: Conflicts,
+    pub(crate) former_nodes: FormerNodes,
     /// The version of the map on which the node has acted.
     pub(crate) reconciled_version: Option<u64>,
     pub(crate) needs_reconciliation: bool,
@@ -120,7 +122,7 @@ pub enum NodeError {
     #[error("the cluster already exists, since its map has version {version}; start this node without --bootstrap")]
     ExistingCluster { version: u64 },
     #[error(
-        "the data directory and the cluster map's file are from different bootstraps of the cluster; restore the \
+        "the data directory and the cluster map's file are from different histories of the cluster; restore the \
          node's earlier file, or move the data directory away"
     )]
     OtherBootstrap,
@@ -156,6 +158,7 @@ impl Node {
         }
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (cluster_id, replication_options) = (cluster_map.cluster_id, options.replication.clone());
+        let former_nodes = FormerNodes::new(storage.condition(), now.instant);
         let conflicts = Conflicts::new(storage.clone(), now.instant);
         let replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
         let map_store = MapStore::open(store, &mut cluster_map, now.instant)?;
@@ -174,6 +177,7 @@ impl Node {
             map_store,
             confirmations: Confirmations::default(),
             conflicts,
+            former_nodes,
             reconciled_version: None,
             needs_reconciliation: true,
             handovers: Vec::new(),

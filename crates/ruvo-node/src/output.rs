@@ -31,6 +31,8 @@ pub struct Output {
     node_id: NodeId,
     /// That of the node's map or, until it has one, of the first peer with one. Every peer frame has it.
     pub bootstrap_id: Option<u64>,
+    /// The encoded `recoveries` of the map, for every peer frame. Empty if there are none.
+    pub recoveries: Bytes,
     pub effects: VecDeque<Effect>,
     /// Messages from this node to itself.
     pub local_messages: VecDeque<peer_message::Kind>,
@@ -59,6 +61,7 @@ impl Output {
         Self {
             node_id,
             bootstrap_id: None,
+            recoveries: Bytes::new(),
             effects,
             local_messages,
             peer_frames,
@@ -83,6 +86,7 @@ impl Output {
         buffer.encoded_bytes += encoding::message::encoded_len(MESSAGES_TAG, &message);
         buffer.frame.messages.push(message);
         buffer.frame.bootstrap_id = self.bootstrap_id;
+        buffer.frame.recoveries.clone_from(&self.recoveries);
         buffer.is_urgent |= deadline.is_none();
         self.batch_deadline = self.batch_deadline.or(deadline);
         if buffer.encoded_bytes >= FRAME_BYTES {

@@ -22,6 +22,7 @@ impl Node {
         self.send_clock_reading(node_id);
         self.exchange_retention(node_id, is_replication_peer);
         if is_replication_peer || self.cluster_map.find_node(node_id).is_none() {
+            self.announce_retention(node_id);
             self.announce_map_version(node_id);
         }
     }
@@ -49,7 +50,7 @@ impl Node {
             return tracing::warn!(%node_id, "ignoring a frame from a node that was removed");
         }
         let frame = match PeerFrame::decode(frame) {
-            Ok(frame) if self.check_bootstrap_id(node_id, &frame) => frame,
+            Ok(frame) if self.check_recoveries(node_id, &frame) && self.check_bootstrap_id(node_id, &frame) => frame,
             Ok(_) => return,
             Err(error) => return tracing::warn!(%node_id, %error, "ignoring a malformed peer frame"),
         };
@@ -57,6 +58,7 @@ impl Node {
             match kind {
                 // The sender joined after this node's map, so it has a newer one.
                 Kind::Control(message) if !is_member => self.handle_gossip_of_unlisted_node(node_id, &message),
+                Kind::Removal(_) => self.handle_peer_message(node_id, kind),
                 _ if !is_member => {}
                 _ if is_routed(&kind) => self.handle_routed_message(node_id, node_id, kind),
                 _ => self.handle_peer_message(node_id, kind),
@@ -85,7 +87,8 @@ impl Node {
             Kind::Control(message) => self.handle_control_message(source, &message),
             Kind::Relayed(relayed) => self.handle_relayed(source, relayed),
             Kind::Unreachable(unreachable) => self.handle_unreachable(source, NodeId(unreachable.node_id)),
-            Kind::Probe(_) => {}
+            Kind::Probe(_) | Kind::StaleEpoch(_) | Kind::QueryStaleEpoch(_) => {}
+            Kind::Removal(_) => self.handle_removal(),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.output.send_to_peer(source, Kind::Probe(Probe {})),
             Kind::ClockReading(reading) => self.cluster_clock.record_reading(source, reading, self.now),

@@ -1,7 +1,7 @@
 //! Brings the node's routes and replicas in line with the map.
 
 use prost::Message;
-use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo, encode_json};
 use ruvo_protocol::{HashRange, ShardId};
 use ruvo_replication::Configuration;
 
@@ -15,6 +15,9 @@ impl Node {
             self.reconciled_version = Some(self.cluster_map.version);
             self.needs_reconciliation = true;
             self.output.bootstrap_id = self.cluster_map.find_bootstrap_id().or(self.output.bootstrap_id);
+            if !self.cluster_map.recoveries.is_empty() {
+                self.output.recoveries = encode_json(&self.cluster_map.recoveries).into();
+            }
             self.replication.set_feature_version(self.cluster_map.feature_version);
             self.publish_map();
             self.update_routing();
@@ -28,6 +31,11 @@ impl Node {
 
     fn reconcile_replicas(&mut self) {
         let local_ids: Vec<ShardId> = self.replication.list_shards().collect();
+        for &shard_id in &local_ids {
+            if is_orphan(&self.cluster_map, self.replication.configuration(shard_id)) {
+                self.replication.observe_configuration(shard_id, &Configuration::new_retired());
+            }
+        }
         // An old map would make a wiped node create replicas that have moved away. The controller cannot wait for itself.
         let is_map_confirmed = self.control.reporter.is_map_confirmed(&self.cluster_map);
         for group in self.cluster_map.list_groups() {
@@ -50,6 +58,14 @@ impl Node {
             }
         }
     }
+}
+
+/// Whether a recovery has undone the split that created `child`. A controller that lost it too cannot retire its ID.
+fn is_orphan(cluster_map: &ClusterMap, child: &Configuration) -> bool {
+    let Some(range) = child.range() else { return false };
+    let rows = &cluster_map.shards[..=cluster_map.find_shard_index(range.first)];
+    let owner = rows.iter().rfind(|row| row.parent_version.is_none()).filter(|row| row.first_hash < range.first);
+    owner.and_then(|row| build_configuration(cluster_map, row)).is_some_and(|parent| parent.supersedes(child))
 }
 
 /// Returns the configuration that `group` last reported, or `None` if a split has yet to create it.

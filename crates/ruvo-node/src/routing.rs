@@ -132,5 +132,8 @@ pub fn is_routed(kind: &Kind) -> bool {
             | Kind::Unreachable(_)
             | Kind::Probe(_)
             | Kind::BootstrapConflict(_)
+            | Kind::Removal(_)
+            | Kind::StaleEpoch(_)
+            | Kind::QueryStaleEpoch(_)
     )
 }

@@ -22,9 +22,9 @@ pub struct NodeStatus {
     /// Whether the controller has yet to confirm that map, after a reboot or the loss of the disk.
     #[serde(default)]
     pub is_map_unconfirmed: bool,
-    /// Identifies the run of `--bootstrap` from which its cluster descends, once it knows that.
-    pub bootstrap_id: Option<u64>,
-    /// The nodes from another bootstrap of the cluster that it has met.
+    /// Identifies the run of `--bootstrap` and the recoveries of the controller from which its cluster descends, once it knows that.
+    pub history_id: Option<u64>,
+    /// The nodes from another history of the cluster that it has met.
     pub bootstrap_conflict: Option<BootstrapConflict>,
     /// A node without whose answer its bootstrapped or restored replica of the controller does not start.
     pub awaited_node: Option<NodeId>,
@@ -167,7 +167,9 @@ impl Node {
         let controller =
             self.control.replica.as_ref().map(|replica| describe_group(CONTROLLER_SHARD_ID, replica.epoch));
         let shards: Vec<ShardStatus> = shards.chain(controller).collect();
-        let is_ready = |shard: &ShardStatus| shard.is_available() && shard.voters.contains(&self.node_id);
+        let is_ready = |shard: &ShardStatus| {
+            shard.is_available() && !shard.replica.is_commit_stalled && shard.voters.contains(&self.node_id)
+        };
         let has_group = |group: &ShardInfo| match group.parent_version {
             Some(_) => self.find_local_shard(group.first_hash).is_some(),
             None => shards.iter().any(|shard| shard.shard_id == group.shard_id),
@@ -179,10 +181,13 @@ impl Node {
         };
         NodeStatus {
             node_id: self.node_id,
-            ready: is_complete && !self.conflicts.is_stopped() && shards.iter().all(is_ready),
+            ready: is_complete
+                && !self.conflicts.is_stopped()
+                && self.now.instant >= self.former_nodes.first_login_at
+                && shards.iter().all(is_ready),
             map_version: self.cluster_map.version,
             is_map_unconfirmed: !self.map_store.is_confirmed,
-            bootstrap_id: self.output.bootstrap_id,
+            history_id: self.cluster_map.find_history_id().or(self.output.bootstrap_id),
             bootstrap_conflict: self.conflicts.describe(),
             awaited_node: self.confirmations.find_awaited_node(&self.cluster_map),
             leader_count: self.replicas.values().filter(|replica| replica.is_leader).count(),

@@ -35,6 +35,9 @@ pub struct ReplicaStatus {
     pub condition: ReplicaCondition,
     /// Whether it is receiving a snapshot.
     pub is_receiving_snapshot: bool,
+    /// Whether it has had uncommitted entries for 3 s without any commit, as when a majority of the disks stalls.
+    #[serde(default)]
+    pub is_commit_stalled: bool,
     /// The index of the last entry in its log.
     pub last_index: u64,
     /// The highest index that it knows to be committed.

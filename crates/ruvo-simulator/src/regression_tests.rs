@@ -68,3 +68,11 @@ fn node_is_ready_only_once_its_recovery_is_durable() {
         },
     );
 }
+
+#[test]
+fn cluster_converges_after_former_voters_return_with_old_and_empty_disks() {
+    assert_seeds_pass(40, Severity::MajorityPerShard, &[Fault::DamageFormerReplicas], |scenario| {
+        scenario.fault_duration = Duration::from_secs(30);
+        scenario.fault_interval = Duration::from_secs(10);
+    });
+}

@@ -55,7 +55,7 @@ impl ClusterSurvey {
                 )
             }
             (_, Some(node_id)) => format!(
-                "it was bootstrapped or restored, and waits for node {node_id}, which may have a newer map. Start that \
+                "it is new or may have lost data, and waits for node {node_id}, which may have a newer map. Start that \
                  node, or run {command}"
             ),
             (RecoveryWaitReason::UnconfirmedMap, None) => {
@@ -73,10 +73,10 @@ impl ClusterSurvey {
         let statuses = || self.statuses.values().flatten();
         if let Some(conflict) = &status.node.bootstrap_conflict {
             let is_stopped = |it: &&RelayStatus| it.node.bootstrap_conflict.as_ref().is_some_and(|it| it.is_stopped);
-            let is_peer = |it: &&RelayStatus| it.node.bootstrap_id == status.node.bootstrap_id;
+            let is_peer = |it: &&RelayStatus| it.node.history_id == status.node.history_id;
             let list_ids = |is_own_side| {
                 statuses()
-                    .filter(move |it| is_peer(it) == is_own_side && it.node.bootstrap_id.is_some())
+                    .filter(move |it| is_peer(it) == is_own_side && it.node.history_id.is_some())
                     .map(|it| it.node_id)
             };
             let has_stopped_side = |is_own_side| statuses().filter(is_stopped).any(|it| is_peer(&it) == is_own_side);
@@ -86,8 +86,8 @@ impl ClusterSurvey {
             let discarded_ids =
                 if rank_side(true) <= rank_side(false) { list_ids(true).join(" ") } else { other_ids.clone() };
             return Some(format!(
-                "conflict with nodes {other_ids}, which are from another bootstrap of the cluster. Keep one side: \
-                 `ruvo admin discard-history {discarded_ids}` moves the data of those nodes aside. First give them \
+                "conflict with nodes {other_ids}, which are from another bootstrap or recovery of the controller. Keep \
+                 one side: `ruvo admin discard-history {discarded_ids}` moves the data of those nodes aside. First give them \
                  the other side's cluster.toml, and shut down those that it does not list"
             ));
         }

@@ -47,7 +47,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
         disk_stall: None,
         certificate: CertificateStatus { expires_at_s: u64::MAX, ..CertificateStatus::default() },
         node: NodeStatus {
-            bootstrap_id: None,
+            history_id: None,
             bootstrap_conflict: None,
             awaited_node: None,
             node_id,
@@ -79,6 +79,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
             is_current: true,
             condition: ReplicaCondition::Intact,
             is_receiving_snapshot: false,
+            is_commit_stalled: false,
             last_index: index,
             commit_index: index,
             applied_index: index,

@@ -42,7 +42,14 @@ struct Model {
 impl Model {
     fn new(map: ClusterMap) -> Self {
         let now = Instant::now();
-        let controller = Controller::new(NodeId(0), map.clone(), 0, 0, Now { instant: now, wall_time_ms: 0 });
+        let controller = Controller::new(
+            NodeId(0),
+            map.clone(),
+            0,
+            map.controller.replicas.clone(),
+            0,
+            Now { instant: now, wall_time_ms: 0 },
+        );
         let (stopped_nodes, loads, moved_shards) = Default::default();
         Self { map, controller, now, stopped_nodes, loads, stored_bytes: 0, moved_replica_count: 0, moved_shards }
     }

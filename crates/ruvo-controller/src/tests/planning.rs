@@ -273,7 +273,8 @@ fn controller_that_lost_entries_overrides_them() {
     let restored_map = model.map.clone();
     model.set_state(0, NodeState::Draining).unwrap();
     let now = Now { instant: model.now, wall_time_ms: 1_000_000 };
-    let delta = Controller::new(NodeId(1), restored_map, u64::MAX, 0, now).poll_delta().unwrap();
+    let voters = restored_map.controller.replicas.clone();
+    let delta = Controller::new(NodeId(1), restored_map, u64::MAX, voters, 0, now).poll_delta().unwrap();
     assert!(model.map.apply_delta(delta));
     assert_eq!(model.map.nodes[0].state, NodeState::Active);
 }

@@ -77,13 +77,16 @@ impl TransportSettings {
     }
 }
 
-/// Returns the address at which `node_id` reaches each other member of the cluster.
+/// Returns the address at which `node_id` reaches each other member, and each removed node whose address none reuses.
 pub fn list_peer_addresses(
     node_id: NodeId,
     cluster_map: &ClusterMap,
     overrides: &BTreeMap<NodeId, String>,
 ) -> BTreeMap<NodeId, String> {
-    let peers = cluster_map.list_members().filter(|node| node.node_id != node_id);
+    let member_addresses = BTreeSet::from_iter(cluster_map.list_members().map(|node| &node.peer_address));
+    let is_replaced =
+        |node: &NodeInfo| node.state == NodeState::Removed && member_addresses.contains(&node.peer_address);
+    let peers = cluster_map.nodes.iter().filter(|node| node.node_id != node_id && !is_replaced(node));
     peers.map(|node| (node.node_id, overrides.get(&node.node_id).unwrap_or(&node.peer_address).clone())).collect()
 }
 

@@ -48,6 +48,9 @@ use crate::startup::StoredReplica;
 use crate::state::StateRegion;
 use crate::{Event, LogPosition, ReplicaCondition, ReplicaStatus};
 
+/// After this long with uncommitted entries and no commit, the status reports a stall.
+const COMMIT_STALL_TICKS: u32 = 30;
+
 pub(crate) struct Replica {
     shard: ShardId,
     pub replica_id: u64,
@@ -75,6 +78,8 @@ pub(crate) struct Replica {
     replicated_index: u64,
     /// This replica's part of the node's cached bytes.
     accounted_cache_bytes: u64,
+    /// The commit index at the last tick, and the ticks for which later entries have waited at it.
+    commit_wait: (u64, u32),
 
     election_timer: ElectionTimer,
     leadership: Option<Leadership>,
@@ -118,6 +123,7 @@ impl Replica {
             is_replay_read_running: false,
             replicated_index: 0,
             accounted_cache_bytes: 0,
+            commit_wait: (0, 0),
             election_timer: ElectionTimer::default(),
             leadership: None,
             needs_commit_notification: false,
@@ -162,6 +168,7 @@ impl Replica {
             is_current: self.is_current(),
             condition: self.recovery.condition,
             is_receiving_snapshot: self.snapshot_receiver.is_receiving(),
+            is_commit_stalled: self.commit_wait.1 >= COMMIT_STALL_TICKS,
             last_index: self.log().last_index(),
             commit_index: self.commit_index(),
             applied_index: self.applied.position.index,
@@ -266,6 +273,9 @@ impl Replica {
         } else {
             self.tick_election_timer(context);
         }
+        let (index, ticks) = self.commit_wait;
+        let is_waiting = index == self.commit_index() && index < self.log().last_index();
+        self.commit_wait = (self.commit_index(), if is_waiting { ticks.saturating_add(1) } else { 0 });
         self.tick_recovery(context);
         self.tick_reads(context);
         self.tick_snapshot_receiver(context);

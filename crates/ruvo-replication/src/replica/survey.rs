@@ -144,7 +144,10 @@ impl SurveyResult<'_> {
         // A state from before a split has the child's range too, and would replace a child that may have lost nothing.
         let lost_split = configuration.splits().iter().find(|split| !best_position.includes(split.position));
         let overlapping_shard = confirmation.and_then(|it| it.next_shard).filter(|&(_, first_hash)| {
-            starts_generation && configuration.range().is_some_and(|range| range.contains(first_hash))
+            // A generation without an entry is an operator's, who has chosen the range on another replica.
+            starts_generation
+                && generation == extract_generation(best_position.term)
+                && configuration.range().is_some_and(|range| range.contains(first_hash))
         });
         if let Some(child) = lost_split.map(|split| ShardId(split.child)).or(overlapping_shard.map(|(shard, _)| shard))
         {
@@ -162,6 +165,8 @@ impl SurveyResult<'_> {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
         } else if is_controller && has_lost_majority && (!is_confirmed || (is_bootstrapped && has_started)) {
             Decision::Wait(RecoveryWaitReason::LostController)
+        } else if is_controller && starts_generation && !is_confirmed {
+            Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
         } else {
             Decision::CatchUp { target: best_position, starts_generation }
         }

@@ -491,3 +491,15 @@ fn a_damaged_backup_is_refused() {
         }
     }
 }
+
+#[test]
+fn a_leader_reports_that_stalled_followers_prevent_commits() {
+    let mut cluster = start_cluster(1, Options::default());
+    let is_stalled = |cluster: &Cluster| cluster.get_status(0, SHARD).unwrap().is_commit_stalled;
+    cluster.run_for(5000);
+    assert!(!is_stalled(&cluster));
+    (1..3).for_each(|node| cluster.machines[node].max_job_ms = 1_000_000);
+    cluster.propose(SHARD, 0);
+    cluster.run_for(3500);
+    assert!(is_stalled(&cluster) && cluster.list_leaders(SHARD) == [0]);
+}

@@ -19,7 +19,12 @@ pub enum Membership {
 impl Cluster {
     /// Returns the newest map of any running member.
     pub fn find_newest_map(&self) -> Option<&ClusterMap> {
-        self.list_maps().max_by_key(|map| map.version)
+        self.list_maps().max_by_key(|map| (!self.is_refuted(map), map.version))
+    }
+
+    fn is_refuted(&self, map: &ClusterMap) -> bool {
+        self.list_maps()
+            .any(|it| it.bootstrap_id == map.bootstrap_id && it.find_stale_recovery(&map.recoveries).is_some())
     }
 
     /// Lists the map of each running member.
@@ -32,7 +37,7 @@ impl Cluster {
     pub fn is_trusted(&self, map: &ClusterMap) -> bool {
         let has_same_id = |id: Option<u64>| id.is_none_or(|id| Some(id) == map.find_bootstrap_id());
         map.find_bootstrap_id().is_some()
-            && self.list_maps().all(|map| has_same_id(map.find_bootstrap_id()))
+            && self.list_maps().all(|map| has_same_id(map.find_bootstrap_id()) && !self.is_refuted(map))
             && (has_same_id(self.first_bootstrap_id) || self.is_connected())
     }
 

@@ -48,7 +48,7 @@ impl RecoveryOperator {
             tracing::debug!(?remedy, "following the status");
             self.request_times.remove(&remedy);
             let (Remedy::DiscardHistory(node_ids) | Remedy::RecoverShard(_, node_ids)) = &remedy;
-            let kept_map = find_other_bootstrap(node_ids[0], cluster).cloned();
+            let kept_map = find_other_history(node_ids[0], cluster).cloned();
             for &node_id in node_ids {
                 let input = match remedy {
                     Remedy::DiscardHistory(_) => {
@@ -64,10 +64,10 @@ impl RecoveryOperator {
     }
 }
 
-/// Returns the newest map that is from another bootstrap than the node, if there is one.
-fn find_other_bootstrap(node_id: NodeId, cluster: &Cluster) -> Option<&ClusterMap> {
-    let own_id = cluster.hosts[node_id.0 as usize].process.as_ref()?.node.status().bootstrap_id?;
-    let maps = cluster.list_maps().filter(|map| map.find_bootstrap_id().is_some_and(|id| id != own_id));
+/// Returns the newest map that is from another history than the node, if there is one.
+fn find_other_history(node_id: NodeId, cluster: &Cluster) -> Option<&ClusterMap> {
+    let own_id = cluster.hosts[node_id.0 as usize].process.as_ref()?.node.status().history_id?;
+    let maps = cluster.list_maps().filter(|map| map.find_history_id().is_some_and(|id| id != own_id));
     maps.max_by_key(|map| map.version)
 }
 
@@ -92,8 +92,8 @@ fn find_discarded_side(statuses: &[NodeStatus]) -> Option<Vec<NodeId>> {
         statuses.iter().filter(|status| is_selected(status)).map(|status| status.node_id).collect::<Vec<_>>()
     };
     if statuses.iter().any(|status| status.bootstrap_conflict.is_some()) {
-        let sides = statuses.iter().flat_map(|status| status.bootstrap_id).map(|bootstrap_id| {
-            let is_member = |status: &NodeStatus| status.bootstrap_id == Some(bootstrap_id);
+        let sides = statuses.iter().flat_map(|status| status.history_id).map(|history_id| {
+            let is_member = |status: &NodeStatus| status.history_id == Some(history_id);
             let is_stopped = |status: &NodeStatus| status.bootstrap_conflict.as_ref().is_some_and(|it| it.is_stopped);
             let is_serving = !statuses.iter().any(|status| is_member(status) && is_stopped(status));
             (is_serving, list_ids(&is_member))

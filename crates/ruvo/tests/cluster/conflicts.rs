@@ -1,7 +1,7 @@
 //! Former nodes return with empty, bootstrapped or old disks, after every shard has moved away from them.
 
-use ruvo_cluster::LocalNode;
-use ruvo_controller::ShardInfo;
+use ruvo_cluster::{Administrator, LocalNode};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
 use ruvo_protocol::NodeId;
 use ruvo_replication::RecoveryWaitReason;
 
@@ -26,6 +26,52 @@ fn start_nodes(nodes: &[LocalNode]) {
 
 fn kill_nodes(nodes: &[LocalNode]) {
     nodes.iter().for_each(|node| node.kill().unwrap());
+}
+
+fn save_disk_copies(cluster: &TestCluster) {
+    wait_until("the controller to record every shard", || {
+        cluster.administrator().fetch_cluster_map().shards.iter().all(|shard| shard.has_started)
+    });
+    kill_nodes(cluster.nodes());
+    cluster.apply_to_nodes(LocalNode::save_disk_copy).unwrap();
+    cluster.start_stopped_nodes();
+}
+
+fn restore_disk_copies(nodes: &[LocalNode]) {
+    for node in nodes {
+        node.simulate_reboot().unwrap();
+        node.restore_disk_copy().unwrap();
+    }
+}
+
+fn restore_backup(cluster: &TestCluster, nodes: &[LocalNode], backup_path: &str) {
+    for node in nodes {
+        node.wipe_disk().unwrap();
+        cluster.run_admin(&[
+            "restore",
+            "--backup",
+            backup_path,
+            "--relay-config",
+            node.config_path().to_str().unwrap(),
+        ]);
+    }
+}
+
+/// Starts the first nodes alone and then the others, and checks that the first ones stop and can be discarded.
+async fn assert_second_cluster_stops(cluster: &TestCluster, mut conversation: Conversation) {
+    let (first_nodes, current_nodes) = cluster.nodes().split_at(3);
+    start_nodes(first_nodes);
+    let is_ready = |index| cluster.get_node_state(index).is_some_and(|node| node.ready);
+    wait_until("the second cluster to serve", || (0..3).all(is_ready));
+    start_nodes(current_nodes);
+    wait_until("a critical status", || cluster.run_admin(&["status"])["health"]["state"] == "critical");
+
+    wait_until("only the first cluster to serve", || (0..6).all(|index| is_ready(index) == (index >= 3)));
+    conversation.send_messages(20).await;
+    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2`");
+    cluster.run_admin(&["discard-history", "0", "1", "2"]);
+    assert_rejoined(&cluster, conversation).await;
+    assert!(first_nodes.iter().all(|node| has_file(node, "quarantine-")));
 }
 
 fn has_file(node: &LocalNode, prefix: &str) -> bool {
@@ -65,29 +111,20 @@ async fn stale_and_empty_nodes_start_nothing_while_the_current_ones_are_paused()
 #[tokio::test]
 async fn second_bootstrap_stops_when_it_meets_the_first_and_can_be_discarded() {
     let mut cluster = TestCluster::start();
-    let mut conversation = replace_first_nodes(&mut cluster).await;
+    let conversation = replace_first_nodes(&mut cluster).await;
     let (first_nodes, current_nodes) = cluster.nodes().split_at(3);
     kill_nodes(current_nodes);
     first_nodes.iter().for_each(bootstrap_node_again);
-    start_nodes(first_nodes);
-    let is_ready = |index| cluster.get_node_state(index).is_some_and(|node| node.ready);
-    wait_until("the second cluster to serve", || (0..3).all(is_ready));
-    start_nodes(current_nodes);
-    wait_until("a critical status", || cluster.run_admin(&["status"])["health"]["state"] == "critical");
-
-    wait_until("only the first cluster to serve", || (0..6).all(|index| is_ready(index) == (index >= 3)));
-    conversation.send_messages(20).await;
-    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2`");
-    cluster.run_admin(&["discard-history", "0", "1", "2"]);
-    assert_rejoined(&cluster, conversation).await;
-    assert!(first_nodes.iter().all(|node| has_file(node, "quarantine-")));
+    assert_second_cluster_stops(&cluster, conversation).await;
 }
 
 #[tokio::test]
-async fn former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas() {
+async fn controller_that_recovered_from_old_disks_stops_and_supersedes_nothing() {
     let mut cluster = TestCluster::start();
-    wait_until("the controller to record every shard", || {
-        cluster.administrator().fetch_cluster_map().shards.iter().all(|shard| shard.has_started)
+    // A recovery of a shard whose configuration has changed outranks every configuration of the current replicas.
+    cluster.run_admin(&["split-shard", "0"]);
+    wait_until("the split to complete", || {
+        cluster.administrator().fetch_cluster_map().list_groups().all(ShardInfo::is_settled)
     });
     kill_nodes(cluster.nodes());
     cluster.apply_to_nodes(LocalNode::save_disk_copy).unwrap();
@@ -95,10 +132,65 @@ async fn former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas(
     let conversation = replace_first_nodes(&mut cluster).await;
     let (first_nodes, current_nodes) = cluster.nodes().split_at(3);
     kill_nodes(current_nodes);
-    for node in first_nodes {
-        node.simulate_reboot().unwrap();
-        node.restore_disk_copy().unwrap();
-    }
+    restore_disk_copies(first_nodes);
+    first_nodes[2].wipe_disk().unwrap();
+    assert_second_cluster_stops(&cluster, conversation).await;
+    assert!(!current_nodes.iter().any(|node| has_file(node, "superseded-")));
+    assert_eq!(cluster.administrator().fetch_cluster_map().controller_epoch, 0);
+}
+
+#[tokio::test]
+async fn removed_nodes_with_old_disks_exit() {
+    let mut cluster = TestCluster::start();
+    save_disk_copies(&cluster);
+    let mut conversation = replace_first_nodes(&mut cluster).await;
+    let first_nodes = &cluster.nodes()[..3];
+    let have_exited = || first_nodes.iter().all(|node| node.find_pid().unwrap().is_none());
+    cluster.run_admin(&["remove-node", "0", "1", "2", "--wait", "2m"]);
+    wait_until("the removed nodes to exit", have_exited);
+    kill_nodes(&cluster.nodes()[3..]);
+    restore_disk_copies(first_nodes);
+    start_nodes(cluster.nodes());
+
+    wait_until("the removed nodes to exit again", have_exited);
+    conversation.send_messages(20).await;
+    conversation.assert_delivered().await;
+}
+
+#[test]
+fn controller_from_a_backup_keeps_a_later_retention() {
+    let cluster = TestCluster::start();
+    let directory = tempfile::tempdir().unwrap();
+    let backup_path = directory.path().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    cluster.run_admin(&["set-retention", "90d"]);
+    let expected_retention = cluster.administrator().fetch_cluster_map().retention;
+    // Node 2 has the change on its disk once it is current after a restart.
+    kill_nodes(&cluster.nodes()[2..]);
+    cluster.start_stopped_nodes();
+    kill_nodes(cluster.nodes());
+    restore_backup(&cluster, &cluster.nodes()[..2], backup_path.to_str().unwrap());
+    start_nodes(&cluster.nodes()[..2]);
+    wait_until("the forced recovery", || {
+        cluster.administrator().recover_shard(CONTROLLER_SHARD_ID, &[], true).is_ok_and(|plans| plans.len() == 2)
+    });
+    cluster.run_admin(&["recover-shard", "controller"]);
+    wait_until("the controller's epoch", || cluster.administrator().fetch_cluster_map().controller_epoch != 0);
+    cluster.start_stopped_nodes();
+    kill_nodes(&cluster.nodes()[2..]);
+
+    let administrator = Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap();
+    assert_eq!(administrator.fetch_current_map().unwrap().retention, expected_retention);
+}
+
+#[tokio::test]
+async fn former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas() {
+    let mut cluster = TestCluster::start();
+    save_disk_copies(&cluster);
+    let conversation = replace_first_nodes(&mut cluster).await;
+    let (first_nodes, current_nodes) = cluster.nodes().split_at(3);
+    kill_nodes(current_nodes);
+    restore_disk_copies(first_nodes);
     start_nodes(first_nodes);
     wait_until("the old disks to serve", || {
         (0..3).all(|index| cluster.get_node_state(index).is_some_and(|it| it.ready))
@@ -132,4 +224,64 @@ fn node_rejoins_after_all_of_its_peers_were_removed() {
     cluster.nodes()[3].start().unwrap();
     wait_until("node 3 to return", || !is_dead(&cluster));
     cluster.run_admin(&["status", "--wait", &format!("{}s", TIMEOUT.as_secs())]);
+}
+
+#[test]
+fn earlier_bootstrap_on_a_minority_of_disks_stops_no_other_node_and_can_be_removed() {
+    let cluster = TestCluster::start_with(|options| options.node_count = 6);
+    // They are in one zone, so every shard keeps a majority.
+    let foreign_nodes = [&cluster.nodes()[0], &cluster.nodes()[3]];
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    kill_nodes(cluster.nodes());
+    foreign_nodes.iter().for_each(|node| node.save_disk_copy().unwrap());
+    cluster.nodes().iter().for_each(bootstrap_node_again);
+    start_nodes(cluster.nodes());
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+    for node in foreign_nodes {
+        node.simulate_reboot().unwrap();
+        node.restore_disk_copy().unwrap();
+        node.start().unwrap();
+    }
+    wait_until("only the earlier bootstrap to stop", || {
+        (0..6).all(|index| {
+            let conflict = cluster.get_node_state(index).and_then(|node| node.bootstrap_conflict);
+            conflict.is_some_and(|it| it.nodes.len() >= 2 && it.is_stopped == [0, 3].contains(&index))
+        })
+    });
+    foreign_nodes.iter().for_each(|node| node.kill().unwrap());
+    cluster.run_admin(&["remove-node", "0", "3", "--wait", "2m"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+}
+
+#[test]
+fn child_that_a_forced_recovery_and_its_controller_forgot_is_superseded() {
+    let cluster = TestCluster::start();
+    let (old_nodes, survivor) = (&cluster.nodes()[..2], &cluster.nodes()[2]);
+    kill_nodes(old_nodes);
+    old_nodes.iter().for_each(|node| node.save_disk_copy().unwrap());
+    start_nodes(old_nodes);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    let child_id = cluster.run_admin(&["split-shard", "1"])["child_shard_id"].clone();
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    survivor.kill().unwrap();
+    for node in old_nodes {
+        node.simulate_reboot().unwrap();
+        node.restore_disk_copy().unwrap();
+    }
+    start_nodes(old_nodes);
+    wait_until("every replica to wait for node 2", || {
+        let shards = (0..2).filter_map(|index| cluster.get_node_state(index)).flat_map(|node| node.shards);
+        shards.filter(|it| it.replica.waiting_for == Some(NodeId(2))).count() == 2 * 7
+    });
+    for shard in ["controller", "0", "1", "2", "3", "4", "5"] {
+        cluster.run_admin(&["recover-shard", shard]);
+    }
+    wait_until("nodes 0 and 1 to serve", || {
+        (0..2).all(|index| cluster.get_node_state(index).is_some_and(|it| it.ready))
+    });
+    cluster.run_admin(&["split-shard", "3"]);
+
+    survivor.start().unwrap();
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    assert!(has_file(survivor, &format!("superseded-shard-{child_id}-")));
 }

@@ -1,0 +1,59 @@
+//! Reaches drained, dead and removed nodes before they serve from old disks.
+//!
+//! Their maps may list no current node, so they cannot ask. The controller's nodes contact them instead, and a node that
+//! has rebooted leaves time for that before its first login.
+
+use std::time::{Duration, Instant};
+
+use ruvo_controller::NodeState;
+use ruvo_storage::DiskCondition;
+
+use crate::node::Node;
+use crate::peer_wire::{Removal, peer_message::Kind};
+
+/// Several control intervals, and the transport's longest backoff.
+const CONTACT_DELAY: Duration = Duration::from_secs(1);
+
+pub struct FormerNodes {
+    /// Selects the next node to contact.
+    contact_count: usize,
+    /// Until then, the node refuses logins.
+    pub first_login_at: Instant,
+}
+
+impl FormerNodes {
+    pub fn new(condition: DiskCondition, now: Instant) -> Self {
+        let delay = if condition == DiskCondition::Rebooted { CONTACT_DELAY } else { Duration::ZERO };
+        Self { contact_count: 0, first_login_at: now + delay }
+    }
+}
+
+impl Node {
+    /// Contacts one node for each call, so that the traffic does not grow with their number.
+    pub(crate) fn contact_former_node(&mut self) {
+        let map = &self.cluster_map;
+        let Some(replica_index) = map.controller.replicas.iter().position(|&id| id == self.node_id) else { return };
+        let nodes = Vec::from_iter(map.nodes.iter().filter(|node| !node.is_active() && node.node_id != self.node_id));
+        if nodes.is_empty() || self.conflicts.is_stopped() {
+            return;
+        }
+        self.former_nodes.contact_count += 1;
+        let offset = replica_index * nodes.len() / map.controller.replicas.len();
+        let node = nodes[(self.former_nodes.contact_count + offset) % nodes.len()];
+        if node.state == NodeState::Removed {
+            self.output.send_to_peer(node.node_id, Kind::Removal(Removal {}));
+        } else {
+            self.announce_map_version(node.node_id);
+        }
+    }
+
+    /// Stops this node, which keeps its files. One without replicas serves nothing, and waits for the map.
+    pub(crate) fn handle_removal(&mut self) {
+        if !self.replicas.is_empty() && self.cluster_map.has_member(self.node_id) {
+            tracing::error!("this node was removed from the cluster, and its disk is from before that");
+            self.conflicts.is_removed = true;
+            let rows = self.cluster_map.nodes.iter_mut().filter(|node| node.node_id == self.node_id);
+            rows.for_each(|node| node.state = NodeState::Removed);
+        }
+    }
+}
