@@ -46,7 +46,7 @@ pub struct ClusterMap {
     pub controller_term: u64,
     /// The epoch of the controller's Raft group, without its highest bit.
     pub controller_epoch: u64,
-    /// The recoveries of the controller from which the map descends, oldest first.
+    /// The recoveries from which the map descends, oldest first.
     #[serde(default, skip_serializing_if = "is_default")]
     pub recoveries: Vec<ControllerRecovery>,
     /// The operator's settings.

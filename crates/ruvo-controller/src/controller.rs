@@ -31,6 +31,8 @@ pub struct Controller {
     /// Whether a report or the map changed since the last plan.
     needs_plan: bool,
     next_plan_at: Instant,
+    /// The map's record of the shards' epochs that this leader confirms.
+    recovery_id: Option<u64>,
 }
 
 impl Controller {
@@ -44,6 +46,7 @@ impl Controller {
             shard_reports: BTreeMap::new(),
             needs_plan: true,
             next_plan_at: now.instant + compute_report_period(&map),
+            recovery_id: None,
             map,
         };
         let mut delta = MapDelta { controller_epoch: epoch & EPOCH_MASK, ..MapDelta::start(&controller.map) };
@@ -101,6 +104,18 @@ impl Controller {
             self.apply_delta(delta);
         }
         Ok(())
+    }
+
+    /// Records once that this leader confirms recoveries of shards, and returns the `recovery_id` that a committed map must
+    /// have first. If the controller has resumed from old disks, a current map can then refute those epochs.
+    pub fn record_shard_recovery(&mut self, voters: Vec<NodeId>, random_value: u64) -> u64 {
+        if let Some(recovery_id) = self.recovery_id {
+            return recovery_id;
+        }
+        let (recovery_id, mut delta) = (random_value & EPOCH_MASK | 1, MapDelta::start(&self.map));
+        delta.recoveries.push(self.map.describe_recovery(recovery_id, voters));
+        self.apply_delta(delta);
+        *self.recovery_id.insert(recovery_id)
     }
 
     /// Probes silent nodes, and plans if anything changed. Call it a few times per second.

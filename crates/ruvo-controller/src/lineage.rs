@@ -1,19 +1,19 @@
-//! Decides whether a recovery of the controller continues a map, or has started a second history beside it.
+//! Decides whether a recovery continues a map, or has started a second history beside it.
 //!
-//! A recovered controller gives its map a version above all others, so versions cannot decide that. Each recovery
-//! records what it knew instead. A map refutes it by having a group that runs without the nodes of that recovery.
+//! A new epoch gives a map or a shard's configuration a version above all others, so versions cannot decide that. The
+//! controller records what it knew instead. A map refutes it by having a group that runs without the nodes of that recovery.
 
 use ruvo_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, ShardInfo};
 
-/// The start of an epoch of the controller, whose group may have lost entries.
+/// The start of an epoch of the controller, or one leader's confirmation of the epochs of shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControllerRecovery {
-    /// The new [`ClusterMap::controller_epoch`].
-    pub epoch: u64,
-    /// The voters that started it.
+    /// The new [`ClusterMap::controller_epoch`], or a random number. It is not 0.
+    pub recovery_id: u64,
+    /// The controller's voters at that time.
     pub voters: Vec<NodeId>,
     /// A lower bound of the version of the configuration in which they were voters.
     pub configuration_version: u64,
@@ -24,22 +24,31 @@ pub struct ControllerRecovery {
 impl ClusterMap {
     /// Identifies the bootstrap and the recoveries from which the map descends, unless it is the first map.
     pub fn find_history_id(&self) -> Option<u64> {
-        Some(self.recoveries.iter().fold(self.find_bootstrap_id()?, |id, recovery| id ^ recovery.epoch))
+        Some(self.recoveries.iter().fold(self.find_bootstrap_id()?, |id, recovery| id ^ recovery.recovery_id))
     }
 
-    /// Describes a recovery from this map, in which `voters` start `epoch`.
-    pub(crate) fn describe_recovery(&self, epoch: u64, voters: Vec<NodeId>) -> ControllerRecovery {
+    /// Returns the map's recoveries through `recovery_id`, if it has that one.
+    pub fn find_recoveries_through(&self, recovery_id: u64) -> Option<&[ControllerRecovery]> {
+        let index = self.recoveries.iter().rposition(|recovery| recovery.recovery_id == recovery_id)?;
+        Some(&self.recoveries[..=index])
+    }
+
+    /// Describes a recovery from this map, by a controller with `voters`.
+    pub(crate) fn describe_recovery(&self, recovery_id: u64, voters: Vec<NodeId>) -> ControllerRecovery {
         let row = &self.controller;
         // The row follows a move only after a report.
         let is_ahead_of_row =
             voters.iter().all(|&id| row.has_node(id)) && voters.iter().any(|id| !row.replicas.contains(id));
         let configuration_version = row.configuration_version + u64::from(is_ahead_of_row);
         let last_node_id = self.nodes.last().expect("a map has a node").node_id;
-        ControllerRecovery { epoch, voters, configuration_version, last_node_id }
+        ControllerRecovery { recovery_id, voters, configuration_version, last_node_id }
     }
 
     /// Returns the first of another map's `recoveries` that this map lacks, if this map refutes it.
     pub fn find_stale_recovery<'a>(&self, recoveries: &'a [ControllerRecovery]) -> Option<&'a ControllerRecovery> {
+        if self.recoveries.starts_with(recoveries) {
+            return None;
+        }
         let recovery = recoveries.iter().find(|recovery| !self.recoveries.contains(recovery))?;
         // If each map has a recovery that the other lacks, only the one from the later state is evidence.
         let rank_base = |it: &ControllerRecovery| (it.last_node_id, it.configuration_version);

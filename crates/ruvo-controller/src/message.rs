@@ -40,6 +40,8 @@ pub enum Message {
     /// To the controller's leader, which answers after a quorum has confirmed that its map is the latest.
     ReadMap {
         nonce: u64,
+        /// Whether the answer may confirm an epoch other than a shard's first one.
+        is_recovery: bool,
     },
     /// To any node, which answers at once with the version of its own map.
     QueryVersion {

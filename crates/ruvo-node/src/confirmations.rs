@@ -33,6 +33,8 @@ pub struct Confirmations {
 struct MapQuery {
     nonce: u64,
     requests: Vec<ConfirmationRequest>,
+    /// Whether one of those shards has run before.
+    is_recovery: bool,
     started_at: Instant,
     retry_at: Instant,
     answered_nodes: BTreeSet<NodeId>,
@@ -56,7 +58,8 @@ impl Confirmations {
 
 impl MapQuery {
     fn new(requests: Vec<ConfirmationRequest>, nonce: u64, now: Instant) -> Self {
-        Self { nonce, requests, started_at: now, retry_at: now, answered_nodes: BTreeSet::new(), version: 0 }
+        let answered_nodes = BTreeSet::new();
+        Self { nonce, requests, is_recovery: false, started_at: now, retry_at: now, answered_nodes, version: 0 }
     }
 
     fn list_silent_nodes(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
@@ -94,9 +97,15 @@ impl Node {
             }
         }
         let Some(leader_id) = map.controller_leader.filter(|_| !requests.is_empty()) else { return };
-        let read = read.get_or_insert_with(|| MapQuery::new(requests, self.rng.random(), now));
+        let read = read.get_or_insert_with(|| {
+            let get_condition =
+                |request: &ConfirmationRequest| self.replication.replica_status(request.shard).condition;
+            let is_recovery = requests.iter().any(|it| get_condition(it) != ReplicaCondition::Bootstrapped);
+            MapQuery { is_recovery, ..MapQuery::new(requests, self.rng.random(), now) }
+        });
         if read.start_attempt(map, now) {
-            self.control.outbox.push((leader_id, Message::ReadMap { nonce: read.nonce }));
+            let is_recovery = read.is_recovery;
+            self.control.outbox.push((leader_id, Message::ReadMap { nonce: read.nonce, is_recovery }));
         }
     }
 

@@ -151,6 +151,6 @@ impl Node {
                 peer_wire::BootstrapConflict { must_stop: !conflicts.peers.is_empty() && map.has_member(node_id) };
             self.output.send_to_peer(node_id, Kind::BootstrapConflict(notice));
         }
-        self.send_stale_epochs();
+        self.announce_stale_recoveries();
     }
 }

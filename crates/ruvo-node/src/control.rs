@@ -146,13 +146,7 @@ impl Node {
                     self.announce_map_version(source);
                 }
             }
-            Ok(Message::ReadMap { nonce }) => {
-                if let Some(replica) = control.replica.as_mut().filter(|it| matches!(it.role, Role::Leader { .. })) {
-                    replica
-                        .map_reads
-                        .insert(request_read(&mut control.last_read_id, &mut self.replication), (source, nonce));
-                }
-            }
+            Ok(Message::ReadMap { nonce, is_recovery }) => self.handle_map_read(source, nonce, is_recovery),
             Ok(Message::QueryVersion { nonce }) => {
                 control.outbox.push((source, Message::VersionAnswer { nonce, version: self.cluster_map.version }));
             }
@@ -170,6 +164,21 @@ impl Node {
             }
             Err(error) => tracing::warn!(%source, %error, "ignoring a malformed message about the cluster map"),
         }
+    }
+
+    /// Starts a linearizable read. Until the map has the record of a recovery, the source has to repeat its request.
+    fn handle_map_read(&mut self, source: NodeId, nonce: u64, is_recovery: bool) {
+        let Some(replica) = &mut self.control.replica else { return };
+        let Some(controller) = replica.get_controller() else { return };
+        if is_recovery {
+            let voters = self.replication.configuration(CONTROLLER_SHARD_ID).list_voters().collect();
+            let recovery_id = controller.record_shard_recovery(voters, self.rng.random());
+            if self.cluster_map.find_recoveries_through(recovery_id).is_none() {
+                return;
+            }
+        }
+        let read_id = request_read(&mut self.control.last_read_id, &mut self.replication);
+        replica.map_reads.insert(read_id, (source, nonce));
     }
 
     /// Handles only what can give this node a map that lists `source`.

@@ -12,6 +12,7 @@ use ruvo_shard::EnvelopeView;
 
 use crate::effect::{ConnectionId, Effect};
 use crate::peer_wire::{PeerFrame, PeerMessage, peer_message};
+use crate::stale_recoveries::RecoveryHeader;
 
 /// The largest frame that a node sends to a peer.
 pub const MAX_PEER_FRAME_BYTES: usize = 16 << 20;
@@ -31,8 +32,7 @@ pub struct Output {
     node_id: NodeId,
     /// That of the node's map or, until it has one, of the first peer with one. Every peer frame has it.
     pub bootstrap_id: Option<u64>,
-    /// The encoded `recoveries` of the map, for every peer frame. Empty if there are none.
-    pub recoveries: Bytes,
+    pub recovery_header: RecoveryHeader,
     pub effects: VecDeque<Effect>,
     /// Messages from this node to itself.
     pub local_messages: VecDeque<peer_message::Kind>,
@@ -61,7 +61,7 @@ impl Output {
         Self {
             node_id,
             bootstrap_id: None,
-            recoveries: Bytes::new(),
+            recovery_header: RecoveryHeader::default(),
             effects,
             local_messages,
             peer_frames,
@@ -86,7 +86,7 @@ impl Output {
         buffer.encoded_bytes += encoding::message::encoded_len(MESSAGES_TAG, &message);
         buffer.frame.messages.push(message);
         buffer.frame.bootstrap_id = self.bootstrap_id;
-        buffer.frame.recoveries.clone_from(&self.recoveries);
+        self.recovery_header.write(node_id, &mut buffer.frame);
         buffer.is_urgent |= deadline.is_none();
         self.batch_deadline = self.batch_deadline.or(deadline);
         if buffer.encoded_bytes >= FRAME_BYTES {

@@ -87,7 +87,7 @@ impl Node {
             Kind::Control(message) => self.handle_control_message(source, &message),
             Kind::Relayed(relayed) => self.handle_relayed(source, relayed),
             Kind::Unreachable(unreachable) => self.handle_unreachable(source, NodeId(unreachable.node_id)),
-            Kind::Probe(_) | Kind::StaleEpoch(_) | Kind::QueryStaleEpoch(_) => {}
+            Kind::Probe(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) => {}
             Kind::Removal(_) => self.handle_removal(),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.output.send_to_peer(source, Kind::Probe(Probe {})),

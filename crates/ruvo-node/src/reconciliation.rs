@@ -1,7 +1,7 @@
 //! Brings the node's routes and replicas in line with the map.
 
 use prost::Message;
-use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo, encode_json};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::{HashRange, ShardId};
 use ruvo_replication::Configuration;
 
@@ -15,9 +15,7 @@ impl Node {
             self.reconciled_version = Some(self.cluster_map.version);
             self.needs_reconciliation = true;
             self.output.bootstrap_id = self.cluster_map.find_bootstrap_id().or(self.output.bootstrap_id);
-            if !self.cluster_map.recoveries.is_empty() {
-                self.output.recoveries = encode_json(&self.cluster_map.recoveries).into();
-            }
+            self.output.recovery_header.update(&self.cluster_map.recoveries);
             self.replication.set_feature_version(self.cluster_map.feature_version);
             self.publish_map();
             self.update_routing();

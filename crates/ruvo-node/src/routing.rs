@@ -133,7 +133,7 @@ pub fn is_routed(kind: &Kind) -> bool {
             | Kind::Probe(_)
             | Kind::BootstrapConflict(_)
             | Kind::Removal(_)
-            | Kind::StaleEpoch(_)
-            | Kind::QueryStaleEpoch(_)
+            | Kind::StaleRecovery(_)
+            | Kind::QueryStaleRecovery(_)
     )
 }

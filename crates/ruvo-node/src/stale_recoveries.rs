@@ -1,22 +1,32 @@
-//! Keeps apart the nodes whose controller has recovered from a stale state, and the nodes whose map proves that.
+//! Keeps apart the nodes that have recovered from a stale state, and the nodes whose map proves that.
 //!
-//! Every frame lists the recoveries in its sender's map. A node that refutes one ignores the frame, so neither its map nor
+//! Every frame names the recoveries in its sender's map. A node that refutes one ignores the frame, so neither its map nor
 //! its replicas are superseded, and it tells every node. A node whose map descends from that recovery stops serving.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_controller::{ControllerRecovery, decode_json};
+use bytes::Bytes;
+use ruvo_controller::{ControllerRecovery, decode_json, encode_json};
 use ruvo_protocol::NodeId;
 
 use crate::node::Node;
-use crate::peer_wire::{PeerFrame, peer_message::Kind};
+use crate::peer_wire::{PeerFrame, Probe, peer_message::Kind};
 
 #[derive(Default)]
 pub struct StaleRecoveries {
-    /// The nodes that this one refutes, each with the stale epoch of the controller.
+    /// The nodes that this one refutes, each with the ID of the stale recovery.
     stale_nodes: BTreeMap<NodeId, u64>,
-    /// The nodes that refute this one, each with the stale epoch.
+    /// The nodes that refute this one, each with that ID.
     refuting_nodes: BTreeMap<NodeId, u64>,
+}
+
+/// The fields of outgoing frames that name the recoveries in the map.
+#[derive(Default)]
+pub struct RecoveryHeader {
+    recovery_id: u64,
+    encoded_recoveries: Bytes,
+    /// The peers whose last frame had `recovery_id`, so that they need no list.
+    informed_peers: BTreeSet<NodeId>,
 }
 
 impl StaleRecoveries {
@@ -29,56 +39,95 @@ impl StaleRecoveries {
     }
 }
 
+impl RecoveryHeader {
+    pub fn update(&mut self, recoveries: &[ControllerRecovery]) {
+        if let Some(&ControllerRecovery { recovery_id, .. }) = recoveries.last()
+            && recovery_id != self.recovery_id
+        {
+            let encoded_recoveries = encode_json(&recoveries).into();
+            *self = Self { recovery_id, encoded_recoveries, informed_peers: BTreeSet::new() };
+        }
+    }
+
+    pub fn write(&self, node_id: NodeId, frame: &mut PeerFrame) {
+        frame.recovery_id = self.recovery_id;
+        if self.recovery_id != 0 && !self.informed_peers.contains(&node_id) {
+            frame.recoveries.clone_from(&self.encoded_recoveries);
+        }
+    }
+
+    fn record_frame(&mut self, source: NodeId, frame: &PeerFrame) {
+        if self.recovery_id != 0 && frame.recovery_id == self.recovery_id {
+            self.informed_peers.insert(source);
+        } else {
+            self.informed_peers.remove(&source);
+        }
+    }
+}
+
 impl Node {
     /// Returns whether the recoveries of both nodes permit handling the messages of `frame`.
     pub(crate) fn check_recoveries(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
+        self.output.recovery_header.record_frame(source, frame);
         let StaleRecoveries { stale_nodes, refuting_nodes } = &mut self.conflicts.stale_recoveries;
         let map = &self.cluster_map;
-        let recoveries: Vec<ControllerRecovery> = match &frame.recoveries[..] {
-            [] => Vec::new(),
-            _ if frame.bootstrap_id != map.find_bootstrap_id() => Vec::new(),
-            encoded => decode_json(encoded).unwrap_or_default(),
+        let decoded_recoveries: Vec<ControllerRecovery>;
+        let recoveries = if frame.recovery_id == 0 || frame.bootstrap_id != map.find_bootstrap_id() {
+            &[]
+        } else if let Some(recoveries) = map.find_recoveries_through(frame.recovery_id) {
+            recoveries
+        } else if let Ok(recoveries) = decode_json(&frame.recoveries) {
+            decoded_recoveries = recoveries;
+            &decoded_recoveries[..]
+        } else {
+            // This node has forgotten the list since its last frame. The next one shows that to the sender.
+            self.output.send_to_peer(source, Kind::Probe(Probe {}));
+            return false;
         };
         // A node that was discarded, or that has accepted the recovery, is no evidence any longer.
-        let has_epoch = |recoveries: &[ControllerRecovery], epoch| recoveries.iter().any(|it| it.epoch == epoch);
-        refuting_nodes.retain(|&node_id, &mut epoch| {
-            node_id != source || (frame.bootstrap_id.is_some() && !has_epoch(&recoveries, epoch))
-        });
+        if let Some(&recovery_id) = refuting_nodes.get(&source)
+            && (frame.bootstrap_id.is_none() || recoveries.iter().any(|it| it.recovery_id == recovery_id))
+        {
+            refuting_nodes.remove(&source);
+        }
+        let mut is_query = false;
         for message in &frame.messages {
             match message.kind {
-                Some(Kind::StaleEpoch(epoch)) if has_epoch(&map.recoveries, epoch) => {
-                    refuting_nodes.insert(source, epoch);
+                Some(Kind::StaleRecovery(0)) => _ = refuting_nodes.remove(&source),
+                Some(Kind::StaleRecovery(recovery_id)) if map.find_recoveries_through(recovery_id).is_some() => {
+                    refuting_nodes.insert(source, recovery_id);
                 }
-                Some(Kind::StaleEpoch(0)) => _ = refuting_nodes.remove(&source),
+                Some(Kind::QueryStaleRecovery(_)) => is_query = true,
                 _ => {}
             }
         }
-        let Some(&ControllerRecovery { epoch, .. }) = map.find_stale_recovery(&recoveries) else {
+        let Some(&ControllerRecovery { recovery_id, .. }) = map.find_stale_recovery(recoveries) else {
             stale_nodes.remove(&source);
-            if frame.messages.iter().any(|message| matches!(message.kind, Some(Kind::QueryStaleEpoch(_)))) {
-                self.output.send_to_peer(source, Kind::StaleEpoch(0));
+            if is_query {
+                self.output.send_to_peer(source, Kind::StaleRecovery(0));
             }
             return true;
         };
-        if stale_nodes.insert(source, epoch).is_none() {
-            tracing::error!(%source, "that node's controller has recovered from a stale state; see `ruvo admin status`");
+        if stale_nodes.insert(source, recovery_id).is_none() {
+            tracing::error!(%source, "that node has recovered from a stale state; see `ruvo admin status`");
         }
         // An answer to a notice could cause an endless exchange.
-        if frame.messages.iter().any(|message| !matches!(message.kind, Some(Kind::StaleEpoch(_)))) {
-            self.output.send_to_peer(source, Kind::StaleEpoch(epoch));
+        if frame.messages.iter().any(|message| !matches!(message.kind, Some(Kind::StaleRecovery(_)))) {
+            self.output.send_to_peer(source, Kind::StaleRecovery(recovery_id));
         }
         false
     }
 
-    /// Tells every node of the stale epochs, and asks each node of the other side whether the conflict persists.
-    pub(crate) fn send_stale_epochs(&mut self) {
+    /// Tells every node of the stale recoveries, and asks each node of the other side whether the conflict persists.
+    pub(crate) fn announce_stale_recoveries(&mut self) {
         let (state, map) = (&mut self.conflicts.stale_recoveries, &self.cluster_map);
         state.stale_nodes.retain(|&node_id, _| map.has_member(node_id) || map.find_node(node_id).is_none());
-        for epoch in BTreeSet::from_iter(state.stale_nodes.values().copied()) {
-            map.list_members().for_each(|node| self.output.send_to_peer(node.node_id, Kind::StaleEpoch(epoch)));
+        for recovery_id in BTreeSet::from_iter(state.stale_nodes.values().copied()) {
+            map.list_members()
+                .for_each(|node| self.output.send_to_peer(node.node_id, Kind::StaleRecovery(recovery_id)));
         }
         for node_id in state.list_conflicting_nodes() {
-            self.output.send_to_peer(node_id, Kind::QueryStaleEpoch(Default::default()));
+            self.output.send_to_peer(node_id, Kind::QueryStaleRecovery(Probe {}));
         }
     }
 }

@@ -70,7 +70,7 @@ async fn assert_second_cluster_stops(cluster: &TestCluster, mut conversation: Co
     conversation.send_messages(20).await;
     cluster.wait_for_advice("`ruvo admin discard-history 0 1 2`");
     cluster.run_admin(&["discard-history", "0", "1", "2"]);
-    assert_rejoined(&cluster, conversation).await;
+    assert_rejoined(cluster, conversation).await;
     assert!(first_nodes.iter().all(|node| has_file(node, "quarantine-")));
 }
 
@@ -137,6 +137,34 @@ async fn controller_that_recovered_from_old_disks_stops_and_supersedes_nothing()
     assert_second_cluster_stops(&cluster, conversation).await;
     assert!(!current_nodes.iter().any(|node| has_file(node, "superseded-")));
     assert_eq!(cluster.administrator().fetch_cluster_map().controller_epoch, 0);
+}
+
+#[tokio::test]
+async fn epoch_that_a_stale_controller_confirmed_supersedes_nothing() {
+    // With four nodes, one of them has shards but no replica of the controller.
+    let mut cluster = TestCluster::start_with(|options| options.node_count = 4);
+    save_disk_copies(&cluster);
+    let map = cluster.administrator().fetch_cluster_map();
+    let wiped_index = (0..4).find(|&index| !map.controller.has_node(NodeId(index))).unwrap() as usize;
+    cluster.add_nodes(3).unwrap();
+    cluster.run_admin(&["drain-node", "0", "1", "2", "3", "--wait", "2m"]);
+    let mut conversation = Conversation::create(&cluster).await;
+    conversation.send_messages(20).await;
+    let (first_nodes, current_nodes) = cluster.nodes().split_at(4);
+    kill_nodes(current_nodes);
+    restore_disk_copies(first_nodes);
+    first_nodes[wiped_index].wipe_disk().unwrap();
+    start_nodes(first_nodes);
+    let is_ready = |index| cluster.get_node_state(index).is_some_and(|node| node.ready);
+    wait_until("the second cluster to serve", || (0..4).all(is_ready));
+    start_nodes(current_nodes);
+
+    wait_until("only the first cluster to serve", || (0..7).all(|index| is_ready(index) == (index >= 4)));
+    conversation.send_messages(20).await;
+    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2 3`");
+    cluster.run_admin(&["discard-history", "0", "1", "2", "3"]);
+    assert_rejoined(&cluster, conversation).await;
+    assert!(!current_nodes.iter().any(|node| has_file(node, "superseded-")));
 }
 
 #[tokio::test]
