@@ -39,15 +39,21 @@ wall clock, the current nodes adopted it, and both sides acknowledged sends with
 | A recovery records its voters, their configuration and its last node | Chosen. In one run of each case, the stale side stopped and `discard-history` restored a healthy cluster |
 | Only the controller's configuration | Not enough: shards can move to later nodes while the controller stays |
 | A check of deltas alone | Not enough: a replication message of the new generation supersedes replicas too, so each frame is checked |
-| An ancestry in each shard's configuration | Not built. It would also cover a stale controller that keeps its epoch |
+| An ancestry in each shard's configuration | Not built. It covers a stale controller that keeps its epoch, but the stale side has the higher version, so the current replicas would be the ones to stop |
+| A record of every resumption after a reboot | Not built. It misses machines that resume from snapshots, and each power loss would add one |
+| **Also a record before a leader first confirms a shard's epoch** | Chosen. The same refutation then covers that controller |
 
 - Nodes that the stale map lists need no conflict: the controller's automatic epoch now waits for their answers.
 - Former nodes acknowledged a send in their first second, since gossip contacted them every 2 s. With a contact every
   200 ms and no login in the first second after a reboot, the same run has no conflict.
 - The first notice of a removal had no effect: the old map does not list its sender, so the node dropped it.
+- The list was first in every frame, as JSON, which each receiver decoded. A frame now has the last ID, and the list only until
+  the peer has shown the same ID.
+- A test expected a forgotten child in a superseded file, and found none. I assumed that it was deleted without a copy. In fact the
+  returning node's map had brought its row back, and it started an epoch inside its parent's range. Nodes now create no replica
+  for such a row, and the controller retires it.
 - A recovery rewrote the retention along with the rows. It now has its own version, which peers exchange on connecting.
 - The simulator's oracle still excuses losses in a range with a quorum of old disks.
-- Open: of seeds 0 to 1,999, seed 181 fails with a false `DeviceSuperseded` after five machines revert to snapshots.
 
 ## RaftCore
 

@@ -61,14 +61,9 @@ These verdicts come from reading the changes up to 4bdf3cf.
 | The simulator's check of lost operations | Stricter: a loss excuses only its own shard's operations. It exempts rollbacks that the disks hide |
 | The simulator's check of recipient results | **No.** Once the recipient's shard may have lost data, it accepts any report, also for later sends |
 
-## Unmerged fixes
+## Fixes
 
-Both patches change `conflicts.rs`. The causes of their test failures are unknown.
-
-| Patch | Faults | Failing tests |
-|---|---|---|
-| [stale-controller](unmerged/stale-controller.patch) | 1, 2, 3, 7, 11 | Simulator seed 181, and the routing test in which nodes join |
-| [forgotten-children](unmerged/forgotten-children.patch) | 4, 5, 6, `/readyz` | The superseded child's file is missing, and former voters do not all stop |
+Faults 1 to 7 and 11 have tests in `conflicts.rs`, and [recovery-authority.md](recovery-authority.md) has their design.
 
 ## Tests that fail in some runs
 

@@ -1,5 +1,7 @@
 //! Writes a Raft group's reported configuration to the map, which completes its moves and splits.
 
+use ruvo_protocol::extract_generation;
+
 use crate::{CONTROLLER_SHARD_ID, ClusterMap, ConfigurationReport, MapDelta, ShardInfo, ShardReport};
 
 /// Adds to `delta` what follows from `report`, if it is newer than the row `group`.
@@ -9,6 +11,16 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
             delta.add_group(ShardInfo { has_started: true, ..group.clone() });
         } else if has_met_other_target(group, &report.configuration) {
             delta.set_target(group, group.get_desired_replicas().clone());
+        }
+        if group.shard_id != CONTROLLER_SHARD_ID && report.configuration.version == group.configuration_version {
+            // A node's older map has brought back the rows of splits that a recovery of the shard undid.
+            let is_undone = |row: &&ShardInfo| {
+                extract_generation(row.parent_version.unwrap_or(row.configuration_version))
+                    < extract_generation(group.configuration_version)
+            };
+            list_covered_rows(map, group, report).iter().filter(is_undone).for_each(|row| {
+                replace_child(map, group, row, delta);
+            });
         }
         return;
     };
@@ -26,14 +38,19 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
         }
         // The shard has changed and still owns these rows, so it will never create them under their present IDs: their
         // splits lost a race with a move, or were lost in a recovery. One ID must never be created twice.
-        let covered_indexes =
-            map.find_shard_index(group.first_hash) + 1..=map.find_shard_index(report.configuration.last_hash);
-        for index in covered_indexes {
-            let row = &map.shards[index];
-            delta.add_child(map, &updated_group, row.first_hash, [&row.retired_ids[..], &[row.shard_id]].concat());
-        }
+        list_covered_rows(map, group, report).iter().for_each(|row| replace_child(map, &updated_group, row, delta));
     }
     delta.add_group(updated_group);
+}
+
+/// Lists the rows after `group` whose first hashes the shard of `report` owns.
+fn list_covered_rows<'a>(map: &'a ClusterMap, group: &ShardInfo, report: &ShardReport) -> &'a [ShardInfo] {
+    &map.shards[map.find_shard_index(group.first_hash) + 1..=map.find_shard_index(report.configuration.last_hash)]
+}
+
+/// Retires the ID of `row`, and has `parent` create that range again under another.
+fn replace_child(map: &ClusterMap, parent: &ShardInfo, row: &ShardInfo, delta: &mut MapDelta) {
+    delta.add_child(map, parent, row.first_hash, [&row.retired_ids[..], &[row.shard_id]].concat());
 }
 
 /// Whether the shard ignores the target of `row`, because it has met one that a fork of the map numbered as high.

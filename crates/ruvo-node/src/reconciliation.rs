@@ -2,7 +2,7 @@
 
 use prost::Message;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
-use ruvo_protocol::{HashRange, ShardId};
+use ruvo_protocol::{HashRange, ShardId, extract_generation};
 use ruvo_replication::Configuration;
 
 use crate::effect::Effect;
@@ -43,6 +43,7 @@ impl Node {
             let is_local = local_ids.contains(&group.shard_id);
             if (is_local || group.has_node(self.node_id))
                 && let Some(configuration) = build_configuration(&self.cluster_map, group)
+                && !is_orphan(&self.cluster_map, &configuration)
             {
                 if is_map_confirmed || group.shard_id == CONTROLLER_SHARD_ID {
                     self.replication.create_replica(group.shard_id, &configuration);
@@ -58,12 +59,16 @@ impl Node {
     }
 }
 
-/// Whether a recovery has undone the split that created `child`. A controller that lost it too cannot retire its ID.
+/// Whether a recovery has undone the split that created `child`. A controller that lost it too cannot retire its ID,
+/// and an older map may have brought its row back.
 fn is_orphan(cluster_map: &ClusterMap, child: &Configuration) -> bool {
     let Some(range) = child.range() else { return false };
-    let rows = &cluster_map.shards[..=cluster_map.find_shard_index(range.first)];
-    let owner = rows.iter().rfind(|row| row.parent_version.is_none()).filter(|row| row.first_hash < range.first);
-    owner.and_then(|row| build_configuration(cluster_map, row)).is_some_and(|parent| parent.supersedes(child))
+    let is_recovered = |row: &&ShardInfo| {
+        row.first_hash < range.first
+            && extract_generation(row.configuration_version) > extract_generation(child.version())
+    };
+    let parent = cluster_map.shards[..=cluster_map.find_shard_index(range.first)].iter().rfind(is_recovered);
+    parent.and_then(|row| build_configuration(cluster_map, row)?.range()).is_some_and(|it| it.contains_range(range))
 }
 
 /// Returns the configuration that `group` last reported, or `None` if a split has yet to create it.

@@ -5,6 +5,7 @@ mod client_config;
 mod device_list;
 mod error;
 mod frame;
+mod generation;
 mod ids;
 pub mod limits;
 mod schema;
@@ -15,6 +16,7 @@ pub use address::{build_node_name, format_proxied_address, parse_device_address,
 pub use client_config::ClientConfig;
 pub use device_list::{Device, DeviceList, DeviceListError};
 pub use frame::decode_client_frame;
+pub use generation::{GENERATION_SHIFT, extract_generation};
 pub use ids::{
     AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId, derive_trace_id,
 };

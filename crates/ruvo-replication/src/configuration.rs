@@ -201,15 +201,6 @@ impl Configuration {
             || (self.is_joint && count_spare_nodes(&self.next_voters, &is_included) >= 0)
     }
 
-    /// Whether a recovery has given this shard the hashes of the other shard with the configuration `child`.
-    pub fn supersedes(&self, child: &Self) -> bool {
-        crate::position::extract_generation(self.version) > crate::position::extract_generation(child.version)
-            && self
-                .range()
-                .zip(child.range())
-                .is_some_and(|(outer, inner)| outer.first < inner.first && outer.contains_range(inner))
-    }
-
     /// Returns the configuration after this one, to be modified.
     fn build_successor(&self) -> Self {
         Self { version: self.version + 1, ..self.clone() }

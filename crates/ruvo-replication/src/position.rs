@@ -1,10 +1,8 @@
 //! Positions in a log, the generation that is part of each term, and the epochs of the generations.
 
 use rand::RngExt;
-use ruvo_protocol::NodeId;
-
-/// A term's bits above this shift are its generation. The bits below count elections.
-const GENERATION_SHIFT: u32 = 32;
+pub(crate) use ruvo_protocol::extract_generation;
+use ruvo_protocol::{GENERATION_SHIFT, NodeId};
 
 /// A clock that is far ahead must leave room for later generations.
 const MAX_CLOCK_GENERATION: u64 = 0xF000_0000;
@@ -64,11 +62,6 @@ impl LogPosition {
             false => self >= position,
         }
     }
-}
-
-/// Returns the generation of `term`, which only a recovery that may have lost entries increases.
-pub(crate) fn extract_generation(term: u64) -> u64 {
-    term >> GENERATION_SHIFT
 }
 
 /// Returns a term in a generation after that of `term`. The wall clock keeps it above generations that only lost disks

@@ -82,3 +82,18 @@ fn split_that_cannot_happen_gets_a_new_id() {
         (ShardId(CHILD_ID.0 + 1), Some(2), &vec![CHILD_ID])
     );
 }
+
+#[test]
+fn child_that_returns_to_the_map_after_the_recovery_of_its_parent_is_retired() {
+    let (mut old_map, last_hash) = plan_split();
+    report_parent(&mut old_map, 2, MIDDLE - 1, vec![(CHILD_ID, build_configuration(2, MIDDLE, last_hash))]);
+    let (mut map, recovered_version) = (build_map(3, 3, 1), 1 << ruvo_protocol::GENERATION_SHIFT);
+    map.version = old_map.version;
+    report_parent(&mut map, recovered_version, last_hash, Vec::new());
+    assert!(map.apply_delta(old_map.build_delta(0)));
+    assert_eq!(map.find_shard(MIDDLE).shard_id, CHILD_ID);
+
+    report_parent(&mut map, recovered_version, last_hash, Vec::new());
+    let child = map.find_shard(MIDDLE);
+    assert_eq!((child.parent_version, &child.retired_ids), (Some(recovered_version), &vec![CHILD_ID]));
+}
