@@ -50,23 +50,25 @@ impl LinkCode {
         derive_key::<16>(&self.secret, "ruvo link id v1").to_vec().into()
     }
 
-    pub(crate) fn seal_record(&self, membership: &Membership) -> Bytes {
+    pub(crate) fn seal_record(&self, membership: &Membership, epoch: Option<u64>) -> Bytes {
         let record = wire::LinkRecord {
             account_id: membership.address.account_id.to_bytes(),
             device_index: membership.address.device_index.0,
             recovery_record_key: membership.recovery_record_key.to_vec().into(),
+            epoch,
         };
         seal_message(&self.derive_record_key(), &record)
     }
 
-    /// Returns `None` unless the record's author knew this code.
-    pub(crate) fn unseal_record(&self, sealed: &[u8]) -> Option<Membership> {
+    /// Returns the arguments of [`Self::seal_record`], or `None` unless the record's author knew this code.
+    pub(crate) fn unseal_record(&self, sealed: &[u8]) -> Option<(Membership, Option<u64>)> {
         let record: wire::LinkRecord = unseal_message(&self.derive_record_key(), sealed)?;
         let account_id = AccountId::try_from(&record.account_id[..]).ok()?;
-        Some(Membership {
+        let membership = Membership {
             address: DeviceAddress { account_id, device_index: DeviceIndex(record.device_index) },
             recovery_record_key: record.recovery_record_key[..].try_into().ok()?,
-        })
+        };
+        Some((membership, record.epoch))
     }
 
     fn derive_record_key(&self) -> [u8; 32] {
@@ -137,9 +139,9 @@ mod tests {
         let address = DeviceAddress { account_id: AccountId([1; 16]), device_index: DeviceIndex(2) };
         let membership = Membership { address, recovery_record_key: [3; 32] };
 
-        assert_eq!(code.unseal_record(&carried_code.seal_record(&membership)).unwrap().address, address);
+        assert_eq!(code.unseal_record(&carried_code.seal_record(&membership, None)).unwrap().0.address, address);
         let relay_guess = LinkCode { secret: [0; 32], ..code.clone() };
-        assert!(code.unseal_record(&relay_guess.seal_record(&membership)).is_none());
+        assert!(code.unseal_record(&relay_guess.seal_record(&membership, None)).is_none());
     }
 
     #[test]

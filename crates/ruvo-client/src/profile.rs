@@ -99,6 +99,7 @@ pub struct Incarnation {
     pub id: u64,
     /// The incarnation that this one replaces, until the first login.
     pub replaced_id: u64,
+    /// The shard's epoch, also before the first login: another copy may use the incarnation in an epoch that is lost.
     pub epoch: Option<u64>,
     /// That of the last login.
     pub position: Option<StoredPosition>,

@@ -34,7 +34,7 @@ impl Client {
         }
         let device_index = self.edit_own_list(deadline, |editor| editor.add_device(code.keys, &code.fallback_key))?;
         let address = DeviceAddress { account_id: self.account_id(), device_index };
-        let record = code.seal_record(&Membership { address, ..self.membership });
+        let record = code.seal_record(&Membership { address, ..self.membership }, self.shared.lock_device()?.epoch());
         let request = request::Kind::PutLinkRecord(PutLinkRecord { link_id: code.link_id(), record });
         // The device is in the list, and is of no use without its record.
         let deadline = &deadline.ignore_cancellation();

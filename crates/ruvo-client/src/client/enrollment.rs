@@ -1,5 +1,6 @@
 //! The three ways in which a device joins an account: creating it, being linked, and recovering it.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use ruvo_session::Credentials;
 use ruvo_session::transport::Connector;
 
 use super::devices::{ListEditor, fetch_list_entries};
-use super::single_request::{SingleResponse, run_single_request, send_single_request};
+use super::single_request::{SingleResponse, run_single_request};
 use super::{Client, Deadline};
 use crate::crypto::identity::Identity;
 use crate::device::{Device, open_enrollment_gap};
@@ -120,7 +121,10 @@ impl Client {
         // The keys are published now, so that others can start sessions before this device connects again.
         let publication = device.identity.prepare_publication(0).expect("no key is published");
         device.save(device.profile.enrollment.clone(), |_, _| Ok(()))?;
-        send_single_request(config, credentials, request::Kind::PublishPrekeys(publication), deadline)?;
+        let response =
+            run_single_request(config, Some(credentials), request::Kind::PublishPrekeys(publication), deadline)?;
+        response.result?;
+        device.progress.incarnation.epoch = response.epoch;
         device.identity.confirm_publication();
         Ok(PendingAccount { device, address, first_entry, recovery_secret })
     }
@@ -172,7 +176,7 @@ impl Client {
         };
         let mut device = NewDevice::load(store, profile)?;
         let code = device.build_link_code(link_secret, expires_at_ms);
-        let membership = match device.fetch_link_record(&code, deadline)? {
+        let record = match device.fetch_link_record(&code, deadline)? {
             (Some(record), _) => code.unseal_record(&record),
             (None, relay_time_ms) if relay_time_ms < expires_at_ms => return Err(Error::LinkPending),
             (None, _) => {
@@ -181,7 +185,8 @@ impl Client {
                 return Err(Error::LinkExpired);
             }
         };
-        let membership = membership.ok_or(Error::InvalidResponse { name: "link record" })?;
+        let (membership, epoch) = record.ok_or(Error::InvalidResponse { name: "link record" })?;
+        device.progress.incarnation.epoch = epoch;
         device.complete(membership, |store, progress| {
             open_enrollment_gap(store, progress, membership.address.account_id, false)
         })
@@ -215,7 +220,12 @@ impl Client {
         let (account_id, signing_key) = (recovery_key.account_id, recovery_key.secret.derive_signing_key());
         let signer: ruvo_session::Signer = Arc::new(move |text| signing_key.sign(text).to_bytes());
         let login = ruvo_session::Identity { account_id, device_index: 0, signer: Arc::clone(&signer) };
-        let send_request = |kind| send_single_request(config, Credentials::new(login.clone(), 1), kind, deadline);
+        let epoch = Cell::new(None);
+        let send_request = |kind| {
+            let response = run_single_request(config, Some(Credentials::new(login.clone(), 1)), kind, deadline)?;
+            epoch.set(response.epoch);
+            Ok(response.result?)
+        };
         let editor = ListEditor {
             signer_index: None,
             recovery_record_key: recovery_key.secret.derive_record_key(),
@@ -224,6 +234,7 @@ impl Client {
             send_request: &send_request,
         };
         let device_index = editor.add_device(device.identity.public_keys(), &device.identity.sign_fallback_key())?;
+        device.progress.incarnation.epoch = epoch.get();
         let address = DeviceAddress { account_id, device_index };
         let membership = Membership { address, recovery_record_key: recovery_key.secret.derive_record_key() };
         Ok(PendingRecovery { device, membership })
@@ -288,6 +299,7 @@ impl NewDevice {
         membership: Membership,
         change: impl FnOnce(&Store, &mut Progress) -> Result<()>,
     ) -> Result<Client> {
+        self.progress.file_identity = Some(self.store.read_file_identity()?);
         self.save(Enrollment::Complete(membership), change)?;
         // The log still contains the recovery secret or the link secret. An error here would lose the recovery key.
         if let Err(error) = self.store.complete_erasures() {
@@ -308,7 +320,7 @@ impl NewDevice {
     /// Returns the sealed record if `code` is approved, and the relay's time.
     fn fetch_link_record(&self, code: &LinkCode, deadline: &Deadline) -> Result<(Option<Bytes>, u64)> {
         let request = request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() });
-        let SingleResponse { result, relay_time_ms } =
+        let SingleResponse { result, relay_time_ms, .. } =
             run_single_request(&self.profile.config, None, request, deadline)?;
         match result {
             Ok(Some(response::Kind::Record(record))) => Ok((Some(record), relay_time_ms)),

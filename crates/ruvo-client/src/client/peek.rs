@@ -4,7 +4,7 @@ use ruvo_protocol::wire::{ErrorCode, PeekEnvelope, request, response};
 use ruvo_session::Credentials;
 
 use super::Deadline;
-use super::single_request::send_single_request;
+use super::single_request::run_single_request;
 use crate::crypto::identity::Identity;
 use crate::notification::open_device_snapshot;
 use crate::{Error, Notification, Result, StoreOptions, decrypt_notification};
@@ -23,7 +23,8 @@ pub fn fetch_notification(
     drop(store);
 
     let credentials = Credentials { is_peek_only: true, subscribe: false, ..Credentials::new(login, 1) };
-    match send_single_request(&config, credentials, request::Kind::PeekEnvelope(PeekEnvelope { sequence }), deadline) {
+    let request = request::Kind::PeekEnvelope(PeekEnvelope { sequence });
+    match run_single_request(&config, Some(credentials), request, deadline)?.result.map_err(Error::from) {
         Ok(Some(response::Kind::PeekedEnvelopes(peeked))) => decrypt_notification(options, &peeked.envelopes),
         Ok(_) => Err(Error::InvalidResponse { name: "peeked envelope" }),
         // The app has already received it, or it has expired.

@@ -18,16 +18,8 @@ use crate::{Result, TimeoutCause};
 pub struct SingleResponse {
     pub result: Result<Option<response::Kind>, wire::Error>,
     pub relay_time_ms: u64,
-}
-
-/// Like [`run_single_request`], but returns only the response and fails for a refusal.
-pub fn send_single_request(
-    config: &ClientConfig,
-    credentials: Credentials,
-    kind: request::Kind,
-    deadline: &Deadline,
-) -> Result<Option<response::Kind>> {
-    Ok(run_single_request(config, Some(credentials), kind, deadline)?.result?)
+    /// That of the account's shard, or `None` without a login.
+    pub epoch: Option<u64>,
 }
 
 /// Connects, makes one request and disconnects.
@@ -47,7 +39,7 @@ pub fn run_single_request(
     let mut transport = runtime::create_transport(Connector::new(config)?);
     let deadline = deadline.clone();
     let task = NetworkTask::spawn(async move {
-        let mut disconnect_reason = None;
+        let (mut disconnect_reason, mut epoch) = (None, None);
         while !deadline.has_passed() {
             // The transport transmits whenever it is polled.
             let next_event = poll_fn(|context| {
@@ -64,8 +56,9 @@ pub fn run_single_request(
                 SessionEvent::Response { result, .. } => {
                     let relay_time_ms = session.estimate_relay_time_ms(Instant::now()).unwrap_or(0);
                     transport.close(&mut session).await;
-                    return Ok(SingleResponse { result, relay_time_ms });
+                    return Ok(SingleResponse { result, relay_time_ms, epoch });
                 }
+                SessionEvent::LoggedIn(welcome) => epoch = Some(welcome.epoch),
                 SessionEvent::Stopped(reason) => return Err(reason.into()),
                 SessionEvent::Disconnected(reason) if reason != DisconnectReason::Redirected => {
                     disconnect_reason = Some(reason)

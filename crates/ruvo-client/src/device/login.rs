@@ -107,6 +107,9 @@ impl Device {
     /// Prepares the next session, or returns the error with which the connection ends once this is committed.
     pub(super) fn handle_stop(&mut self, reason: StopReason) -> Result<Option<Error>> {
         let incarnation = self.context.progress.incarnation.id;
+        if let StopReason::EpochChanged { epoch } = reason {
+            self.context.progress.incarnation.epoch = Some(epoch);
+        }
         match reason {
             StopReason::CloneDetected { accepted_send_id, .. } => {
                 self.handle_restore(incarnation, describe_replaced_copy(&self.context, accepted_send_id))?
@@ -166,7 +169,8 @@ impl Device {
     /// Abandons everything that another copy of the store may also have used: send sequences, dots, sending ratchets
     /// and one-time keys. If the store `is_restored`, that copy may also have sent the outbox.
     fn start_incarnation(&mut self, replaced_incarnation: u64, is_restored: bool) -> Result<()> {
-        self.context.progress.incarnation = Incarnation::generate(replaced_incarnation);
+        self.context.progress.incarnation =
+            Incarnation { epoch: self.epoch(), ..Incarnation::generate(replaced_incarnation) };
         self.context.history.set_incarnation(self.context.progress.incarnation.id);
         olm::retire_all_sessions(&self.context.store)?;
         outbound_megolm::delete_all_sessions(&self.context.store)?;

@@ -145,6 +145,11 @@ impl Device {
         &self.context.identity
     }
 
+    /// The last known epoch of the account's shard.
+    pub fn epoch(&self) -> Option<u64> {
+        self.context.progress.incarnation.epoch
+    }
+
     /// The relay's wall clock at the last step.
     pub fn relay_time_ms(&self) -> u64 {
         self.context.relay_time_ms

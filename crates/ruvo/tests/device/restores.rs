@@ -174,6 +174,30 @@ fn devices_recover_what_a_restored_relay_lost() {
 }
 
 #[test]
+fn backup_from_before_the_first_connection_reuses_no_dot_in_a_new_epoch() {
+    let cluster = TestCluster::start();
+    let friend = SdkDevice::create_account(&cluster);
+    let (created, key) = SdkDevice::create_recoverable_account(&cluster);
+    let created_backup = created.copy(&cluster);
+    let enrolled = [created.link_device(&cluster), SdkDevice::recover_account(&cluster, &key)];
+    let backups = [created_backup, enrolled[0].copy(&cluster), enrolled[1].copy(&cluster)];
+    back_up_relay(&cluster);
+    let send_text = |device: &SdkDevice, text| device.send(device.open_conversation(&friend), text);
+    for device in [&created, &enrolled[0], &enrolled[1]] {
+        send_text(device, "earlier");
+    }
+    friend.sync_once();
+
+    restore_relay(&cluster);
+    for device in &backups {
+        send_text(device, "later");
+    }
+    friend.sync_once();
+    let conversation_id = friend.open_conversation(&created);
+    assert_eq!(friend.read_texts(conversation_id), [["earlier"; 3], ["later"; 3]].concat());
+}
+
+#[test]
 fn device_restores_the_links_and_revocations_that_a_restored_relay_lost() {
     check_lost_links(true);
 }
