@@ -204,8 +204,8 @@ leave its child intact, where it retired it. The random faults force a recovery 
 
 ## Orders of operations with two-step removals
 
-Confirmations made some cases of `check_every_order` longer than 8 operations, of which it samples 5,000 orders. **Not as strict:**
-those cases were exhaustive before. To do: also run all orders with each removal and its confirmation as one unit.
+Confirmations made one case of `check_every_order` 9 operations long, and it sampled 5,000 orders for a while. It runs all
+362,880 again, on all cores. The merge tests then take 78 s of CPU time.
 
 ## The relay simulator with replaced nodes
 

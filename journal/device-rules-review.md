@@ -57,7 +57,7 @@ These verdicts come from reading the changes through 26b057c.
 |---|---|
 | Webhook retries | Yes. One dropped request and five responses are 6 failures |
 | Store fixtures | **No.** It requires only the oldest format, so format 6 has none |
-| `check_every_order` | **No.** Above 8 operations it samples 5,000 orders |
+| `check_every_order` | **No.** Above 8 operations it sampled 5,000 orders. It is exhaustive again |
 | `edits_wait_for_their_expired_originals_and_unsent_operations_survive` | **No.** It dropped `pending_count` |
 | `later_member_does_not_close_the_gap_of_an_absent_author` | **No.** It accepts a hold or none |
 | `blocked_account_reaches_no_device_until_it_is_unblocked` | The gap is the new rule, but the comparison of digests was lost |

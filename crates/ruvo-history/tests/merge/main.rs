@@ -11,6 +11,7 @@ mod removals;
 mod scenarios;
 mod state;
 
+use rayon::prelude::*;
 use ruvo_history::testing::TestDevice;
 use ruvo_history::{
     Change, Content, ConversationId, ConversationSummary, Draft, Operation, OperationHandle, OperationId,
@@ -40,14 +41,9 @@ fn deliver<'a>(operations: &[Operation], devices: impl IntoIterator<Item = &'a m
     }
 }
 
-/// Calls `check` with a new device of `account_number` for each order of `operations`, received one at a time. Of more
-/// than 40,320 orders, it takes 5,000 at even intervals.
-fn check_every_order(account_number: u32, operations: &[Operation], mut check: impl FnMut(&mut TestDevice)) {
-    let mut first_snapshots = None;
-    let order_count: usize = (1..=operations.len()).product();
-    // An odd interval varies the first operations too.
-    let interval = if order_count > 40_320 { (order_count / 5_000) | 1 } else { 1 };
-    for mut permutation_number in (0..order_count).step_by(interval) {
+/// Calls `check` with a new device of `account_number` for each order of `operations`, received one at a time.
+fn check_every_order(account_number: u32, operations: &[Operation], check: impl Fn(&mut TestDevice) + Sync) {
+    let run_order = |mut permutation_number: usize| {
         let mut device = TestDevice::new(account_number, 9);
         let mut remaining: Vec<_> = operations.iter().collect();
         while let length @ 1.. = remaining.len() {
@@ -55,9 +51,10 @@ fn check_every_order(account_number: u32, operations: &[Operation], mut check: i
             permutation_number /= length;
         }
         check(&mut device);
-        let snapshots = device.take_snapshots();
-        assert_eq!(*first_snapshots.get_or_insert_with(|| snapshots.clone()), snapshots);
-    }
+        device.take_snapshots()
+    };
+    let (expected_snapshots, order_count) = (run_order(0), (1..=operations.len()).product());
+    (1..order_count).into_par_iter().for_each(|number| assert_eq!(run_order(number), expected_snapshots));
 }
 
 /// Creates and seals what `device` must send by itself.
