@@ -189,6 +189,10 @@ impl Error {
         |source| Self::Io { path: path.to_owned(), source: source.into() }
     }
 
+    pub(crate) fn is_corruption(&self) -> bool {
+        self.code() == "corrupt_store"
+    }
+
     pub(crate) fn build_corruption(record: &'static str, reason: impl ToString) -> Self {
         Self::CorruptStore { record, reason: reason.to_string() }
     }

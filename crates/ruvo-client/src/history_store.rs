@@ -13,11 +13,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keys::Keys;
-pub(crate) use migration::{index_silent_messages, migrate_resolutions};
+pub(crate) use migration::migrate;
 use operations::{HeaderKeys, Operations, select_records};
 use ruvo_history::{
-    ConversationId, Direction, Header, HistoryStore, OperationHandle, Position, Record, Resolution, StoreError, Stream,
-    SubjectKey,
+    ConversationId, Direction, Header, HistoryStore, OperationHandle, Position, Record, RemovedRecord, Resolution,
+    StoreError, Stream, SubjectKey,
 };
 use ruvo_protocol::AccountId;
 use sql::{Database, to_integer};
@@ -179,6 +179,14 @@ impl HistoryStore for SqliteHistoryStore<'_> {
     ) -> Result<(), StoreError> {
         let keys = self.ensure_header_keys(subject_key, header)?;
         self.operations.get_mut().replace_header(handle, keys, header)
+    }
+
+    fn erase_header(&mut self, handle: OperationHandle) -> Result<(), StoreError> {
+        self.operations.get_mut().erase_header(handle)
+    }
+
+    fn remove_damaged_records(&mut self) -> Result<Vec<RemovedRecord>, StoreError> {
+        self.operations.get_mut().remove_damaged_records()
     }
 
     fn put_resolution(&mut self, handle: OperationHandle, resolution: Resolution) -> Result<(), StoreError> {

@@ -50,7 +50,7 @@ pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Po
 pub use membership::MembershipCache;
 pub use memory_store::MemoryStore;
 pub use operation::{Action, AuthenticOperation, Header, Operation, Payload, Placement, Removal, Role, View};
-pub use store::{Direction, HistoryStore, OperationHandle, Record, Resolution, Status, SubjectKey};
+pub use store::{Direction, HistoryStore, OperationHandle, Record, RemovedRecord, Resolution, Status, SubjectKey};
 pub use version_vector::{Counters, VersionVector};
 
 /// The messages of the `.proto` files.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ruvo_protocol::AccountId;
 
-use crate::{ConversationId, Header, Position, StoreError, Stream};
+use crate::{ConversationId, Dot, Header, Position, StoreError, Stream};
 
 /// Indexed storage for operations, and for the engine's opaque state. It contains no merge logic.
 ///
-/// The caller of [`History`](crate::History) owns the transaction. Records are never removed.
+/// The caller of [`History`](crate::History) owns the transaction. Only damaged records are ever removed.
 pub trait HistoryStore {
     /// Returns the value of [`Self::put_conversation`].
     fn get_conversation(&self, conversation_id: ConversationId) -> Result<Option<Bytes>, StoreError>;
@@ -56,6 +56,17 @@ pub trait HistoryStore {
         subject_key: SubjectKey,
         header: &Arc<Header>,
     ) -> Result<(), StoreError>;
+
+    /// Makes the header that [`Self::replace_header`] replaces next unrecoverable from the store's files.
+    fn erase_header(&mut self, _handle: OperationHandle) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    /// Verifies every header, removes the records whose header is damaged, and erases their contents. Any other method
+    /// fails if it reads such a record. Their handles are not used again.
+    fn remove_damaged_records(&mut self) -> Result<Vec<RemovedRecord>, StoreError> {
+        Ok(Vec::new())
+    }
 
     /// Replaces a record's resolution.
     fn put_resolution(&mut self, handle: OperationHandle, resolution: Resolution) -> Result<(), StoreError>;
@@ -140,6 +151,19 @@ pub struct Record {
     /// Whether [`HistoryStore::get_content`] returns a value.
     pub has_content: bool,
     /// What the merge rules derive for the operation.
+    pub resolution: Resolution,
+}
+
+/// What a store's indexes knew about a sealed operation whose header is damaged.
+#[derive(Clone, Copy, Debug)]
+pub struct RemovedRecord {
+    /// The operation's conversation.
+    pub conversation_id: ConversationId,
+    /// The operation's dot.
+    pub dot: Dot,
+    /// The key of the operation's subject.
+    pub subject_key: SubjectKey,
+    /// The record's last resolution.
     pub resolution: Resolution,
 }
 

@@ -63,23 +63,23 @@ impl Client {
 
     /// Returns the first `limit` entries of [`Self::list_conversations`], and loads no others. Use it to fill a screen.
     pub fn list_recent_conversations(&self, limit: usize) -> Result<Vec<Conversation>> {
-        self.read_contents(|device| device.list_conversations(limit))
+        self.query_device(|device| device.list_conversations(limit))
     }
 
     /// Returns whose operations the device may lack, and why. Unless it is empty, the list of conversations may be
     /// incomplete. [`Event::GapsChanged`](crate::Event::GapsChanged) reports a change.
     pub fn list_gaps(&self) -> Result<Vec<crate::Gap>> {
-        self.shared.lock_device()?.run_query(|device| device.list_gaps())
+        self.query_device(|device| device.list_gaps())
     }
 
     /// Returns one conversation. An unknown one is an error, unless all of its operations may be in a gap.
     pub fn get_conversation(&self, conversation_id: ConversationId) -> Result<Conversation> {
-        self.read_contents(|device| device.get_conversation(conversation_id))
+        self.query_device(|device| device.get_conversation(conversation_id))
     }
 
     /// Returns the current members, by ascending account ID.
     pub fn list_members(&self, conversation_id: ConversationId) -> Result<Vec<Member>> {
-        self.shared.lock_device()?.list_members(conversation_id)
+        self.query_device(|device| device.list_members(conversation_id))
     }
 
     /// Returns a page of at most `limit` messages in `direction`. It starts beyond `after`, which is usually the last
@@ -91,22 +91,22 @@ impl Client {
         after: Option<Position>,
         limit: usize,
     ) -> Result<Vec<Message>> {
-        self.read_contents(|device| device.read_messages(conversation_id, direction, after, limit))
+        self.query_device(|device| device.read_messages(conversation_id, direction, after, limit))
     }
 
     /// Returns the message that an event or a `relates_to` names, or `None` if this device does not show it.
     pub fn get_message(&self, conversation_id: ConversationId, identity: Identity) -> Result<Option<Message>> {
-        self.read_contents(|device| device.get_message(conversation_id, identity))
+        self.query_device(|device| device.get_message(conversation_id, identity))
     }
 
     /// Returns which recipients have sent a delivery receipt for one of the account's messages.
     pub fn get_delivery(&self, conversation_id: ConversationId, message_id: OperationId) -> Result<Delivery> {
-        self.shared.lock_device()?.get_delivery(conversation_id, message_id)
+        self.query_device(|device| device.get_delivery(conversation_id, message_id))
     }
 
     /// Returns the value that [`Change::SetState`] wrote last, if any.
     pub fn get_state(&self, conversation_id: ConversationId, scope: StateScope, key: &str) -> Result<Option<Bytes>> {
-        self.shared.lock_device()?.get_state(conversation_id, scope, key)
+        self.query_device(|device| device.get_state(conversation_id, scope, key))
     }
 
     /// Erases from this device the messages that were sent before `before_ms`, in Unix milliseconds on the relay's clock,
@@ -123,24 +123,11 @@ impl Client {
         Ok(pruning.message_count)
     }
 
-    /// Runs `query`, and repeats it after turning the damaged contents that it has found into gaps.
-    fn read_contents<T>(&self, query: impl Fn(&mut Device) -> Result<T>) -> Result<T> {
-        loop {
-            let mut device = self.shared.lock_device()?;
-            let result = device.run_query(&query);
-            if !device.has_damaged_contents() {
-                return result;
-            }
-            drop(device);
-            self.change_device(Device::discard_damaged_contents)?;
-        }
-    }
-
     fn submit_draft(&self, draft: Draft) -> Result<Receipt> {
         Ok(self.submit_drafts(vec![draft])?.remove(0))
     }
 
     fn submit_drafts(&self, drafts: Vec<Draft>) -> Result<Vec<Receipt>> {
-        self.change_device(|device| device.submit(drafts, Now::read_system_clocks().wall_time_ms))
+        self.change_device(|device| device.submit(drafts.clone(), Now::read_system_clocks().wall_time_ms))
     }
 }

@@ -196,11 +196,34 @@ impl Client {
         Ok(handle)
     }
 
-    /// Runs a local change, and tells the connection and the listener about it.
-    fn change_device<T>(&self, change: impl FnOnce(&mut Device) -> Result<T>) -> Result<T> {
+    /// Runs `query`, and repeats it after turning the damage that it has met into gaps.
+    fn query_device<T>(&self, query: impl Fn(&mut Device) -> Result<T>) -> Result<T> {
+        loop {
+            let mut device = self.shared.lock_device()?;
+            let result = device.run_query(&query);
+            let is_corrupt = result.as_ref().is_err_and(Error::is_corruption);
+            if !is_corrupt && !device.has_damaged_contents() {
+                return result;
+            }
+            drop(device);
+            if !self.change_device(|device| device.discard_damage(result.as_ref().err()))? && is_corrupt {
+                return result;
+            }
+        }
+    }
+
+    /// Runs a local change, and tells the connection and the listener about it. It repeats one that a damaged header
+    /// has rolled back.
+    fn change_device<T>(&self, mut change: impl FnMut(&mut Device) -> Result<T>) -> Result<T> {
         let (result, events) = {
             let mut device = self.shared.lock_device()?;
-            let result = change(&mut device);
+            let result = change(&mut device).or_else(|error| {
+                if error.is_corruption() && device.discard_damage(Some(&error))? {
+                    change(&mut device)
+                } else {
+                    Err(error)
+                }
+            });
             // The change is committed, so a failure to count must not make it look failed.
             if let Ok(progress) = device.measure_progress() {
                 self.shared.progress.lock().pending_count = progress.pending_count;

@@ -11,7 +11,8 @@ impl Client {
         &self,
         conversation_id: impl Into<Option<ConversationId>>,
     ) -> Result<Vec<HeldOperation>> {
-        self.shared.lock_device()?.run_query(|device| device.list_held_operations(conversation_id.into()))
+        let conversation_id = conversation_id.into();
+        self.query_device(|device| device.list_held_operations(conversation_id))
     }
 
     /// Sends a group's held operations to the members that this device knows, although one of them may have been
@@ -37,6 +38,6 @@ impl Client {
         conversation_id: impl Into<Option<ConversationId>>,
     ) -> Result<Vec<FailedOperation>> {
         let conversation_id = conversation_id.into();
-        self.shared.lock_device()?.list_failed_operations(conversation_id)
+        self.query_device(|device| device.list_failed_operations(conversation_id))
     }
 }

@@ -87,6 +87,14 @@ impl HistoryAccess {
         self.run(store, |history| history.discard_damaged_contents(&handles))
     }
 
+    /// Turns all operations with a damaged header into missing ones, and returns whether there were any. It needs a
+    /// transaction.
+    pub fn discard_damaged_headers(&mut self, store: &Store) -> Result<bool> {
+        let header_count = self.run(store, |history| history.discard_damaged_headers())?;
+        tracing::warn!(header_count, "the store is corrupt; sync fetches the operations with damaged headers again");
+        Ok(header_count > 0)
+    }
+
     /// Records that an operation of the control lane was added, with which every direct conversation starts.
     pub fn mark_control_operation(&mut self) {
         self.changes.has_control_operation = true;

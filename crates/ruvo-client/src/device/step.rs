@@ -54,8 +54,8 @@ impl StepOutcome {
 }
 
 impl Device {
-    /// Handles `input` and continues all pending work. Returns false if the caller must start a new session. After an
-    /// error the caller must drop `session` without transmitting.
+    /// Handles `input` and continues all pending work. Returns false if the caller must start a new session. After that
+    /// or an error, the caller must drop `session` without transmitting.
     pub fn step(&mut self, session: &mut Session, input: StepInput, clocks: Now) -> Result<bool> {
         let now = clocks.instant;
         self.context.relay_time_ms = session.estimate_relay_time_ms(now).unwrap_or(self.context.relay_time_ms);
@@ -69,7 +69,10 @@ impl Device {
         }
         let durability = if self.inbox.has_backlog() { Durability::Deferred } else { Durability::Immediate };
         let StepOutcome { durability, end } =
-            self.extend_transaction(durability, |device| device.run_step(session, input, now))?;
+            match self.extend_transaction(durability, |device| device.run_step(session, input, now)) {
+                Err(error) if error.is_corruption() && self.discard_damage(Some(&error))? => return Ok(false),
+                result => result?,
+            };
         let must_sync = durability == Durability::Immediate || end.is_some();
         if must_sync || self.inbox.must_commit(self.count_uncommitted_operations(), now) {
             self.commit_transaction()?;

@@ -78,14 +78,22 @@ impl Device {
         self.context.store.roll_back().and(result)
     }
 
-    /// Whether the last query has met a damaged content, so that its result is wrong.
+    /// Whether the last query has met a damaged content, so that its result is wrong. The end of every transaction
+    /// turns such contents into gaps.
     pub fn has_damaged_contents(&self) -> bool {
         self.context.history.has_damaged_contents()
     }
 
-    /// Turns those contents into gaps, as the end of every transaction does.
-    pub fn discard_damaged_contents(&mut self) -> Result<()> {
-        self.run_transaction(|_| Ok(()))
+    /// Turns the damage that a call has met into gaps, given the call's `error`, if any. Returns whether there was any,
+    /// in which case the call has had no effect and can be repeated.
+    pub fn discard_damage(&mut self, error: Option<&Error>) -> Result<bool> {
+        let (has_damaged_contents, is_corrupt) = (self.has_damaged_contents(), error.is_some_and(Error::is_corruption));
+        if !has_damaged_contents && !is_corrupt {
+            return Ok(false);
+        }
+        self.run_transaction(|Self { context, .. }| {
+            Ok((is_corrupt && context.history.discard_damaged_headers(&context.store)?) || has_damaged_contents)
+        })
     }
 
     /// Runs `change` in the open transaction, or in a new one with `durability`. A failure or a panic rolls all of it

@@ -1,4 +1,4 @@
-//! Applies the current merge rules to the operations of a store of format 5.
+//! Brings the history of a store of format 5 to the current tables and merge rules.
 
 use ruvo_history::{History, LocalDevice, MembershipCache};
 
@@ -7,20 +7,9 @@ use crate::Result;
 use crate::profile::{Enrollment, Profile};
 use crate::store::Store;
 
-/// Gives the silent messages, whose `resolution` has 128 added, an index of their own. A conversation's last message is
-/// then one lookup, however many of them follow it.
-pub(crate) fn index_silent_messages(store: &Store) -> Result<()> {
-    Ok(store.connection().execute_batch(
-        "DROP INDEX history_operations_displayed;
-         CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp)
-             WHERE resolution >= 80 AND resolution < 128;
-         CREATE INDEX history_operations_silent ON history_operations (conversation_key, timestamp)
-             WHERE resolution >= 128",
-    )?)
-}
-
-/// Updates the stored resolutions. A store without an account has none.
-pub(crate) fn migrate_resolutions(store: &Store) -> Result<()> {
+/// Adds the tables of format 6, and updates the stored resolutions. A store without an account has none.
+pub(crate) fn migrate(store: &Store) -> Result<()> {
+    store.connection().execute_batch(include_str!("migration.sql"))?;
     let Some(Profile { enrollment: Enrollment::Complete(membership), .. }) = Profile::load(store)? else {
         return Ok(());
     };

@@ -1,5 +1,7 @@
 //! The table of operations: buffered inserts, and the conversion of rows to records.
 
+mod damage;
+
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -8,7 +10,7 @@ use rusqlite::{OptionalExtension, Params, Row, params};
 use ruvo_history::{Header, OperationHandle, Record, Resolution, Status, StoreError, SubjectKey};
 
 use super::dots::{DotEntry, Dots};
-use super::header_item::{decode_header, encode_header};
+use super::header_item::encode_header;
 use super::sql::{Database, to_integer};
 use crate::Error;
 use crate::store::{Location, Store};
@@ -106,6 +108,9 @@ impl<'a> Operations<'a> {
             header_location: self.append_header(keys, header)?,
             content_location: content.map(|content| self.append_content(content)).transpose()?,
         };
+        if header.is_pending() {
+            self.copy_header(OperationHandle(handle), header)?;
+        }
         self.dots.insert(DotEntry {
             stream_key: keys.stream_key,
             counter: row.counter,
@@ -126,6 +131,7 @@ impl<'a> Operations<'a> {
     ) -> Result<(), StoreError> {
         self.write_rows()?;
         let location = self.append_header(keys, header)?;
+        self.copy_header(handle, header)?;
         let (counter, timestamp) = (to_integer(header.placement.counter), to_integer(header.position().timestamp));
         let sql = "SELECT stream_key, counter FROM history_operations WHERE handle = ?";
         let parse_row = |row: &Row<'_>| Ok(DotEntry { stream_key: row.get(0)?, counter: row.get(1)?, handle });
@@ -140,6 +146,12 @@ impl<'a> Operations<'a> {
              WHERE handle = ?",
             (keys.stream_key, counter, timestamp, keys.subject_key.0, location.0, handle.0),
         )
+    }
+
+    pub fn erase_header(&mut self, handle: OperationHandle) -> Result<(), StoreError> {
+        self.write_row(handle)?;
+        let sql = "INSERT INTO erased_headers SELECT header_location FROM history_operations WHERE handle = ?";
+        self.database.execute(sql, [handle.0])
     }
 
     pub fn put_resolution(&mut self, handle: OperationHandle, resolution: Resolution) -> Result<(), StoreError> {
@@ -184,7 +196,7 @@ impl<'a> Operations<'a> {
                 next_key = key;
                 break;
             }
-            records.push(self.build_record(&row)?);
+            records.extend(self.build_record(&row)?);
         }
         self.unused_subject_keys = subject_key.0.saturating_add(1)..next_key;
         Ok(records)
@@ -198,7 +210,7 @@ impl<'a> Operations<'a> {
         let mut records = Vec::with_capacity(handles.len());
         for handle in handles {
             let row = statement.query_row([handle.0], StoredRow::parse).optional().map_err(StoreError::new)?;
-            records.extend(row.map(|row| self.build_record(&row)).transpose()?);
+            records.extend(row.map(|row| self.build_record(&row)).transpose()?.flatten());
         }
         Ok(records)
     }
@@ -223,7 +235,7 @@ impl<'a> Operations<'a> {
     ) -> Result<Vec<Record>, StoreError> {
         self.write_rows()?;
         let rows = self.database.query_rows(sql, parameters, limit, StoredRow::parse)?;
-        rows.iter().map(|row| self.build_record(row)).collect()
+        rows.iter().filter_map(|row| self.build_record(row).transpose()).collect()
     }
 
     /// Writes everything that is buffered.
@@ -288,20 +300,29 @@ impl<'a> Operations<'a> {
         Ok(())
     }
 
-    fn build_record(&mut self, row: &StoredRow) -> Result<Record, StoreError> {
-        let build_error =
-            || StoreError::new(Error::build_corruption("history", format!("operation {} is damaged", row.handle.0)));
-        let bytes = self.store.headers.borrow().read(row.header_location).map_err(StoreError::new)?;
-        Ok(Record {
+    /// Returns `None` for the row of a removed record.
+    fn build_record(&self, row: &StoredRow) -> Result<Option<Record>, StoreError> {
+        if row.header_location.0 == damage::REMOVED_LOCATION {
+            return Ok(None);
+        }
+        Ok(Some(Record {
             handle: row.handle,
-            header: Arc::new(decode_header(bytes).ok_or_else(build_error)?),
+            header: Arc::new(self.read_header(row)?.ok_or_else(|| row.build_error())?),
             has_content: row.content_location.is_some(),
-            resolution: decode_resolution(row.resolution, row.digest_term).ok_or_else(build_error)?,
-        })
+            resolution: row.decode_resolution()?,
+        }))
     }
 }
 
 impl StoredRow {
+    fn decode_resolution(&self) -> Result<Resolution, StoreError> {
+        decode_resolution(self.resolution, self.digest_term).ok_or_else(|| self.build_error())
+    }
+
+    fn build_error(&self) -> StoreError {
+        StoreError::new(Error::build_corruption("history", format!("operation {} is damaged", self.handle.0)))
+    }
+
     fn parse(row: &Row<'_>) -> rusqlite::Result<Self> {
         Ok(Self {
             handle: OperationHandle(row.get(0)?),

@@ -10,8 +10,7 @@ pub(super) const OLDEST_FORMAT_VERSION: u32 = 5;
 const STEPS_TO_VERSION_6: &[fn(&Store) -> Result<()>] = &[
     super::tables::device_lists::create_abandoned_lists,
     super::tables::outbox::migrate,
-    crate::history_store::index_silent_messages,
-    crate::history_store::migrate_resolutions,
+    crate::history_store::migrate,
     super::tables::gaps::migrate,
 ];
 

@@ -102,20 +102,21 @@ impl Store {
         self.execute("INSERT INTO erased_contents VALUES (?)", [location.0]).map(drop)
     }
 
-    /// Removes from the files all that committed transactions have erased: it overwrites contents, and empties the
+    /// Removes from the files all that committed transactions have erased: it overwrites their items, and empties the
     /// write-ahead log, whose old page versions may contain keys and texts. No transaction may be open.
     ///
     /// Returns false if another process still reads the log.
     pub fn complete_erasures(&self) -> Result<bool> {
-        self.headers.borrow().erase(&[])?;
-        loop {
-            let sql = "SELECT location FROM erased_contents ORDER BY location LIMIT ?";
-            let locations: Vec<_> = self.query_all(sql, [ERASURE_PAGE_LENGTH], |row| row.get(0).map(Location))?;
-            // A power loss must not undo the transaction that erased a content.
-            self.sync_log()?;
-            self.contents.borrow().erase(&locations)?;
-            let Some(last) = locations.last() else { break };
-            self.execute("DELETE FROM erased_contents WHERE location <= ?", [last.0])?;
+        for (name, file) in self.list_payload_files() {
+            loop {
+                let sql = format!("SELECT location FROM erased_{name} ORDER BY location LIMIT ?");
+                let locations: Vec<_> = self.query_all(&sql, [ERASURE_PAGE_LENGTH], |row| row.get(0).map(Location))?;
+                // A power loss must not undo the transaction that erased an item.
+                self.sync_log()?;
+                file.borrow().erase(&locations)?;
+                let Some(last) = locations.last() else { break };
+                self.execute(&format!("DELETE FROM erased_{name} WHERE location <= ?"), [last.0])?;
+            }
         }
         self.log.borrow_mut().checkpoint = None;
         let is_busy: bool = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", (), |row| row.get(0))?;

@@ -1,10 +1,12 @@
-//! Verifies stored contents, and turns damaged ones into missing ones, which sync supplies again.
+//! Turns damaged contents and headers into missing ones, which sync supplies again.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{Content, HistoryError, OperationHandle, Record, Status, StoreError};
+use crate::{Content, ConversationId, HistoryError, OperationHandle, Record, RemovedRecord, Status, StoreError};
 
 impl History<'_> {
     /// Erases the contents of `handles`, which are among [`Changes::damaged_handles`](super::Changes::damaged_handles).
@@ -22,6 +24,40 @@ impl History<'_> {
             }
         }
         Ok(self.flush()?)
+    }
+
+    /// Removes the operations whose header is damaged, and returns their number. The history is then that of a device
+    /// which has not received them, and their dots are holes. It reads every header.
+    pub fn discard_damaged_headers(&mut self) -> Result<usize, HistoryError> {
+        let removed_records = self.store.remove_damaged_records()?;
+        let (mut group_ids, mut subjects) = (BTreeSet::new(), BTreeSet::new());
+        for &RemovedRecord { conversation_id, dot, subject_key, resolution } in &removed_records {
+            self.update_totals_at(conversation_id, dot, resolution, -1)?;
+            if self.load_dot(conversation_id, dot)?.is_empty() {
+                let state = self.edit_stream(conversation_id, dot.stream)?;
+                state.known.remove(dot.counter..=dot.counter);
+                state.last_removed_counter = state.last_removed_counter.max(dot.counter);
+            }
+            if subject_key == Subject::Members(conversation_id).key() {
+                group_ids.insert(conversation_id);
+            }
+            let records = self.store.list_by_subject(subject_key)?;
+            subjects.extend(records.iter().map(|record| Subject::from_payload(&record.header.payload)));
+            self.changes.has_erased_content = true;
+        }
+        group_ids.into_iter().try_for_each(|id| self.resolve_group(id))?;
+        subjects.iter().try_for_each(|subject| self.resolve_subject(subject))?;
+        removed_records.iter().try_for_each(|removed| self.rank_dot(removed.conversation_id, removed.dot))?;
+        self.flush()?;
+        Ok(removed_records.len())
+    }
+
+    /// Resolves every operation of the group `id`, whose previous membership is no longer available for a comparison.
+    fn resolve_group(&mut self, id: ConversationId) -> Result<(), StoreError> {
+        self.clear_membership(id)?;
+        self.resolve_subject(&Subject::Members(id))?;
+        let streams = self.store.list_streams(id, None)?;
+        streams.into_iter().try_for_each(|(stream, _)| self.scan_stream(id, stream, 1, Self::resolve_dependent))
     }
 
     /// Undoes the unsent own operation `handle` if its content is damaged, since no device could supply that. Returns

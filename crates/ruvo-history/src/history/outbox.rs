@@ -202,6 +202,10 @@ impl History<'_> {
             (Subject::from_payload(&old.header.payload), Subject::from_payload(&header.payload));
         self.load_membership(conversation_id)?;
         self.update_totals(old, -1)?;
+        if matches!(old.header.payload.action, Action::SetState { .. }) {
+            self.store.erase_header(old.handle)?;
+            self.changes.has_erased_content |= header.payload.action == Action::NoOp;
+        }
         self.store.replace_header(old.handle, subject.key(), &header)?;
         // The subject of a no-op is its own identity, which may be that of an undone edit.
         if let Subject::Message(.., identity) = old_subject

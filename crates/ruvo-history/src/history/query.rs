@@ -203,7 +203,7 @@ impl History<'_> {
             time_ms: header.time_ms(),
             content: content.map(Content::decode).transpose().map_err(StoreError::new)?,
             is_edited: resolution.status == Status::Edited,
-            is_unread: self.is_unread(record)?,
+            is_unread: self.is_unread(header.payload.conversation_id, header.dot(), resolution)?,
             is_silent: resolution.is_silent,
             is_pending: header.is_pending(),
             handle,

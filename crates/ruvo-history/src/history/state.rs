@@ -13,7 +13,9 @@ use crate::codec::decode_optional_account;
 use crate::membership::Membership;
 use crate::merge::Subject;
 use crate::version_vector::{decode_ranges, encode_ranges};
-use crate::{ConversationId, Counters, HistoryError, Record, StoreError, Stream, compute_short_hash, wire};
+use crate::{
+    ConversationId, Counters, Dot, HistoryError, Record, Resolution, StoreError, Stream, compute_short_hash, wire,
+};
 
 /// The state that the current transaction has used.
 #[derive(Default)]
@@ -43,6 +45,7 @@ pub(super) struct StreamState {
     pub unread_count: u64,
     pub last_issued_counter: u64,
     pub last_audience_hash: Bytes,
+    pub last_removed_counter: u64,
     /// Whether the conversation's `incomplete_stream_count` includes this stream.
     is_counted_as_incomplete: bool,
     is_dirty: bool,
@@ -148,14 +151,29 @@ impl History<'_> {
         Ok(membership)
     }
 
+    /// Makes the group's membership empty, for a following [`Self::replace_membership`].
+    pub(super) fn clear_membership(&mut self, id: ConversationId) -> Result<(), StoreError> {
+        self.edit_conversation(id)?.membership_hash = Bytes::new();
+        self.load_conversation(id).map(|conversation| conversation.membership = None)
+    }
+
     /// Adds `record`'s share to its conversation's and stream's totals if `sign` is 1, or removes it if `sign` is -1.
     pub(super) fn update_totals(&mut self, record: &Record, sign: i8) -> Result<(), StoreError> {
-        let Record { header, resolution, .. } = record;
-        let (conversation_id, dot) = (header.payload.conversation_id, header.dot());
+        self.update_totals_at(record.header.payload.conversation_id, record.header.dot(), record.resolution, sign)
+    }
+
+    /// Like [`Self::update_totals`], for the record with `dot` and `resolution`.
+    pub(super) fn update_totals_at(
+        &mut self,
+        conversation_id: ConversationId,
+        dot: Dot,
+        resolution: Resolution,
+        sign: i8,
+    ) -> Result<(), StoreError> {
         let add_if = |count: &mut u64, is_counted: bool| {
             *count = count.strict_add_signed(i64::from(sign) * i64::from(is_counted));
         };
-        let is_unread = self.is_unread(record)?;
+        let is_unread = self.is_unread(conversation_id, dot, resolution)?;
         if is_unread {
             add_if(&mut self.edit_stream(conversation_id, dot.stream)?.unread_count, true);
         }
@@ -168,12 +186,16 @@ impl History<'_> {
         Ok(())
     }
 
-    /// Whether `record` is another account's message that is not deleted, silent or covered by a read marker.
-    pub(super) fn is_unread(&mut self, record: &Record) -> Result<bool, StoreError> {
-        let dot = record.header.dot();
-        Ok(record.resolution.can_be_unread()
+    /// Whether the record with `dot` is another account's message that is not deleted, silent or covered by a read marker.
+    pub(super) fn is_unread(
+        &mut self,
+        id: ConversationId,
+        dot: Dot,
+        resolution: Resolution,
+    ) -> Result<bool, StoreError> {
+        Ok(resolution.can_be_unread()
             && dot.stream.device.account_id != self.local_account_id()
-            && !self.load_stream(record.header.payload.conversation_id, dot.stream)?.read.contains(&dot.counter))
+            && !self.load_stream(id, dot.stream)?.read.contains(&dot.counter))
     }
 
     /// Writes the modified state to the store.
@@ -201,17 +223,15 @@ impl History<'_> {
 }
 
 impl StreamState {
-    /// The highest known counter, or 0.
+    /// The highest counter that is known or was known before its header was damaged, or 0.
     pub fn last_known_counter(&self) -> u64 {
-        self.known.last().map_or(0, |range| *range.end())
+        self.known.last().map_or(0, |range| *range.end()).max(self.last_removed_counter)
     }
 
-    /// Whether a counter below the highest known one is missing.
+    /// Whether a counter through [`Self::last_known_counter`] is missing.
     pub fn has_hole(&self) -> bool {
-        self.known.last().is_some_and(|last| {
-            *last.start() > 1
-                && self.known.gaps(&(1..=*last.start())).any(|hole| self.omitted.gaps(&hole).next().is_some())
-        })
+        let end = self.known.last().map_or(0, |last| *last.start() - 1).max(self.last_removed_counter);
+        end > 0 && self.known.gaps(&(1..=end)).any(|hole| self.omitted.gaps(&hole).next().is_some())
     }
 
     fn decode(bytes: Bytes) -> Result<Self, StoreError> {
@@ -224,6 +244,7 @@ impl StreamState {
             unread_count: message.unread_count,
             last_issued_counter: message.last_issued_counter,
             last_audience_hash: message.last_audience_hash,
+            last_removed_counter: message.last_removed_counter,
             ..Self::default()
         };
         Ok(Self { is_counted_as_incomplete: state.has_hole(), ..state })
@@ -238,6 +259,7 @@ impl StreamState {
             unread_count: self.unread_count,
             last_issued_counter: self.last_issued_counter,
             last_audience_hash: self.last_audience_hash.clone(),
+            last_removed_counter: self.last_removed_counter,
         };
         message.encode_to_vec()
     }

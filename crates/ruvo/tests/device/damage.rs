@@ -1,11 +1,11 @@
-//! A device displays and supplies no damaged content, and gets it again by sync.
+//! A device displays and supplies no damaged content or header, and gets it again by sync.
 
 use std::fs;
 
-use ruvo_client::{Direction, FailureReason};
+use ruvo_client::{Change, ConversationId, FailureReason, StateScope};
 
 use crate::fixture::TestCluster;
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
 
 /// Flips a bit in the last occurrence of `bytes` in one of the device's files.
 fn damage_file(device: SdkDevice, file_name: &str, bytes: &[u8]) -> SdkDevice {
@@ -70,13 +70,112 @@ fn message_that_is_damaged_in_the_outbox_fails() {
 }
 
 #[test]
-fn damaged_header_is_an_error() {
+fn damaged_header_is_a_gap_until_sync_supplies_it() {
+    let cluster = TestCluster::start();
+    let [mut phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    let [first_id, last_id] = ["first", "last"].map(|text| friend.send(conversation_id, text));
+    phone.sync_once();
+    let own_id = phone.send(conversation_id, "own");
+    run_sync_rounds(&[&phone, &friend]);
+    let expected = phone.get_conversation(conversation_id).unwrap();
+
+    for (message_id, intact_texts) in
+        [(first_id, ["last", "own"]), (last_id, ["first", "own"]), (own_id, ["first", "last"])]
+    {
+        phone = damage_file(phone, "headers", &message_id.0[8..]);
+        assert_eq!(phone.read_texts(conversation_id), intact_texts);
+        phone = phone.restart();
+        assert!(phone.has_gap(conversation_id));
+        run_sync_rounds(&[&phone, &friend]);
+        assert_converged(&[&phone, &friend], conversation_id, &["first", "last", "own"]);
+        assert_eq!(phone.get_conversation(conversation_id).unwrap(), expected);
+    }
+}
+
+#[test]
+fn damaged_title_is_a_gap_for_a_query_a_change_and_a_sync() {
+    let cluster = TestCluster::start();
+    let [mut phone, friend, newcomer] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = phone.upload(phone.create_group(&[friend.account_id()])).conversation_id;
+    friend.sync_once();
+    friend.publish(group_id, build_title_change("Budget"));
+    run_sync_rounds(&[&phone, &friend]);
+
+    phone = damage_file(phone, "headers", b"Budget");
+    assert_eq!(read_title(&phone, group_id), None);
+    assert!(phone.list_conversations().unwrap()[0].has_gap);
+    run_sync_rounds(&[&phone, &friend]);
+    assert_eq!(read_title(&phone, group_id).unwrap(), "Budget");
+
+    phone = damage_file(phone, "headers", b"Budget");
+    phone.submit(group_id, build_title_change("Costs")).unwrap();
+    run_sync_rounds(&[&phone, &friend]);
+
+    // Sealing an add reads all conversation state.
+    phone = damage_file(phone, "headers", b"Costs");
+    phone.submit(group_id, Change::AddMembers(vec![newcomer.account_id()])).unwrap();
+    let devices = [&phone, &friend, &newcomer];
+    run_sync_rounds(&devices);
+    assert_converged(&devices, group_id, &[""; 0]);
+    assert_eq!(devices.map(|device| read_title(device, group_id).unwrap()), ["Costs"; 3]);
+}
+
+#[test]
+fn damaged_removal_holds_the_group_until_sync_supplies_it() {
+    let cluster = TestCluster::start();
+    let [admin, phone, removed] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[phone.account_id(), removed.account_id()])).conversation_id;
+    admin.send(group_id, "before");
+    let removal = admin.upload(admin.submit(group_id, Change::RemoveMembers(vec![removed.account_id()])));
+    run_sync_rounds(&[&admin, &phone, &removed]);
+
+    // The removal and its confirmation have one ID.
+    let phone = (0..2).fold(phone, |phone, _| damage_file(phone, "headers", &removal.operation_id.0[8..]));
+    phone.send_text(group_id, "after").unwrap();
+    assert_eq!(phone.sync_once().held_count, 1);
+    run_sync_rounds(&[&admin, &phone, &removed]);
+    assert_converged(&[&admin, &phone], group_id, &["before", "after"]);
+    assert_eq!(removed.read_texts(group_id), ["before"]);
+}
+
+#[test]
+fn device_regains_everything_after_all_of_its_headers_are_zeroed() {
     let cluster = TestCluster::start();
     let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let conversation_id = friend.open_conversation(&phone);
-    let message_id = friend.send(conversation_id, "pay 100");
+    let laptop = phone.link_device(&cluster);
+    let group_id = phone.upload(phone.create_group(&[friend.account_id()])).conversation_id;
+    friend.sync_once();
+    let ids = [friend.open_conversation(&phone), group_id];
     phone.sync_once();
-    let phone = damage_file(phone, "headers", &message_id.0[8..]);
-    let error = phone.read_messages(conversation_id, Direction::Forward, None, 1).unwrap_err();
-    assert_eq!(error.code(), "corrupt_store");
+    for id in ids {
+        let (edited_id, deleted_id) = (friend.send(id, "original"), phone.send(id, "secret"));
+        friend.upload(friend.edit_text(id, edited_id, "edited"));
+        phone.upload(phone.delete_message(id, deleted_id));
+        phone.sync_once();
+        phone.publish(id, Change::MarkRead);
+    }
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    phone.send_text(ids[0], "unsent").unwrap();
+    phone.send_text(ids[1], "unsent").unwrap();
+
+    let directory = phone.close();
+    let length = fs::read(directory.join("headers")).unwrap().len();
+    fs::write(directory.join("headers"), vec![0; length]).unwrap();
+    let phone = SdkDevice::open(directory);
+    assert_eq!(phone.read_texts(ids[0]), ["unsent"]);
+    assert!(phone.list_conversations().unwrap().iter().all(|conversation| conversation.has_gap));
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    for id in ids {
+        assert_converged(&[&phone, &laptop, &friend], id, &["edited", DELETED, "unsent"]);
+    }
+}
+
+fn build_title_change(title: &'static str) -> Change {
+    Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: title.into() }
+}
+
+fn read_title(device: &SdkDevice, group_id: ConversationId) -> Option<String> {
+    let title = device.get_state(group_id, StateScope::Conversation, "title").unwrap();
+    title.map(|title| String::from_utf8(title.to_vec()).unwrap())
 }

@@ -1,0 +1,15 @@
+-- The silent messages, whose resolution has 128 added, have an index of their own. A conversation's last message is
+-- then one lookup, however many of them follow it.
+DROP INDEX history_operations_displayed;
+CREATE INDEX history_operations_displayed ON history_operations (conversation_key, timestamp)
+    WHERE resolution >= 80 AND resolution < 128;
+CREATE INDEX history_operations_silent ON history_operations (conversation_key, timestamp) WHERE resolution >= 128;
+
+-- A second copy of the header of each operation in the outbox, which no other device could supply.
+CREATE TABLE history_header_copies (handle INTEGER PRIMARY KEY, item BLOB NOT NULL) STRICT;
+CREATE TRIGGER delete_header_copy AFTER DELETE ON outbox BEGIN
+    DELETE FROM history_header_copies WHERE handle = old.handle;
+END;
+
+-- Like erased_contents, for replaced headers that contain a value of conversation state.
+CREATE TABLE erased_headers (location INTEGER PRIMARY KEY);

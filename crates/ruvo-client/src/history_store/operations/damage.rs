@@ -1,0 +1,71 @@
+//! Damaged headers: the second copy that an operation in the outbox has, and the removal of the other records.
+
+use rusqlite::Row;
+use ruvo_history::{ConversationId, Dot, Header, OperationHandle, RemovedRecord, StoreError, Stream, SubjectKey};
+
+use super::{Operations, StoredRow, select_records};
+use crate::Error;
+use crate::history_store::dots::DotEntry;
+use crate::history_store::header_item::{decode_header, encode_header};
+
+/// The `header_location` of a removed record, whose row stays so that its handle is not used again. No item is empty.
+pub const REMOVED_LOCATION: i64 = 0;
+
+impl Operations<'_> {
+    pub fn remove_damaged_records(&mut self) -> Result<Vec<RemovedRecord>, StoreError> {
+        self.flush()?;
+        let mut statement = self.database.prepare(select_records!("history_operations AS operation"))?;
+        let mut removed_rows = Vec::new();
+        for row in statement.query_map((), StoredRow::parse).map_err(StoreError::new)? {
+            let row = row.map_err(StoreError::new)?;
+            if row.header_location.0 != REMOVED_LOCATION && self.read_header(&row)?.is_none() {
+                removed_rows.push(row);
+            }
+        }
+        removed_rows.iter().map(|row| self.remove_record(row)).collect()
+    }
+
+    /// Stores a second copy of an own operation's `header`, which is deleted with its entry in the outbox.
+    pub(super) fn copy_header(&self, handle: OperationHandle, header: &Header) -> Result<(), StoreError> {
+        let item = encode_header(header, |parts| parts.concat());
+        self.database.execute("INSERT OR REPLACE INTO history_header_copies VALUES (?, ?)", (handle.0, item))
+    }
+
+    /// Returns `None` if every copy of the header is damaged.
+    pub(super) fn read_header(&self, row: &StoredRow) -> Result<Option<Header>, StoreError> {
+        let header = match self.store.headers.borrow().read(row.header_location) {
+            Err(Error::CorruptStore { .. }) => None,
+            result => decode_header(result.map_err(StoreError::new)?),
+        };
+        if header.is_some() {
+            return Ok(header);
+        }
+        let sql = "SELECT item FROM history_header_copies WHERE handle = ?";
+        Ok(self.database.query_bytes(sql, [row.handle.0])?.and_then(decode_header))
+    }
+
+    fn remove_record(&mut self, row: &StoredRow) -> Result<RemovedRecord, StoreError> {
+        // The outbox cannot continue without one of its operations.
+        let sql = "SELECT id, stream, stream_key, counter, subject_key FROM history_operations AS operation
+                   JOIN history_streams AS streams ON streams.key = stream_key
+                   JOIN history_conversations AS conversations ON conversations.key = operation.conversation_key
+                   WHERE handle = ?1 AND NOT EXISTS (SELECT 1 FROM outbox WHERE outbox.handle = ?1)";
+        let parse_row = |row: &Row<'_>| <(_, Vec<u8>, _, _, _)>::try_from(row);
+        let columns = self.database.query_rows(sql, [row.handle.0], 1, parse_row)?.pop();
+        let (conversation_id, stream, stream_key, counter, subject_key) = columns.ok_or_else(|| row.build_error())?;
+        let stream = Stream::from_bytes(&stream).ok_or_else(|| row.build_error())?;
+
+        self.dots.remove(DotEntry { stream_key, counter, handle: row.handle })?;
+        self.erase_header(row.handle)?;
+        self.replace_content(row.handle, None)?;
+        let sql =
+            "UPDATE history_operations SET resolution = 0, digest_term = NULL, header_location = ? WHERE handle = ?";
+        self.database.execute(sql, (REMOVED_LOCATION, row.handle.0))?;
+        Ok(RemovedRecord {
+            conversation_id: ConversationId(conversation_id),
+            dot: Dot { stream, counter: counter.cast_unsigned() },
+            subject_key: SubjectKey(subject_key),
+            resolution: row.decode_resolution()?,
+        })
+    }
+}
