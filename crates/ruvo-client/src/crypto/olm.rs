@@ -9,7 +9,7 @@ use vodozemac::olm::{OlmMessage, PreKeyMessage, Session, SessionConfig};
 use super::identity::{Identity, PublicKeys, verify_prekey};
 use crate::Result;
 use crate::store::{Store, bind_address, decode_json, encode_json};
-use crate::wire::{DeviceMessage, OlmCiphertext, device_message};
+use crate::wire::{DeliveryReceipt, DeviceMessage, OlmCiphertext, device_message};
 
 /// The sessions kept per peer. Beyond it, the least recently used is deleted.
 const MAX_SESSION_COUNT_PER_PEER: u32 = 8;
@@ -90,9 +90,15 @@ impl OlmChannel<'_> {
         Ok(result.and_then(|(plaintext, ..)| self.parse_plaintext(plaintext)))
     }
 
-    /// Like [`Self::peek`], but does not load the identity, and so returns `None` for a message that starts a session.
-    pub fn peek_in_stored_session(&self, ciphertext: &OlmCiphertext) -> Result<Option<DeviceMessage>> {
-        Ok(self.decrypt_in_session(ciphertext, |_| None)?.and_then(|(plaintext, ..)| self.parse_plaintext(plaintext)))
+    /// Like [`Self::decrypt`] for a delivery receipt in a stored session. Any other message is left to decrypt again.
+    pub fn decrypt_receipt(&self, ciphertext: &OlmCiphertext) -> Result<Option<DeliveryReceipt>> {
+        if let Some((plaintext, session, Some(id))) = self.decrypt_in_session(ciphertext, |_| None)?
+            && let Some(device_message::Kind::DeliveryReceipt(receipt)) =
+                self.parse_plaintext(plaintext).and_then(|message| message.kind)
+        {
+            return self.update_session(id, &session).map(|()| Some(receipt));
+        }
+        Ok(None)
     }
 
     fn parse_plaintext(&self, plaintext: Vec<u8>) -> Option<DeviceMessage> {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{Content, ConversationId, HistoryError, OperationHandle, Record, RemovedRecord, Status, StoreError};
+use crate::{Content, ConversationId, HistoryError, OperationHandle, Record, RemovedRecord, StoreError};
 
 impl History<'_> {
     /// Erases the contents of `handles`, which are among [`Changes::damaged_handles`](super::Changes::damaged_handles).
@@ -60,13 +60,6 @@ impl History<'_> {
         streams.into_iter().try_for_each(|(stream, _)| self.scan_stream(id, stream, 1, Self::resolve_dependent))
     }
 
-    /// Undoes the unsent own operation `handle` if its content is damaged, since no device could supply that. Returns
-    /// whether it did.
-    pub fn undo_if_damaged(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
-        self.discard_damaged_contents(&[handle])?;
-        Ok(self.load_record(handle)?.resolution.status == Status::AwaitsContent && self.replace_with_no_op(handle)?)
-    }
-
     /// Returns the content of `record`, unless it has none or it is damaged. The latter is reported in the changes.
     pub(super) fn load_content(&self, record: &Record) -> Result<Option<Bytes>, StoreError> {
         if !record.has_content {
@@ -79,7 +72,7 @@ impl History<'_> {
         Ok(content)
     }
 
-    fn read_intact_content(&self, record: &Record) -> Result<Option<Bytes>, StoreError> {
+    pub(super) fn read_intact_content(&self, record: &Record) -> Result<Option<Bytes>, StoreError> {
         let is_intact = |content: &Bytes| record.header.payload.content_hash == Some(Content::compute_hash(content));
         Ok(self.store.get_content(record.handle)?.filter(is_intact))
     }

@@ -10,7 +10,7 @@ use super::History;
 use crate::membership::list_new_roles;
 use crate::merge::Subject;
 use crate::{
-    Action, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Record, Role, StoreError,
+    Action, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Record, Role, Status, StoreError,
 };
 
 /// An operation that is ready for encryption.
@@ -20,6 +20,8 @@ pub struct Sealed {
     pub operation: Operation,
     /// The result of [`History::list_recipients`] when it was sealed.
     pub recipients: Recipients,
+    /// Whether a no-op took its place because its content was damaged, which no device could supply.
+    pub is_undone: bool,
 }
 
 /// The accounts to which an own operation is sent. Each list ascends.
@@ -52,7 +54,13 @@ impl History<'_> {
         relay_time_ms: u64,
         sign_text: impl FnOnce(&[u8]) -> [u8; 64],
     ) -> Result<Sealed, HistoryError> {
-        let record = self.load_record(handle)?;
+        let mut record = self.load_record(handle)?;
+        let content = if record.has_content { self.read_intact_content(&record)? } else { None };
+        let is_damaged = content.is_none() && (record.has_content || record.resolution.status == Status::AwaitsContent);
+        let is_undone = is_damaged && self.replace_with_no_op(handle)?;
+        if is_undone {
+            record = self.load_record(handle)?;
+        }
         let payload = &record.header.payload;
         let (recipients, withheld) = self.address_operation(&record.header)?;
         if record.header.is_pending() {
@@ -60,7 +68,7 @@ impl History<'_> {
             self.record_state_view(payload)?;
             self.replace_header(&record, Header::new(payload.clone(), placement).sign(sign_text))?;
         }
-        Ok(Sealed { operation: self.get_operation(handle)?, recipients })
+        Ok(Sealed { operation: Operation { header: self.load_record(handle)?.header, content }, recipients, is_undone })
     }
 
     /// Reports the conversation and the message of the own operation `handle` as changed, as after its acknowledgement.

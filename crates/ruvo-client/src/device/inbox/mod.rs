@@ -298,8 +298,9 @@ impl Inbox {
             self.stall_deadline = None;
             let sender_keys =
                 list.and_then(|list| list.find_device(envelope.sender.device_index).map(PublicKeys::from));
-            self.is_draining =
-                (has_earlier_messages || !tasks.is_empty()) && may_change_history(context, &envelope, body_kind)?;
+            self.is_draining = (has_earlier_messages || !tasks.is_empty())
+                && may_change_history(context, &envelope, body_kind)?
+                && !(sender_keys.is_some() && accept_receipt(context, &envelope, body_kind)?);
             if self.is_draining {
                 self.envelopes.push_front(envelope);
                 break;
@@ -429,15 +430,22 @@ fn resolve_sender_list(
 
 /// Whether the Olm messages of `envelope` may apply operations or close a gap.
 fn may_change_history(context: &Context, envelope: &QueuedEnvelope, body_kind: Option<&body::Kind>) -> Result<bool> {
-    if !envelope.header.is_empty() && context.store.undecryptable().has_messages(envelope.sender)? {
-        return Ok(true);
+    Ok(envelope.position.sequence > context.progress.olm_sequence
+        && (matches!(body_kind, Some(body::Kind::Olm(_)))
+            || (!envelope.header.is_empty() && context.store.undecryptable().has_messages(envelope.sender)?)))
+}
+
+/// Performs stage 1 for `envelope` if it is a delivery receipt, and returns whether it was. A backlog may have as many
+/// receipts as messages, so they do not wait for the pipeline.
+fn accept_receipt(context: &mut Context, envelope: &QueuedEnvelope, body_kind: Option<&body::Kind>) -> Result<bool> {
+    if let Some(body::Kind::Olm(ciphertext)) = body_kind
+        && envelope.header.is_empty()
+        && let Some(receipt) = context.open_channel(envelope.sender).decrypt_receipt(ciphertext)?
+    {
+        context.progress.olm_sequence = envelope.position.sequence;
+        return handle_delivery_receipt(context, envelope.sender, receipt).map(|()| true);
     }
-    let Some(body::Kind::Olm(ciphertext)) = body_kind else {
-        return Ok(false);
-    };
-    // A backlog may have as many receipts as messages.
-    let kind = context.open_channel(envelope.sender).peek_in_stored_session(ciphertext)?.and_then(|it| it.kind);
-    Ok(!matches!(kind, Some(device_message::Kind::DeliveryReceipt(_))))
+    Ok(false)
 }
 
 /// Verifies the waiting operations whose author's device list has arrived, and requests the other lists.

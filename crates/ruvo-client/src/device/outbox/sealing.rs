@@ -51,12 +51,12 @@ impl Sealer {
         entry: &OutboxEntry,
         Recipients { readers, withheld_accounts, added_accounts, .. }: Recipients,
     ) -> Result<()> {
-        if context.history.run(&context.store, |history| history.undo_if_damaged(entry.handle))? {
-            record_undone_operation(context, entry.handle, FailureReason::Damaged)?;
-        }
-        let Sealed { operation, .. } = context.history.run(&context.store, |history| {
+        let Sealed { operation, is_undone, .. } = context.history.run(&context.store, |history| {
             history.seal(entry.handle, context.relay_time_ms, |text| context.identity.sign_text(text))
         })?;
+        if is_undone {
+            record_undone_operation(context, entry.handle, FailureReason::Damaged)?;
+        }
         if !withheld_accounts.is_empty() {
             let audience = self.select_audience(context, uplink, key_waits, &withheld_accounts.into())?;
             audience.send_operations(context, uplink, &[operation.strip_content()])?;
