@@ -91,6 +91,9 @@ pub struct Progress {
     /// Whether the recovery record must be read, and extended with new correspondents.
     pub is_recovery_record_stale: bool,
     pub sends_delivery_receipts: bool,
+    /// Whether the device has revoked itself, so that the relay will accept none of its operations.
+    #[serde(default)]
+    pub has_revoked_itself: bool,
 }
 
 /// One unbroken history of the store, as the relay knows it.

@@ -45,7 +45,8 @@ impl Client {
     /// Revokes a device of the account, which may be this one but not the last. The relay then refuses it, and senders
     /// replace their keys when they learn of it. The call may be repeated.
     ///
-    /// This device revokes itself only once its outbox is empty, so release or cancel held operations first.
+    /// This device revokes itself only once its outbox is empty, so release or cancel held operations first. Creating an
+    /// operation then fails with [`Error::DeviceRevoked`].
     pub fn revoke_device(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
         if device_id == self.device_id() {
@@ -54,7 +55,13 @@ impl Client {
         // After a device revokes itself, the relay closes its connection, perhaps before it answers.
         self.fetch_device_list(self.account_id(), deadline)?;
         match self.edit_own_list(deadline, |editor| editor.revoke_device(device_id)) {
-            Err(Error::DeviceRevoked) if device_id == self.device_id() => Ok(()),
+            Ok(()) | Err(Error::DeviceRevoked) if device_id == self.device_id() => {
+                // The revocation has taken effect, even if the store is full.
+                if let Err(error) = self.change_device(|device| device.record_own_revocation()) {
+                    tracing::warn!(%error, "cannot store that the device has revoked itself");
+                }
+                Ok(())
+            }
             result => result,
         }
     }

@@ -4,11 +4,14 @@ use ruvo_history::{ConversationId, Draft, OperationId};
 
 use super::Device;
 use super::outbox::{self, FailedOperation, HeldOperation, HoldReason, Receipt};
-use crate::Result;
+use crate::{Error, Result};
 
 impl Device {
     /// Applies `drafts` locally and adds them to the outbox, all or none.
     pub fn submit(&mut self, drafts: impl IntoIterator<Item = Draft>, wall_time_ms: u64) -> Result<Vec<Receipt>> {
+        if self.context.progress.has_revoked_itself {
+            return Err(Error::DeviceRevoked);
+        }
         self.run_transaction(|device| {
             let add_draft = |draft| {
                 let is_new_group = matches!(draft, Draft::CreateGroup { .. });
@@ -19,6 +22,14 @@ impl Device {
                 Ok(receipt)
             };
             drafts.into_iter().map(add_draft).collect()
+        })
+    }
+
+    /// Makes every later [`Self::submit`] fail.
+    pub fn record_own_revocation(&mut self) -> Result<()> {
+        self.run_transaction(|device| {
+            device.context.progress.has_revoked_itself = true;
+            Ok(())
         })
     }
 

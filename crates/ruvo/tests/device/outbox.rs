@@ -158,6 +158,23 @@ fn app_cancels_one_held_message_and_releases_the_other() {
 }
 
 #[test]
+fn cancelled_state_is_erased_from_the_files() {
+    let cluster = TestCluster::start();
+    let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);
+    let value = "cancelled title";
+    let is_in_files = || {
+        let mut files = list_files(&admin.directory).into_iter().map(|path| std::fs::read(path).unwrap());
+        files.any(|bytes| bytes.windows(value.len()).any(|window| window == value.as_bytes()))
+    };
+    let change = Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: value.into() };
+    admin.submit(group_id, change).unwrap();
+    assert_eq!(admin.sync_once().held_count, 1);
+    assert!(is_in_files());
+    admin.cancel_held_operations(group_id, None).unwrap();
+    assert!(!is_in_files());
+}
+
+#[test]
 fn held_delete_is_not_cancellable() {
     let cluster = TestCluster::start();
     let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);
@@ -252,6 +269,7 @@ fn device_uploads_its_outbox_before_it_revokes_itself() {
     let changes = texts.iter().map(|text| Change::Send(Content::from_text(text)));
     laptop.submit_batch(conversation_id, changes).unwrap();
     laptop.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+    assert_eq!(laptop.restart().send_text(conversation_id, "too late").unwrap_err().code(), "device_revoked");
 
     friend.sync_once();
     assert_eq!(friend.read_texts(conversation_id), texts);
