@@ -37,6 +37,7 @@ fn blocked_account_reaches_no_device_until_it_is_unblocked() {
         assert_eq!(device.read_texts(conversation_id), ["before"]);
         assert!(device.has_gap(conversation_id));
     }
+    assert_eq!(laptop.get_conversation(conversation_id).unwrap(), phone.get_conversation(conversation_id).unwrap());
     assert_eq!(trace_message(&cluster, message_id), json!([["accepted", "complete"], ["blocked", null]]));
 
     phone.set_blocked(sender.account_id(), false, TIMEOUT).unwrap();

@@ -174,9 +174,8 @@ fn later_member_does_not_close_the_gap_of_an_absent_author() {
     author.send(conversation_id, "before the add");
     wait_for_expiry();
     let receipt = straggler.submit(conversation_id, Change::AddMembers(vec![late_member.account_id()]));
-    if straggler.sync_once().held_count > 0 {
-        straggler.release_held_operations(conversation_id).unwrap();
-    }
+    assert_eq!(straggler.sync_once().held_count, 1, "the expired envelope may have been the author's leaving");
+    straggler.release_held_operations(conversation_id).unwrap();
     straggler.upload(receipt);
 
     run_sync_rounds(&[&late_member, &straggler]);

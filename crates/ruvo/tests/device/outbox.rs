@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use ruvo_client::{Change, Content, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt};
+use ruvo_client::{Change, Content, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt, StateScope};
 use serde_json::json;
 
 use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
-use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, list_files, run_sync_rounds};
 
 /// For a call that must time out.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(500);

@@ -180,12 +180,14 @@ fn edits_wait_for_their_expired_originals_and_unsent_operations_survive() {
     for device in [&phone, &single_device] {
         let report = device.sync_once();
         assert_eq!((report.resync_required, report.buffered_count, report.held_count), (true, 100, 1));
+        assert_eq!(report.pending_count, 1, "only the held edit is unacknowledged");
         assert!(device.has_gap(conversation_id));
     }
     let (phone, single_device) = (phone.restart(), single_device.restart());
     let devices = [&phone, &single_device, &laptop, &friend];
     run_sync_rounds(&devices);
     assert_converged(&devices, conversation_id, &[vec!["edited offline"; 2], vec!["edited late"; 100]].concat());
+    assert_eq!(devices.map(|device| device.get_sync_report().unwrap().pending_count), [0; 4]);
 }
 
 #[test]
