@@ -7,7 +7,6 @@ use ruvo_history::{
 use ruvo_protocol::{AccountId, Now};
 
 use super::Client;
-use crate::device::Device;
 use crate::{Conversation, Delivery, Message, Receipt, Result};
 
 impl Client {

@@ -10,7 +10,8 @@ use super::History;
 use crate::membership::list_new_roles;
 use crate::merge::Subject;
 use crate::{
-    Action, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Record, Role, Status, StoreError,
+    Action, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Record, Role, Status,
+    StoreError,
 };
 
 /// An operation that is ready for encryption.

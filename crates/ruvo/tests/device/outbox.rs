@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ruvo_client::{Change, Content, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt, StateScope};
+use ruvo_client::{
+    Change, Content, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt, StateScope,
+};
 use serde_json::json;
 
 use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
