@@ -52,6 +52,12 @@ impl History<'_> {
         Ok(removed_records.len())
     }
 
+    /// Whether the own operation `handle` names a membership operation that damage has removed. Its recipients are then
+    /// unknown.
+    pub fn lacks_membership(&self, handle: OperationHandle) -> Result<bool, HistoryError> {
+        Ok(self.load_record(handle)?.resolution.lacks_membership)
+    }
+
     /// Resolves every operation of the group `id`, whose previous membership is no longer available for a comparison.
     fn resolve_group(&mut self, id: ConversationId) -> Result<(), StoreError> {
         self.clear_membership(id)?;

@@ -137,6 +137,9 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         if !conversation_id.is_group() || prerequisite == Prerequisite::None {
             return Ok(Membership::Current);
         }
+        if self.context.history.run(&self.context.store, |history| history.lacks_membership(entry.handle))? {
+            return holds::start_hold(self.context, conversation_id, position).map(|()| Membership::Held);
+        }
         let is_held = self.context.store.holds().find_position(conversation_id)?.is_some();
         if prerequisite == Prerequisite::EarlierOperations && !is_held {
             return Ok(Membership::Current);
