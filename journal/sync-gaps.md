@@ -152,3 +152,22 @@ I expected five rounds to clear every gap in that test, and an assertion of that
 within five, but the restored author can close the second member's gap only after its own recovery, which follows the link.
 The test allows five more rounds for that, and `docs/device.md` says so. While a responder's gaps stay open, the daily retry
 is still the only one. [device-code-review.md](device-code-review.md) has the extra traffic.
+
+## A blocked member's leaving
+
+The relay withholds the leaving too, so the blocker kept sending to that account until an admin had synced. This caused three of
+the eight `leak` seeds that were examined. A blocked admin had the opposite fault: it held every operation.
+
+| Option | Assessment |
+|---|---|
+| Hold each operation while any member is blocked | Each send waits for another member. It remains the rule before feature version 2 |
+| Let membership operations pass a block | Their keys must pass too, so the blocked account could fill the mailbox |
+| Append an empty envelope for a withheld change | The same, and version 0.1.0 would report it as invalid |
+| Count withheld changes, and announce each | The blocked account could keep the list of blocks invalid, which stops the outbox |
+| **Count them, and let the device ask beside its check of the mailbox** | Chosen. It costs one concurrent read, only in groups with a blocked member |
+
+The flag is `keeps_members` rather than its opposite, so that the sends of version 0.1.0 count.
+
+The other five seeds had two causes. A former member of a group without members did not return the requester's own operations,
+because an empty list of members also stood for an unknown group. And a gap in the own account was ignored unless that was an admin,
+although it may hide that the account has left, after which no change of members reaches it.

@@ -84,7 +84,7 @@ impl SendTracker {
 }
 
 impl Node {
-    pub(crate) fn handle_send(&mut self, connection_id: ConnectionId, send: Send) -> Result<(), Error> {
+    pub(crate) fn handle_send(&mut self, connection_id: ConnectionId, mut send: Send) -> Result<(), Error> {
         if send.send_sequence.saturating_sub(send.confirmed_sequence) > SEND_WINDOW {
             let message =
                 format!("send_sequence {} is over {SEND_WINDOW} above confirmed_sequence", send.send_sequence);
@@ -107,6 +107,10 @@ impl Node {
 
         let unaccepted_count = tracker.unaccepted_sizes.len();
         let recipient_count = send.recipients.len();
+        if self.cluster_map.feature_version < ruvo_shard::ACCOUNT_LOG_FEATURE_VERSION {
+            // A replica of version 0.1.0 would read the flag as an unknown push priority.
+            send.recipients.iter_mut().for_each(|recipient| recipient.keeps_members = false);
+        }
         let command = prepare_send(origin, send);
         let size = command.encoded_len();
         let admission =

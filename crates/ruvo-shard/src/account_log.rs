@@ -1,12 +1,12 @@
 //! What an account's devices need to tell whether they lack something: how far each of its devices' incarnations sent,
-//! and which accounts it unblocked. It is written from feature version 2 on.
+//! which accounts it unblocked, and what its blocks withheld. It is written from feature version 2 on.
 
 use ruvo_protocol::wire::{DeviceIncarnations, IncarnationEnd, Incarnations, response};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
 use crate::Shard;
-use crate::format::{AccountLogRecord, IncarnationRecord, SendState};
+use crate::format::{AccountLogRecord, BlockRecord, IncarnationRecord, SendState};
 use crate::identity::RequestError::Storage;
 use crate::identity::RequestResult;
 use crate::keys::Table;
@@ -28,12 +28,24 @@ impl Shard {
         self.edit_account_log(device.account_id, |log| append_entry(&mut log.ended_incarnations, record))
     }
 
+    pub(crate) fn log_blocking(&mut self, account_id: AccountId, blocked_id: AccountId) -> Result<(), StorageError> {
+        self.edit_account_log(account_id, |log| log.set_withheld_count(&blocked_id.0, 0))
+    }
+
+    /// Counts a send of `blocked_id` that skipped the mailboxes of `account_id` and may change a group's members.
+    pub(crate) fn log_withheld_send(&mut self, account_id: AccountId, blocked_id: &[u8]) -> Result<(), StorageError> {
+        self.edit_account_log(account_id, |log| {
+            log.set_withheld_count(blocked_id, log.get_withheld_count(blocked_id) + 1)
+        })
+    }
+
     pub(crate) fn log_unblocking(
         &mut self,
         account_id: AccountId,
         unblocked_id: AccountId,
     ) -> Result<(), StorageError> {
         self.edit_account_log(account_id, |log| {
+            log.blocks.retain(|block| block.account_id != unblocked_id.0[..]);
             log.unblock_count += 1;
             append_entry(&mut log.unblocked_account_ids, unblocked_id.to_bytes());
         })
@@ -82,6 +94,26 @@ impl Shard {
             is_last,
         };
         (sends.incarnation_number > 0 && sends.epoch == self.epoch).then_some(record)
+    }
+}
+
+impl AccountLogRecord {
+    /// A block without a record predates the log, so it counts as having withheld one send.
+    pub(crate) fn get_withheld_count(&self, blocked_id: &[u8]) -> u64 {
+        self.find_block(blocked_id).map_or(1, |index| self.blocks[index].withheld_count)
+    }
+
+    fn set_withheld_count(&mut self, blocked_id: &[u8], withheld_count: u64) {
+        match self.find_block(blocked_id) {
+            Ok(index) => self.blocks[index].withheld_count = withheld_count,
+            Err(index) => {
+                self.blocks.insert(index, BlockRecord { account_id: blocked_id.to_vec().into(), withheld_count })
+            }
+        }
+    }
+
+    fn find_block(&self, blocked_id: &[u8]) -> Result<usize, usize> {
+        self.blocks.binary_search_by(|block| block.account_id[..].cmp(blocked_id))
     }
 }
 

@@ -50,6 +50,9 @@ impl Shard {
             (Err(index), true) => {
                 check_limit("blocked account count", blocked_ids.len() + 1, MAX_BLOCKED_ACCOUNT_COUNT)?;
                 blocked_ids.insert(index, account_id);
+                if has_account_log {
+                    self.log_blocking(origin.account_id, account_id).map_err(Storage)?;
+                }
             }
             (Ok(index), false) => {
                 blocked_ids.remove(index);
@@ -67,10 +70,13 @@ impl Shard {
         self.authorize_origin(origin, incarnation)?;
         let account = self.accounts.get(origin.account_id).map_err(Storage)?;
         let blocked_ids = &account.expect("an authorized origin has an account").blocked_account_ids;
-        let account_ids = blocked_ids.iter().map(|account_id| account_id.to_bytes()).collect();
-        let AccountLogRecord { unblock_count, unblocked_account_ids, .. } =
-            self.read_account_log(origin.account_id).map_err(Storage)?;
-        Ok(Some(response::Kind::BlockedAccounts(BlockedAccounts { account_ids, unblock_count, unblocked_account_ids })))
+        let account_ids: Vec<_> = blocked_ids.iter().map(|account_id| account_id.to_bytes()).collect();
+        let log = self.read_account_log(origin.account_id).map_err(Storage)?;
+        let counted_ids = account_ids.iter().filter(|_| self.history_position().is_some());
+        let withheld_counts = counted_ids.map(|account_id| log.get_withheld_count(account_id)).collect();
+        let AccountLogRecord { unblock_count, unblocked_account_ids, .. } = log;
+        let list = BlockedAccounts { account_ids, unblock_count, unblocked_account_ids, withheld_counts };
+        Ok(Some(response::Kind::BlockedAccounts(list)))
     }
 
     /// The account's record stays without devices, so that its ID cannot be registered again. Its accepted sends are

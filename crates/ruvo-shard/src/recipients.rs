@@ -14,6 +14,8 @@ const RECIPIENT_PREFIX_BYTES: usize = size_of::<AccountId>() + 4 + 1 + 4;
 const HEADER_PREFIX_BYTES: usize = 4 + 4;
 const EXPLICIT_DEVICES_FLAG: u8 = 1;
 const COLLAPSE_ID_FLAG: u8 = 2;
+/// Only in entries of feature version 2 or later.
+const KEEPS_MEMBERS_FLAG: u8 = 0x80;
 /// The flags' remaining bits are the push priority.
 const PUSH_PRIORITY_SHIFT: u8 = 2;
 
@@ -32,6 +34,7 @@ pub struct RecipientView<'a> {
     pub(crate) explicit_devices: bool,
     pub(crate) push_priority: PushPriority,
     pub(crate) push_collapse_id: u64,
+    keeps_members: bool,
     /// Where the recipient is in the encoded list.
     pub(crate) span: Range<usize>,
     headers: &'a [u8],
@@ -51,6 +54,7 @@ pub fn encode_recipients(recipients: &[Recipient]) -> Bytes {
         encoded.push(
             (u8::from(recipient.explicit_devices) * EXPLICIT_DEVICES_FLAG)
                 | (u8::from(recipient.push_collapse_id != 0) * COLLAPSE_ID_FLAG)
+                | (u8::from(recipient.keeps_members) * KEEPS_MEMBERS_FLAG)
                 | ((recipient.push_priority() as u8) << PUSH_PRIORITY_SHIFT),
         );
         encoded.put_u32_le(count_header_bytes(recipient) as u32);
@@ -104,12 +108,14 @@ impl<'a> Iterator for Recipients<'a> {
         let headers = remainder.get(..fields.get_u32_le() as usize)?;
         let span = self.offset..self.encoded.len() - remainder.len() + headers.len();
         self.offset = span.end;
+        let priority_bits = (flags & !KEEPS_MEMBERS_FLAG) >> PUSH_PRIORITY_SHIFT;
         Some(RecipientView {
             account_id: AccountId(*account_id),
             device_list_version,
             explicit_devices: flags & EXPLICIT_DEVICES_FLAG != 0,
-            push_priority: PushPriority::try_from(i32::from(flags >> PUSH_PRIORITY_SHIFT)).unwrap_or_default(),
+            push_priority: PushPriority::try_from(i32::from(priority_bits)).unwrap_or_default(),
             push_collapse_id,
+            keeps_members: flags & KEEPS_MEMBERS_FLAG != 0,
             span,
             headers,
         })
@@ -117,6 +123,11 @@ impl<'a> Iterator for Recipients<'a> {
 }
 
 impl<'a> RecipientView<'a> {
+    /// Whether the send may change a group's members. Devices of version 0.1.0 do not set `keeps_members`.
+    pub(crate) fn may_change_members(&self) -> bool {
+        self.push_priority == PushPriority::Normal && !self.keeps_members
+    }
+
     pub(crate) fn find_header(&self, device_index: u32) -> Option<&'a [u8]> {
         let mut headers = self.headers;
         loop {
@@ -144,6 +155,7 @@ mod tests {
             explicit_devices: byte == 2,
             push_priority: byte.into(),
             push_collapse_id: u64::from(byte) % 4,
+            keeps_members: byte == 2,
         };
         encode_recipients(&first_bytes.iter().map(build_recipient).collect::<Vec<_>>())
     }

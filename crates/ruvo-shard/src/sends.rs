@@ -184,7 +184,12 @@ impl Shard {
             let sender_index = (account_id.0 == operation.sender_account_id).then_some(operation.sender_device_index);
             let skipped_step = match account.filter(|account| !account.is_deleted()) {
                 None => TraceStep::Undeliverable { account_id },
-                Some(account) if account.blocks(operation.sender_account_id) => TraceStep::Blocked { account_id },
+                Some(account) if account.blocks(operation.sender_account_id) => {
+                    if has_branch && recipient.may_change_members() {
+                        self.log_withheld_send(account_id, operation.sender_account_id)?;
+                    }
+                    TraceStep::Blocked { account_id }
+                }
                 Some(account) => {
                     let report = |device: &Device| report_envelope(&mut self.events, trace_id, &recipient, device);
                     if account.append_operation(&mut self.envelope_log, logged, &recipient, sender_index, report) {

@@ -45,6 +45,7 @@ pub enum Purpose {
     ReadRecord,
     WriteRecord,
     BlockedAccounts,
+    WithheldChanges,
     MailboxSenders,
     Incarnations,
 }

@@ -3,6 +3,7 @@
 use ruvo_client::{Change, Client, Error, GapCause};
 
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
     SdkDevice, assert_converged, create_directory_path, run_sync_rounds, start_cluster_with_short_retention,
@@ -202,6 +203,66 @@ fn blocker_learns_that_the_blocked_member_has_left() {
     run_sync_rounds(&[&admin, &blocker, &blocked]);
     assert_eq!(admin.read_texts(id), ["secret"]);
     assert!(blocked.read_texts(id).is_empty());
+}
+
+#[test]
+fn blocked_members_leaving_holds_a_message_although_no_admin_has_synced() {
+    let cluster = TestCluster::start();
+    let ([admin, blocker, blocked], id) = create_group(&cluster);
+    blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+    blocker.sync(TIMEOUT).unwrap();
+    blocked.publish(id, Change::RemoveMembers(vec![blocked.account_id()]));
+    blocker.send_text(id, "secret").unwrap();
+    assert_eq!(blocker.sync_once().held_count, 1);
+
+    run_sync_rounds(&[&admin, &blocker, &blocked]);
+    assert_eq!(admin.read_texts(id), ["secret"]);
+    assert!(blocked.read_texts(id).is_empty());
+}
+
+#[test]
+fn blocked_admin_holds_nothing_until_it_changes_the_members() {
+    let cluster = TestCluster::start();
+    let ([admin, blocker, member], id) = create_group(&cluster);
+    blocker.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    let message_id = admin.send(id, "withheld");
+    admin.upload(admin.edit_text(id, message_id, "edited"));
+    blocker.send_text(id, "sent").unwrap();
+    assert_eq!(blocker.sync_once().pending_count, 0);
+
+    admin.publish(id, Change::RemoveMembers(vec![member.account_id()]));
+    blocker.send_text(id, "held").unwrap();
+    assert_eq!(blocker.sync_once().held_count, 1);
+}
+
+#[test]
+fn restored_device_learns_its_own_leaving_from_a_group_without_members() {
+    let cluster = TestCluster::start();
+    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = admin.upload(admin.create_group(&[member.account_id()])).conversation_id;
+    member.sync_once();
+    let restored = admin.copy(&cluster);
+    admin.send(id, "lost");
+    for device in [&admin, &member] {
+        device.publish(id, Change::RemoveMembers(vec![device.account_id()]));
+    }
+    restored.send_text(id, "secret").unwrap();
+
+    run_sync_rounds(&[&restored, &member]);
+    assert_eq!([&restored, &member].map(|device| device.read_texts(id)), [["lost"]; 2]);
+}
+
+#[test]
+fn expired_leaving_of_the_own_account_holds_a_message() {
+    let cluster = start_cluster_with_short_retention();
+    let ([admin, laptop, removed], id) = create_group(&cluster);
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    laptop.publish(id, Change::RemoveMembers(vec![laptop.account_id()]));
+    admin.publish(id, Change::RemoveMembers(vec![removed.account_id()]));
+    wait_for_expiry();
+    phone.send_text(id, "secret").unwrap();
+    assert_eq!(phone.sync_once().held_count, 1);
 }
 
 #[test]

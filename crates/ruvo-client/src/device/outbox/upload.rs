@@ -144,10 +144,11 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         if prerequisite == Prerequisite::EarlierOperations && !is_held {
             return Ok(Membership::Current);
         }
-        if self.outbox.mailbox_checks.covers(position) && self.sync.is_ready() {
+        let are_blocks_checked = self.sync.is_ready() && self.sync.check_blocks(self.context, self.uplink, entry)?;
+        if self.outbox.mailbox_checks.covers(position) && are_blocks_checked {
             if prerequisite == Prerequisite::Membership
                 && let is_leave = (self.sync.has_blocked_accounts() && self.is_leave(entry)?)
-                && self.sync.may_hide_member_change(self.context, conversation_id, position, is_leave)?
+                && self.sync.may_hide_member_change(self.context, conversation_id, is_leave)?
             {
                 return holds::start_hold(self.context, conversation_id, position).map(|()| Membership::Held);
             }
@@ -188,11 +189,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             self.outbox.is_waiting_for_acceptance = true;
         } else {
             self.outbox.checked_confirmations.insert(entry.position);
-            // An automatic confirmation already follows an answer.
-            if !entry.is_automatic {
-                let header = super::load_header(self.context, entry.handle)?;
-                self.sync.check_removed_admins(self.context, &header.payload)?;
-            }
+            self.sync.invalidate_block_checks(entry.position);
             self.outbox.mailbox_checks.invalidate(entry.position);
             self.wait_for_mailbox(entry.position)?;
         }

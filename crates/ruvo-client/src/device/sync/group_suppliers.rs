@@ -128,7 +128,7 @@ pub(super) fn select_filter(
     let is_named = asks_all_authors && members.iter().any(|member| member.account_id == responder);
     Ok(if is_named || list_suppliers(&members).any(|account_id| account_id == responder) {
         SyncFilter::All
-    } else if (1..=MAX_SMALL_GROUP_MEMBER_COUNT).contains(&members.len()) {
+    } else if is_small_group(&members) {
         // A former member may have the only copy of what the requester's account wrote on a lost or restored device.
         SyncFilter::AuthorAndRequester(responder)
     } else {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{Action, ConversationId, Member, Payload, Role};
+use ruvo_history::{ConversationId, Member};
 use ruvo_protocol::AccountId;
 
 use super::group_suppliers::{is_small_group, list_suppliers};
@@ -26,13 +26,12 @@ struct Suspect {
 }
 
 impl HistorySync {
-    /// Whether the operation at `position` of the outbox must wait for an answer about the members of the group `id`.
+    /// Whether an own operation must wait for an answer about the members of the group `id`.
     /// It then asks the devices that can know. A block does not hold an operation that `is_leave`, which has no content.
     pub(in crate::device) fn may_hide_member_change(
         &mut self,
         context: &mut Context,
         id: ConversationId,
-        position: i64,
         is_leave: bool,
     ) -> Result<bool> {
         let mut gaps = context.store.gaps().load_all()?;
@@ -41,23 +40,14 @@ impl HistorySync {
             return Ok(false);
         }
         let members = context.history.run(&context.store, |history| history.list_members(id))?;
-        let mut check = context.store.group_checks().load(id)?;
-        let is_blocked_admin = |member: &Member| member.is_admin && self.blocked_accounts.contains(member.account_id);
-        // A block goes on withholding, so an answer counts only for the operations that were waiting for it.
-        if position > check.block_position && members.iter().any(is_blocked_admin) {
-            check.block_position = context.store.outbox().find_bounds()?.map_or(position, |bounds| bounds.1);
-            check.block_checked_at = advance_sync_clock(context);
-            context.store.group_checks().save(id, check)?;
-        }
+        let check = context.store.group_checks().load(id)?;
         let mut suspects = list_suspects(context, id, &members, &gaps, check)?;
         suspects.retain(|suspect| suspect.gap.opened_at > check.confirmed_at);
         let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
 
         let mut peers = context.store.sync_peers().load_all()?;
         for suspect in suspects {
-            if !is_witnessed(context, id, &members, &peers, suspect)?
-                && !is_exhausted(context, id, &members, &peers, suspect)?
-            {
+            if !is_resolved(context, id, &members, &peers, suspect)? {
                 return self.ask_witnesses(context, &mut peers, id, &members, opened_at).map(|()| true);
             }
         }
@@ -84,7 +74,7 @@ impl HistorySync {
         }
         let suspects = list_suspects(context, id, &authors, &gaps, check)?.into_iter();
         let gaps = suspects.filter(|suspect| suspect.may_concern_others).map(|suspect| suspect.gap);
-        let Some(gap) = gaps.filter(|gap| gap.opened_at > 0).max_by_key(|gap| gap.opened_at) else { return Ok(false) };
+        let Some(gap) = gaps.max_by_key(|gap| gap.opened_at) else { return Ok(false) };
 
         let (mut peers, own_account_id) = (context.store.sync_peers().load_all()?, context.account_id());
         let is_answered = members.iter().any(|member| is_witness(id, &peers, gap, member.account_id))
@@ -97,17 +87,6 @@ impl HistorySync {
         // Each answer starts a review of the groups whose `confirmed_at` is not 0.
         context.store.group_checks().save(id, GroupCheck { confirmed_at: check.confirmed_at.max(1), ..check })?;
         self.ask_witnesses(context, &mut peers, id, &members, gap.opened_at).map(|()| true)
-    }
-
-    /// Makes `confirmation` wait for a new answer if it removes a blocked admin, whose changes the relay has withheld.
-    pub(in crate::device) fn check_removed_admins(&self, context: &mut Context, confirmation: &Payload) -> Result<()> {
-        let Action::ChangeMembers { removals, .. } = &confirmation.action else { return Ok(()) };
-        if removals.iter().any(|it| it.role == Role::Admin && self.blocked_accounts.contains(it.account_id)) {
-            let (id, block_checked_at) = (confirmation.conversation_id, advance_sync_clock(context));
-            let checks = context.store.group_checks();
-            checks.save(id, GroupCheck { block_checked_at, ..checks.load(id)? })?;
-        }
-        Ok(())
     }
 
     /// Stops holding the operations of the group `id` for the present gaps, which perhaps no device can fill.
@@ -146,8 +125,7 @@ impl HistorySync {
     }
 }
 
-/// Whether this device has every change of the members of the group `id` that an admin has made, or that any device
-/// can still supply.
+/// Whether this device has every change of the members of the group `id` that any device can still supply.
 pub(super) fn has_current_members(
     context: &mut Context,
     id: ConversationId,
@@ -155,9 +133,13 @@ pub(super) fn has_current_members(
     peers: &Peers,
 ) -> Result<bool> {
     let members = context.history.run(&context.store, |history| history.list_members(id))?;
-    let check = GroupCheck { block_checked_at: u64::MAX, ..context.store.group_checks().load(id)? };
-    for suspect in list_suspects(context, id, &members, gaps, check)? {
-        if suspect.may_concern_others && !is_exhausted(context, id, &members, peers, suspect)? {
+    // Only the sealing of an own operation checks what a block has withheld.
+    let is_member = |gap: &GapRow| members.binary_search_by_key(&gap.account_id, |member| member.account_id).is_ok();
+    if gaps.iter().any(|gap| gap.cause == GapCause::Block && is_member(gap)) {
+        return Ok(false);
+    }
+    for suspect in list_suspects(context, id, &members, gaps, context.store.group_checks().load(id)?)? {
+        if !is_resolved(context, id, &members, peers, suspect)? {
             return Ok(false);
         }
     }
@@ -177,9 +159,10 @@ fn list_suspects(
         let (is_admin, is_own) = (members[index].is_admin, gap.account_id == context.account_id());
         let is_private = is_own && gap.device_index.is_none() && context.progress.own_gap.has_shared_operations;
         if gap.cause == GapCause::Block {
-            let gap = GapRow { opened_at: check.block_checked_at, ..gap };
-            suspects.extend(is_admin.then_some(Suspect { gap, may_concern_others: true }));
-        } else if gap.opened_at > check.complete_at && !is_private && (is_admin || !is_own) {
+            let seen_at = context.store.gaps().find_withheld_change(gap.account_id)?;
+            let gap = seen_at.map(|opened_at| GapRow { opened_at, ..gap });
+            suspects.extend(gap.map(|gap| Suspect { gap, may_concern_others: is_admin }));
+        } else if gap.opened_at > check.complete_at && !is_private {
             suspects.push(Suspect { gap, may_concern_others: is_admin });
         }
     }
@@ -188,6 +171,17 @@ fn list_suspects(
         suspects.push(Suspect { gap, may_concern_others: true });
     }
     Ok(suspects)
+}
+
+/// Whether answers have supplied every change that `suspect` may hide, or have shown that no device can.
+fn is_resolved(
+    context: &mut Context,
+    id: ConversationId,
+    members: &[Member],
+    peers: &Peers,
+    suspect: Suspect,
+) -> Result<bool> {
+    Ok(is_witnessed(context, id, members, peers, suspect)? || is_exhausted(context, id, members, peers, suspect)?)
 }
 
 /// Whether members have answered that they lack no change. One of them cannot vouch for its own membership.

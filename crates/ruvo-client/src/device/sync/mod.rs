@@ -2,6 +2,7 @@
 //!
 //! What may be missing:
 //! - `gaps` opens a gap for each cause, and `blocked_accounts` follows the relay's blocks.
+//! - `withheld_changes` learns whether a block hides a change of members.
 //! - `holes` records what the stored operations themselves show to be missing.
 //! - `gap_view` decides which conversations are affected, and `member_changes` whether a group's members may be.
 //!
@@ -29,6 +30,7 @@ mod requester;
 mod responder;
 mod review;
 mod send_counts;
+mod withheld_changes;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -66,6 +68,7 @@ pub struct HistorySync {
     last_request_sequence: u64,
     delivered_dots: delivered::DeliveredDots,
     blocked_accounts: blocked_accounts::BlockedAccounts,
+    block_checks: withheld_changes::BlockChecks,
     send_counts: send_counts::SendCounts,
 }
 

@@ -24,8 +24,6 @@ pub struct HoleRow {
 pub struct GroupCheck {
     pub complete_at: u64,
     pub confirmed_at: u64,
-    pub block_position: i64,
-    pub block_checked_at: u64,
 }
 
 pub struct HoleTable<'a>(&'a Store);
@@ -79,20 +77,14 @@ impl GroupCheckTable<'_> {
     }
 
     pub fn load(&self, id: ConversationId) -> Result<GroupCheck> {
-        let sql = "SELECT complete_at, confirmed_at, block_position, block_checked_at FROM group_checks
-                   WHERE conversation_id = ?";
-        let row = self.0.query_optional(sql, [id.0], |row| row.try_into())?;
-        let (complete_at, confirmed_at, block_position, block_checked_at) = row.unwrap_or_default();
-        Ok(GroupCheck { complete_at, confirmed_at, block_position, block_checked_at })
+        let sql = "SELECT complete_at, confirmed_at FROM group_checks WHERE conversation_id = ?";
+        let (complete_at, confirmed_at) = self.0.query_optional(sql, [id.0], |row| row.try_into())?.unwrap_or_default();
+        Ok(GroupCheck { complete_at, confirmed_at })
     }
 
     pub fn save(&self, id: ConversationId, check: GroupCheck) -> Result<()> {
-        self.0.execute(
-            "REPLACE INTO group_checks (conversation_id, complete_at, confirmed_at, block_position, block_checked_at)
-             VALUES (?, ?, ?, ?, ?)",
-            (id.0, check.complete_at, check.confirmed_at, check.block_position, check.block_checked_at),
-        )?;
-        Ok(())
+        let sql = "REPLACE INTO group_checks (conversation_id, complete_at, confirmed_at) VALUES (?, ?, ?)";
+        self.0.execute(sql, (id.0, check.complete_at, check.confirmed_at)).map(drop)
     }
 
     pub fn add_unpublished(&self, id: ConversationId) -> Result<()> {

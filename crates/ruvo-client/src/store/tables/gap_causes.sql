@@ -45,10 +45,15 @@ CREATE TABLE group_checks (
     -- Gaps through this time hide none of its operations.
     complete_at INTEGER NOT NULL,
     -- Gaps through this time hold none of its operations.
-    confirmed_at INTEGER NOT NULL,
-    -- For the outbox through block_position, a blocked admin counts as a gap that was opened at block_checked_at.
-    block_position INTEGER NOT NULL,
-    block_checked_at INTEGER NOT NULL
+    confirmed_at INTEGER NOT NULL
+) WITHOUT ROWID;
+
+-- The blocks that may have withheld a change of a group's members.
+CREATE TABLE withheld_changes (
+    account_id BLOB PRIMARY KEY,
+    -- The relay's count of such sends, and when the device saw that value.
+    send_count INTEGER NOT NULL,
+    seen_at INTEGER NOT NULL
 ) WITHOUT ROWID;
 
 -- The members of large groups that this device asks for all authors' operations, although they are no admins.

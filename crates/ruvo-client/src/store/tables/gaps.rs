@@ -1,4 +1,5 @@
-//! `gaps`, `correspondents` and `unrecoverable_conversations`: whose operations the device may lack, and why.
+//! `gaps`, `withheld_changes`, `correspondents` and `unrecoverable_conversations`: whose operations the device may
+//! lack, and why.
 
 use std::collections::BTreeSet;
 
@@ -98,6 +99,23 @@ impl GapTable<'_> {
     /// Whether there is a gap that answers can close.
     pub fn has_repairable(&self) -> Result<bool> {
         self.0.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE cause != ?)", [GapCause::Block as u8])
+    }
+
+    /// Records the relay's `send_count` for the block of `account_id`. `None` is an unknown count, which differs from all.
+    pub fn record_withheld_changes(&self, account_id: AccountId, send_count: Option<u64>, seen_at: u64) -> Result<()> {
+        let sql = "INSERT INTO withheld_changes (account_id, send_count, seen_at) VALUES (?1, ?2, ?3)
+                   ON CONFLICT DO UPDATE SET send_count = ?2, seen_at = ?3 WHERE send_count != ?2 OR ?2 = -1";
+        self.0.execute(sql, (account_id.0, send_count.map_or(-1, u64::cast_signed), seen_at)).map(drop)
+    }
+
+    /// Returns when the device last learned that the block of `account_id` may have withheld a change of members.
+    pub fn find_withheld_change(&self, account_id: AccountId) -> Result<Option<u64>> {
+        let sql = "SELECT seen_at FROM withheld_changes WHERE account_id = ?";
+        self.0.query_optional(sql, [account_id.0], |row| row.get(0))
+    }
+
+    pub fn delete_withheld_changes(&self, account_id: AccountId) -> Result<()> {
+        self.0.execute("DELETE FROM withheld_changes WHERE account_id = ?", [account_id.0]).map(drop)
     }
 
     /// Records that nothing of `account_id` is missing for a cause through `supplied_at`, which may be 0.
