@@ -86,6 +86,10 @@ pub struct Progress {
     pub are_unblocks_logged: bool,
     /// That of the store at the last login.
     pub file_identity: Option<u64>,
+    /// The file identity of a copied store, and the handle of the first operation that this copy created. It is cleared
+    /// once a login has applied the mailbox, because later backups contain those operations.
+    #[serde(default)]
+    pub first_handle_of_copy: Option<(u64, i64)>,
     /// Whether a lost or restored device may have written read markers or account state that no device has.
     pub has_lost_private_operations: bool,
     /// Whether the recovery record must be read, and extended with new correspondents.

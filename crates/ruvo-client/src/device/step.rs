@@ -173,6 +173,7 @@ impl Device {
         let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
         self.outbox.upload(context, &mut uplink, &mut self.sync, self.inbox.passed_check_id(), now)?;
         if self.inbox.has_caught_up() {
+            context.progress.first_handle_of_copy = None;
             self.sync.run(context, &mut uplink, self.inbox.is_drained(), now)?;
             upload_delivery_receipts(context, &mut uplink)?;
         }

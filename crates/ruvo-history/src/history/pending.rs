@@ -43,11 +43,32 @@ impl History<'_> {
         &mut self,
         conversation_id: ConversationId,
     ) -> Result<Vec<(OperationHandle, HistoryError)>, HistoryError> {
-        if !conversation_id.is_group() || !self.load_conversation(conversation_id)?.state.must_update_pending {
+        if !self.must_update_pending_operations(conversation_id)? {
             return Ok(Vec::new());
         }
         let records = self.list_pending_records(conversation_id)?;
         self.update_records(conversation_id, &records, &[])
+    }
+
+    /// Whether [`Self::update_pending_operations`] has work to do.
+    pub fn must_update_pending_operations(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
+        Ok(conversation_id.is_group() && self.load_conversation(conversation_id)?.state.must_update_pending)
+    }
+
+    /// Declares that the group lacks no operation. The reissued messages, edits and state without another stored copy
+    /// were thus never sent, and go to the members at their upload.
+    pub fn discard_reissued_views(&mut self, conversation_id: ConversationId) -> Result<(), HistoryError> {
+        for Record { handle, header, .. } in self.list_pending_records(conversation_id)? {
+            if header.placement.keeps_views
+                && header.payload.can_be_withheld()
+                && !self.was_sealed(&header)?
+                && !self.was_undone(&header)?
+            {
+                let placement = Placement { keeps_views: false, ..header.placement.clone() };
+                self.save_header(handle, Header::new(header.payload.clone(), placement))?;
+            }
+        }
+        Ok(())
     }
 
     /// Replaces the pending operation `handle` with a no-op, which must still be uploaded.
@@ -71,6 +92,8 @@ impl History<'_> {
         }
         let failures = self.update_records(conversation_id, &records, &handles)?;
         handles.extend(failures.into_iter().map(|(handle, _)| handle));
+        // The remaining operations are still held, so their views may be outdated.
+        self.edit_conversation(conversation_id)?.must_update_pending = true;
         Ok(handles)
     }
 
@@ -115,7 +138,7 @@ impl History<'_> {
         for (index, Record { handle, header, .. }) in records.iter().enumerate() {
             let result = match self.find_sealed_copy(header)? {
                 Some(copy) => Ok(Some(copy.header.payload.clone()).filter(|_| !is_overwritten(&copy))),
-                None if cancelled_handles.contains(handle) => Ok(None),
+                None if cancelled_handles.contains(handle) => Ok(pass.build_cancellation(header)),
                 None if self.was_undone(header)? => {
                     Err(HistoryError::Undone { operation_id: header.payload.identity.id })
                 }
@@ -287,6 +310,14 @@ impl Pass {
     fn check_views(&self, payload: Payload) -> Result<Payload, HistoryError> {
         let is_complete = payload.audience.iter().flatten().all(|id| self.membership.contains(id));
         is_complete.then_some(payload).ok_or(HistoryError::MissingMembership { conversation_id: self.conversation_id })
+    }
+
+    /// Returns the no-op of a cancelled message or edit. It goes to the operation's recipients, from which a restored
+    /// backup learns that it must not send the operation.
+    fn build_cancellation(&self, header: &Header) -> Option<Payload> {
+        let header = Some(header).filter(|header| header.payload.lane == Lane::Message)?;
+        let payload = self.check_views(self.update_payload(header, None).ok()??).ok()?;
+        Some(Payload { action: Action::NoOp, content_hash: None, ..payload })
     }
 
     /// Returns the no-op that fills the dot of `header`. In the message lane, it goes to no other account.

@@ -177,6 +177,46 @@ fn cancelled_state_is_erased_from_the_files() {
 }
 
 #[test]
+fn restored_backup_does_not_send_a_message_that_was_cancelled_after_it() {
+    let cluster = TestCluster::start();
+    let ([admin, member, removed], group_id) = restore_admin_after_removal(&cluster);
+    let receipt = admin.send_text(group_id, "cancelled").unwrap();
+    assert_eq!(admin.sync_once().held_count, 1);
+    let restored = admin.copy(&cluster);
+    admin.cancel_held_operations(group_id, receipt.operation_id).unwrap();
+    run_sync_rounds(&[&admin, &member, &removed]);
+
+    run_sync_rounds(&[&restored, &member, &removed]);
+    expect_failure(&restored, &receipt, FailureReason::Cancelled);
+    assert!([restored, member, removed].iter().all(|device| device.read_texts(group_id).is_empty()));
+}
+
+#[test]
+fn unsent_message_of_a_restored_device_reaches_a_member_that_was_added_after_the_backup() {
+    let cluster = TestCluster::start();
+    // The sole founder has no member that could confirm that the message was never sent.
+    for has_other_founders in [true, false] {
+        let [admin, first, second] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+        let mut members = if has_other_founders { vec![first, second] } else { Vec::new() };
+        let member_ids: Vec<_> = members.iter().map(|member| member.account_id()).collect();
+        let group_id = admin.upload(admin.create_group(&member_ids)).conversation_id;
+        let mut restored = admin.copy(&cluster);
+        members.extend([(); 2].map(|()| SdkDevice::create_account(&cluster)));
+        let added_ids = members[member_ids.len()..].iter().map(|member| member.account_id()).collect();
+        admin.publish(group_id, Change::AddMembers(added_ids));
+        // An operation that only the lost copy has keeps the count of operations from proving anything.
+        admin.upload(admin.create_group(&[]));
+        admin.sync_once();
+        restored.send_text(group_id, "offline").unwrap();
+        restored = if has_other_founders { restored.copy(&cluster) } else { restored.restart() };
+
+        let devices: Vec<_> = [&restored].into_iter().chain(&members).collect();
+        run_sync_rounds(&devices);
+        assert_converged(&devices[1..], group_id, &["offline"]);
+    }
+}
+
+#[test]
 fn held_delete_is_not_cancellable() {
     let cluster = TestCluster::start();
     let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);

@@ -115,7 +115,7 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
     let created =
         context.history.run(&context.store, |history| history.create(draft, wall_time_ms, &mut rand::rng()))?;
     for &handle in &created.handles {
-        context.first_created_handle.get_or_insert(handle);
+        record_created_handle(context, handle)?;
         // Once a removal is sent, no gap holds its second step.
         let is_confirmation = created.handles.len() > 1
             && context.history.run(&context.store, |history| history.list_recipients(handle))?.is_confirmation;
@@ -137,9 +137,9 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
 
 /// Moves every unacknowledged operation to the current incarnation. Recipients deduplicate by operation ID.
 pub fn reissue_operations(context: &mut Context, is_restored: bool) -> Result<()> {
+    let first_created_handle = find_first_handle_of_copy(context)?.or(context.first_created_handle);
     for handle in context.store.outbox().list_handles()? {
-        let is_only_copy =
-            !is_restored || context.first_created_handle.is_some_and(|first_handle| first_handle <= handle);
+        let is_only_copy = !is_restored || first_created_handle.is_some_and(|first_handle| first_handle <= handle);
         context.history.run(&context.store, |history| {
             if is_only_copy { history.reissue_only_copy(handle) } else { history.reissue(handle) }
         })?;
@@ -148,6 +148,23 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool) -> Result<()
         holds::end_hold(context, conversation_id)?;
     }
     context.store.outbox().mark_all_unsent()
+}
+
+/// Records the first operation that no restored backup has contained.
+fn record_created_handle(context: &mut Context, handle: OperationHandle) -> Result<()> {
+    if context.first_created_handle.is_none() {
+        context.first_created_handle = Some(handle);
+        if context.is_copied_store()? && find_first_handle_of_copy(context)?.is_none() {
+            context.progress.first_handle_of_copy = Some((context.store.read_file_identity()?, handle.0));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the first operation that any process has created in these files, if they are a copy of a store.
+fn find_first_handle_of_copy(context: &Context) -> Result<Option<OperationHandle>> {
+    let Some((file_identity, handle)) = context.progress.first_handle_of_copy else { return Ok(None) };
+    Ok((file_identity == context.store.read_file_identity()?).then_some(OperationHandle(handle)))
 }
 
 fn select_prerequisite(draft: &Draft) -> Prerequisite {

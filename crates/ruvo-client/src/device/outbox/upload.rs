@@ -99,7 +99,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         match membership {
             Membership::Held => return Ok(false),
             Membership::Current if matches!(entry.prerequisite, Prerequisite::Mailbox | Prerequisite::Membership) => {
-                failures::update_pending_operations(self.context, entry.conversation_id)?;
+                self.update_pending_operations(entry.conversation_id)?;
             }
             _ => {}
         }
@@ -165,6 +165,17 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         Ok(if is_held { Membership::Held } else { Membership::Unchecked })
     }
 
+    fn update_pending_operations(&mut self, id: ConversationId) -> Result<()> {
+        let context = &mut *self.context;
+        if !context.history.run(&context.store, |history| history.must_update_pending_operations(id))? {
+            return Ok(());
+        }
+        if self.sync.has_all_operations(context, id)? {
+            context.history.run(&context.store, |history| history.discard_reissued_views(id))?;
+        }
+        failures::update_pending_operations(context, id)
+    }
+
     /// Whether the operation only ends roles of the own account.
     fn is_leave(&mut self, entry: &OutboxEntry) -> Result<bool> {
         let header = super::load_header(self.context, entry.handle)?;
@@ -210,10 +221,10 @@ impl<'a, 'session> UploadPass<'a, 'session> {
     /// Tells the history if the device lacks nothing that the removed accounts have sent.
     fn complete_cutoff(&mut self, &OutboxEntry { position, handle, conversation_id, .. }: &OutboxEntry) -> Result<()> {
         self.outbox.checked_confirmations.remove(&position);
-        if self.sync.may_lack_operations(self.context, conversation_id)? {
-            return Ok(());
+        if self.sync.has_all_operations(self.context, conversation_id)? {
+            self.context.history.run(&self.context.store, |history| history.complete_cutoff(handle))?;
         }
-        self.context.history.run(&self.context.store, |history| history.complete_cutoff(handle))
+        Ok(())
     }
 
     /// Returns whether an operation for `account_ids` may be sent now, although the overdue `awaited_accounts` get its

@@ -31,6 +31,12 @@ pub(in crate::device) struct GapView {
 }
 
 impl HistorySync {
+    /// Whether neither a gap nor a hole affects the conversation `id`.
+    pub(in crate::device) fn has_all_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
+        Ok(!self.may_lack_operations(context, id)?
+            && !context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap)
+    }
+
     /// Whether a gap may affect the conversation `id`. It ignores the holes that the history itself shows.
     pub(in crate::device) fn may_lack_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
         // A block may have begun and ended while the device was offline.
