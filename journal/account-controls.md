@@ -20,3 +20,19 @@ requests.
 The simulator blocks, deletes and peeks under faults. 2 of its first 1,500 seeds found one fault: a request that was in flight
 during a deletion got `DEVICE_REVOKED`. Every request about a deleted account now gets `ACCOUNT_DELETED`. It does not
 unblock: a block that a dead connection had submitted may commit after a later unblock, so its model would allow anything.
+
+## Suspension and deletion by the operator
+
+These options were also compared on paper.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the state lives | In the account's record, so that snapshots, splits and backups carry it | A list in the cluster map: it would grow with the abusers on every node, and a send's acceptance must depend only on the shard's log |
+| How the command learns of the commit | It polls the leader for the random ID of its change | Polling for the state: `resume` after a timed-out `suspend` would succeed at once, and the suspension could commit afterwards. A deferred answer: the admin API has none, and a new leader would lose it |
+| A late copy of a change | Ignored, since each change names its predecessor's ID | A counter: a stale read could take another command's increment for its own |
+| Envelopes for a suspended account | Kept | Dropped: a mistaken suspension would lose acknowledged messages. Refused: it would tell every correspondent |
+| The error code | Final, so that the SDK stops | Retryable: a suspended device would log in every 4 s, and the app would show a timeout |
+
+A push token may have 2 KiB. Web Push sets no limit; reports of other projects have endpoints of over 400 characters, and
+raised their limits to 1,024 or 2,048. A node of version 0.1.0 stores a longer token but silently wakes nobody, so the limit follows
+the feature version.

@@ -6,6 +6,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     prost_build::Config::new()
         .bytes(["."])
         .btree_map(["."])
+        .enum_attribute(
+            "AccountState",
+            r#"#[derive(serde::Serialize, serde::Deserialize)] #[serde(rename_all = "snake_case")]"#,
+        )
         .extern_path(".ruvo.v1", "::ruvo_protocol::wire")
         .compile_fds(descriptors)?;
     Ok(())

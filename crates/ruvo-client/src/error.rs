@@ -78,6 +78,8 @@ pub enum Error {
     DeviceRevoked,
     #[error("this account was deleted")]
     AccountDeleted,
+    #[error("the relay's operator has suspended this account")]
+    AccountSuspended,
     #[error("another copy of this device has replaced it; resume this copy to replace the other, or link it anew")]
     DeviceSuperseded,
     #[error("the relay no longer has this account, as after its restore from a backup; register it again")]
@@ -152,6 +154,7 @@ impl Error {
             Self::NotCancellable { .. } => "not_cancellable",
             Self::DeviceRevoked => "device_revoked",
             Self::AccountDeleted => "account_deleted",
+            Self::AccountSuspended => "account_suspended",
             Self::DeviceSuperseded => "device_superseded",
             Self::AccountLost => "account_lost",
             Self::DeviceUnlisted => "device_unlisted",
@@ -220,6 +223,7 @@ impl From<wire::Error> for Error {
         match error.code() {
             ErrorCode::DeviceRevoked => Self::DeviceRevoked,
             ErrorCode::AccountDeleted => Self::AccountDeleted,
+            ErrorCode::AccountSuspended => Self::AccountSuspended,
             ErrorCode::DeviceSuperseded => Self::DeviceSuperseded,
             _ => Self::Refused(error),
         }

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
-use ruvo_node::{AccountStatus, ShardStatus, TraceEntry};
+use ruvo_node::{ShardStatus, TraceEntry};
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
-use ruvo_protocol::{AccountId, NodeId, Now, ShardId, TokenError};
+use ruvo_protocol::{NodeId, Now, ShardId, TokenError};
 use ruvo_relay::admin::{
     AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, DiscardedHistory, RelayStatus,
 };
@@ -130,16 +130,6 @@ impl Administrator {
     pub fn inspect_shard(&self, shard_id: ShardId) -> Result<NodeResults<ShardStatus>> {
         Ok(self
             .poll_all_nodes(self.select_replicas(shard_id)?, move |client, node| client.inspect_shard(node, shard_id)))
-    }
-
-    /// Returns the mailboxes of `account_id`, as the leader of its home shard has applied them.
-    pub fn inspect_account(&self, account_id: AccountId) -> Result<AccountStatus> {
-        let cluster_map = self.fetch_cluster_map();
-        let shard_id = cluster_map.find_shard(account_id.shard_hash()).shard_id;
-        let leader_id = self.find_leader(&cluster_map, shard_id)?;
-        let leader = &select_nodes(&cluster_map, |node_id| node_id == leader_id)[0];
-        let account = self.client.inspect_account(leader, account_id)?;
-        account.ok_or(ClusterError::UnknownAccount { account_id, shard_id })
     }
 
     /// Asks every node what it remembers of the sends with `trace_id`.

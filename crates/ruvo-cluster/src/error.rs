@@ -40,6 +40,12 @@ pub enum ClusterError {
     UnknownShard { shard_id: ShardId },
     #[error("account {account_id} does not exist on shard {shard_id}")]
     UnknownAccount { account_id: AccountId, shard_id: ShardId },
+    #[error("account {account_id} was deleted")]
+    DeletedAccount { account_id: AccountId },
+    #[error(
+        "the command needs feature version {feature_version}; upgrade all nodes and run `ruvo admin finalize-upgrade`"
+    )]
+    UnfinalizedUpgrade { feature_version: u32 },
     #[error("none of the nodes that were asked for the cluster map answered")]
     Unreachable(#[source] AdminError),
     #[error("shard {shard_id} was split during or after the backup; {remedy}")]

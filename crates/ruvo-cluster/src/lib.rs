@@ -12,6 +12,7 @@
 //! # Ok::<(), ruvo_cluster::ClusterError>(())
 //! ```
 
+mod accounts;
 mod administrator;
 mod backup;
 mod disk_faults;

@@ -79,6 +79,8 @@ define_errors! {
     DeviceRevoked = "device_revoked",
     /// The account was deleted. Remove the directory.
     AccountDeleted = "account_deleted",
+    /// The relay's operator has suspended the account. Keep the directory: it works again once the account is resumed.
+    AccountSuspended = "account_suspended",
     /// Another copy of this device has replaced it. `resume` reverses that.
     DeviceSuperseded = "device_superseded",
     /// The relay no longer has the account. `register_again` repairs that.

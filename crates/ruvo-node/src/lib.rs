@@ -7,6 +7,7 @@
 //! 3. `forwarding` submits the outbox to each destination shard, which applies it and answers.
 //! 4. `delivery` writes new envelopes to connected recipients, and `sends` acknowledges once every destination has.
 
+mod account_state;
 mod admission;
 mod catch_up;
 mod checkpoints;
@@ -52,6 +53,7 @@ mod submissions;
 mod timers;
 mod traces;
 
+pub use account_state::AccountStateChange;
 pub use config::{IgnoredSetting, NodeConfig, NodeOptions};
 pub use conflicts::{BootstrapConflict, DiscardedHistory};
 pub use effect::{ConnectionId, Effect, JobResult};
@@ -61,7 +63,8 @@ pub use output::MAX_PEER_FRAME_BYTES;
 pub use rate_limits::RateLimits;
 pub use reconciliation::build_configuration;
 pub use routing::Routing;
-pub use ruvo_shard::WakeUp;
+pub use ruvo_shard::format::AccountState;
+pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp};
 pub use salvage::salvage_disk;
 pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};
 pub use traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};

@@ -8,9 +8,7 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use ruvo_protocol::wire::{AppendDeviceList, Error, ErrorCode, Login, SignUp, Welcome, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
 use ruvo_shard::format::{CreateAccount, Fence, RedeemToken, StartIncarnation, shard_request};
-use ruvo_shard::{
-    PositionStatus, build_deleted_error, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation,
-};
+use ruvo_shard::{PositionStatus, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation};
 use ruvo_storage::StorageError;
 
 use crate::connection::{ConnectionState, MessageError, Session, build_origin};
@@ -169,8 +167,10 @@ impl Node {
                 pending.login.sign_up.clone().ok_or_else(|| build_unknown_account_error(device.account_id))?;
             return Ok(self.start_sign_up(connection_id, sign_up)?);
         };
+        // Only an authenticated login learns of a suspension. A deleted account has no keys.
+        let active_result = account.require_active(device.account_id);
         if account.is_deleted() {
-            return Err(build_deleted_error(device.account_id).into());
+            return Ok(active_result?);
         }
         let mut welcome = Welcome {
             epoch,
@@ -185,7 +185,7 @@ impl Node {
         if device.device_index.0 == 0 {
             let missing_key = || Error::new(ErrorCode::Unauthenticated, "the account has no recovery key");
             let recovery_key = shard.read_recovery_key(device.account_id)?.ok_or_else(missing_key)?;
-            pending.verify(&recovery_key)?;
+            pending.verify(&recovery_key).and(active_result)?;
             incarnation = derive_recovery_incarnation(&recovery_key);
         } else {
             let Some(listed_device) = account.find_device(device.device_index) else {
@@ -202,7 +202,7 @@ impl Node {
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
             welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(|_| true));
             let keys = shard.read_login_keys(device, incarnation)?;
-            pending.verify(&keys.signing_key)?;
+            pending.verify(&keys.signing_key).and(active_result)?;
             if !has_incarnation && !is_peek_only {
                 let start = StartIncarnation { replaced_incarnation };
                 self.send_login_request(connection_id, shard_request::Kind::StartIncarnation(start));

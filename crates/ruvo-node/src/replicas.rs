@@ -9,7 +9,7 @@ use ruvo_controller::{CONTROLLER_SHARD_ID, LoadMeter};
 use ruvo_protocol::wire::{DeviceListChanged, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange, NodeId, ShardId};
 use ruvo_replication::{Event, StateReader};
-use ruvo_shard::{Shard, ShardEvent, ShardOptions, build_deleted_error, build_revoked_error, build_superseded_error};
+use ruvo_shard::{Shard, ShardEvent, ShardOptions, build_revoked_error, build_superseded_error};
 use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
@@ -266,6 +266,7 @@ impl Node {
                     }
                 }
                 ShardEvent::DevicesChanged { account_id } => self.check_account_connections(shard_id, account_id)?,
+                ShardEvent::AccountStateSet { account_id } => self.handle_account_state(shard_id, account_id)?,
                 ShardEvent::BlocksChanged { account_id } => self.report_changed_blocks(shard_id, account_id),
                 ShardEvent::SendAccepted { device, send_sequence } => {
                     self.handle_send_accepted(shard_id, device, send_sequence);
@@ -329,9 +330,12 @@ impl Node {
             let account = replica.shard.load_account(account_id)?.expect("a connected account exists");
             let session = self.connections.get_session(connection_id).expect("a registered connection has a session");
             match account.find_device(device_index) {
-                None if account.is_deleted() => self.close_with_error(connection_id, build_deleted_error(account_id)),
-                None => self
-                    .close_with_error(connection_id, build_revoked_error(DeviceAddress { account_id, device_index })),
+                None => {
+                    let error = account.require_active(account_id).err();
+                    let error =
+                        error.unwrap_or_else(|| build_revoked_error(DeviceAddress { account_id, device_index }));
+                    self.close_with_error(connection_id, error);
+                }
                 Some(device) if device.sends.incarnation != session.incarnation => {
                     let error = build_superseded_error(device.sends.incarnation);
                     self.close_with_error(connection_id, error);

@@ -33,6 +33,8 @@ const REQUEST_OVERHEAD_BYTES: usize = 512;
 const PEEK_COST_BYTES: usize = 256 << 10;
 /// What an `AppendDeviceList` counts toward the rate limit of requests, since each replica verifies its signature.
 const APPEND_REQUEST_COUNT: u32 = 100;
+/// A node of feature version 1 wakes no device that has a longer token.
+const VERSION_1_PUSH_TOKEN_BYTES: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -261,6 +263,13 @@ impl Node {
             request::Kind::GetRecoveryRecord(get) => Kind::GetRecoveryRecord(get),
             request::Kind::SetPushToken(set) => {
                 check_limit("push token size", set.token.len(), MAX_PUSH_TOKEN_BYTES)?;
+                if self.cluster_map.feature_version == 1 {
+                    check_limit(
+                        "until the upgrade is finalized, push token size",
+                        set.token.len(),
+                        VERSION_1_PUSH_TOKEN_BYTES,
+                    )?;
+                }
                 Kind::SetPushToken(set)
             }
             request::Kind::PeekEnvelope(peek) => Kind::PeekEnvelope(peek),

@@ -5,10 +5,10 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, HashRange, 
 use ruvo_replication::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::BootstrapConflict;
 use crate::control::SILENCE_TIMEOUT;
 use crate::node::{Node, NodeError};
 use crate::peer_wire::DiskLevel;
+use crate::{AccountState, BootstrapConflict};
 
 /// A node and its replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +109,11 @@ impl ShardStatus {
 pub struct AccountStatus {
     /// The home shard.
     pub shard_id: ShardId,
+    /// A node of version 0.1.0 does not report it.
+    pub state: Option<AccountState>,
+    /// The `change_id` of the last [`crate::AccountStateChange`], or 0.
+    #[serde(default)]
+    pub state_change_id: u64,
     /// The number of entries in the device list.
     pub device_list_version: u32,
     /// The accounts that it blocks.
@@ -219,6 +224,8 @@ impl Node {
         });
         let mut status = AccountStatus {
             shard_id,
+            state: Some(account.state()),
+            state_change_id: account.state_change_id(),
             device_list_version: account.device_list_version(),
             blocked_account_count: account.blocked_account_count(),
             mailboxes: mailboxes.collect(),

@@ -34,8 +34,8 @@ pub const MAX_PREKEY_BYTES: usize = 256;
 pub const MAX_LINK_RECORD_BYTES: usize = 1 << 10;
 /// The size of a recovery record.
 pub const MAX_RECOVERY_RECORD_BYTES: usize = 512 << 10;
-/// The size of a push token.
-pub const MAX_PUSH_TOKEN_BYTES: usize = 512;
+/// The size of a push token, which may be a Web Push subscription: an endpoint's URL and two keys.
+pub const MAX_PUSH_TOKEN_BYTES: usize = 2 << 10;
 /// The accounts that one account blocks.
 pub const MAX_BLOCKED_ACCOUNT_COUNT: usize = 1_000;
 /// The credit that an envelope costs in addition to its body and header.

@@ -177,6 +177,7 @@ impl EventLoop {
             AdminRequest::InspectAccount { account_id } => {
                 serde_json::to_value(self.node.inspect_account(account_id).map_err(|error| error.to_string())?)
             }
+            AdminRequest::SetAccountState { change } => Ok(self.node.submit_account_state(change, now).into()),
             AdminRequest::TraceSends { trace_id } => {
                 serde_json::to_value(self.node.trace_sends(trace_id).map_err(|error| error.to_string())?)
             }

@@ -9,7 +9,7 @@ use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::envelope_log::EnvelopeLog;
-use crate::format::{AccountRecord, DeviceRecord, MailboxRecord, SendState};
+use crate::format::{AccountRecord, AccountState, DeviceRecord, MailboxRecord, SendState};
 use crate::mailbox::{LoggedOperation, Mailbox, Tail};
 use crate::recipients::RecipientView;
 
@@ -17,11 +17,13 @@ use crate::recipients::RecipientView;
 #[derive(Default)]
 pub struct Account {
     pub(crate) device_list_version: u32,
+    pub(crate) is_suspended: bool,
     pub(crate) outbox_bytes: u64,
     /// The active devices, in index order. They are inline, which saves a cache miss per append.
     pub(crate) devices: SmallVec<[Device; 3]>,
     /// Ascending.
     pub(crate) blocked_account_ids: Vec<AccountId>,
+    pub(crate) state_change_id: u64,
 }
 
 /// An active device.
@@ -58,6 +60,20 @@ impl Account {
     /// Whether the account was deleted. Any other account has an active device.
     pub fn is_deleted(&self) -> bool {
         self.devices.is_empty()
+    }
+
+    /// Whether its devices may log in.
+    pub fn state(&self) -> AccountState {
+        match (self.is_deleted(), self.is_suspended) {
+            (true, _) => AccountState::Deleted,
+            (false, true) => AccountState::Suspended,
+            (false, false) => AccountState::Active,
+        }
+    }
+
+    /// The ID of the operator's last change of [`Self::state`], or 0.
+    pub fn state_change_id(&self) -> u64 {
+        self.state_change_id
     }
 
     /// The number of accounts that it blocks.
@@ -119,6 +135,8 @@ impl Account {
             outbox_bytes: record.outbox_bytes,
             devices,
             blocked_account_ids,
+            is_suspended: record.is_suspended,
+            state_change_id: record.state_change_id,
         })
     }
 
@@ -135,6 +153,8 @@ impl Account {
             outbox_bytes: self.outbox_bytes,
             devices,
             blocked_account_ids: self.blocked_account_ids.iter().map(|account_id| account_id.to_bytes()).collect(),
+            is_suspended: self.is_suspended,
+            state_change_id: self.state_change_id,
         };
         AccountCapture { record, tails: self.devices.iter_mut().map(|device| device.mailbox.capture_tail()).collect() }
     }

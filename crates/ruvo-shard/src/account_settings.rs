@@ -1,4 +1,4 @@
-//! Requests about what an account receives: push tokens, blocked accounts, and its deletion.
+//! Requests about what an account receives: push tokens and blocked accounts.
 
 use std::sync::Arc;
 
@@ -10,7 +10,6 @@ use crate::account::Account;
 use crate::format::AccountLogRecord;
 use crate::identity::RequestError::Storage;
 use crate::identity::RequestResult;
-use crate::keys::Table;
 use crate::{Shard, ShardEvent, check_limit};
 
 impl Shard {
@@ -77,18 +76,6 @@ impl Shard {
         let AccountLogRecord { unblock_count, unblocked_account_ids, .. } = log;
         let list = BlockedAccounts { account_ids, unblock_count, unblocked_account_ids, withheld_counts };
         Ok(Some(response::Kind::BlockedAccounts(list)))
-    }
-
-    /// The account's record stays without devices, so that its ID cannot be registered again. Its accepted sends are
-    /// still forwarded.
-    pub(crate) fn delete_account(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult<()> {
-        let account = self.authorize_change(origin, incarnation)?;
-        account.blocked_account_ids = Vec::new();
-        let devices = std::mem::take(&mut account.devices);
-        self.records.delete(Table::Recovery.build_account_key(origin.account_id));
-        self.records.delete(Table::AccountLog.build_account_key(origin.account_id));
-        self.discard_devices(origin.account_id, devices);
-        Ok(())
     }
 
     fn authorize_change(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult<&mut Account> {

@@ -10,11 +10,9 @@ use crate::identity::RequestResult;
 use crate::keys::Table;
 
 impl Shard {
-    pub(crate) fn refuse_deleted_account(&mut self, account_id: AccountId) -> RequestResult<()> {
-        match self.accounts.get(account_id).map_err(Storage)? {
-            Some(account) if account.is_deleted() => Err(build_deleted_error(account_id).into()),
-            _ => Ok(()),
-        }
+    pub(crate) fn refuse_inactive_account(&mut self, account_id: AccountId) -> RequestResult<()> {
+        let account = self.accounts.get(account_id).map_err(Storage)?;
+        Ok(account.map_or(Ok(()), |account| account.require_active(account_id))?)
     }
 
     /// Fails if the request was overtaken by a revocation, a newer incarnation or another recovery key.
@@ -74,9 +72,4 @@ pub fn build_revoked_error(device: DeviceAddress) -> Error {
 /// The error for an incarnation that `current_incarnation` replaced.
 pub fn build_superseded_error(current_incarnation: u64) -> Error {
     Error { current_incarnation, ..Error::new(ErrorCode::DeviceSuperseded, "another copy of this device took over") }
-}
-
-/// The error for an account that was deleted.
-pub fn build_deleted_error(account_id: AccountId) -> Error {
-    Error::new(ErrorCode::AccountDeleted, format!("account {account_id} was deleted"))
 }

@@ -146,7 +146,7 @@ impl Shard {
         let origin = request.origin.unwrap_or_default();
         let device = origin.parse_device().ok_or_else(malformed);
         if is_about_origin {
-            self.refuse_deleted_account(device.clone()?.account_id)?;
+            self.refuse_inactive_account(device.clone()?.account_id)?;
         }
         if let Some(fence) = request.fence {
             self.advance_fence(device.clone()?, origin.incarnation, fence, request.request_id)?;
@@ -184,7 +184,10 @@ impl Shard {
             Kind::SetPushToken(set) => self.set_push_token(device?, origin.incarnation, set.token)?,
             Kind::RemovePushToken(remove) => self.remove_push_token(device?, &remove.token)?,
             Kind::SetBlocked(set) => self.set_blocked(device?, origin.incarnation, &set, has_account_log)?,
-            Kind::DeleteAccount(_) => self.delete_account(device?, origin.incarnation)?,
+            Kind::DeleteAccount(_) => {
+                self.authorize_origin(device.clone()?, origin.incarnation)?;
+                self.delete_account(device?.account_id).map_err(Storage)?;
+            }
             Kind::ListBlockedAccounts(_) => return self.list_blocked_accounts(device?, origin.incarnation),
             Kind::ListIncarnations(_) => return self.list_incarnations(device?, origin.incarnation),
             Kind::PeekEnvelope(_) | Kind::ListMailboxSenders(_) => {

@@ -8,6 +8,7 @@ mod account;
 mod account_cache;
 mod account_log;
 mod account_settings;
+mod account_state;
 mod authorization;
 mod checkpoint;
 mod chunk;
@@ -38,9 +39,9 @@ mod watermarks;
 
 pub use account::{Account, Device};
 pub use account_log::ACCOUNT_LOG_FEATURE_VERSION;
+pub use account_state::ACCOUNT_STATE_FEATURE_VERSION;
 pub use authorization::{
-    build_deleted_error, build_revoked_error, build_superseded_error, build_unknown_account_error,
-    derive_recovery_incarnation,
+    build_revoked_error, build_superseded_error, build_unknown_account_error, derive_recovery_incarnation,
 };
 pub use checkpoint::CheckpointWrite;
 pub use envelope_log::EnvelopeView;

@@ -34,7 +34,7 @@ impl Shard {
         };
         let account_id = requester.account_id;
         match self
-            .refuse_deleted_account(account_id)
+            .refuse_inactive_account(account_id)
             .and_then(|()| self.authorize_origin(requester, origin.incarnation))
         {
             Ok(()) => {}

@@ -6,7 +6,7 @@ use ruvo_protocol::{ClusterId, DeviceAddress};
 use ruvo_storage::StorageError;
 
 use crate::envelope_log::EnvelopeView;
-use crate::{Account, MailboxReader, Page, PageRead, ReadStatus, Shard, build_deleted_error, build_revoked_error};
+use crate::{MailboxReader, Page, PageRead, ReadStatus, Shard, build_revoked_error};
 
 const LOOK_BACK_COUNT: u64 = 256;
 const MAX_HEADER_COUNT: usize = 16;
@@ -47,8 +47,8 @@ impl Shard {
     /// Continues `peek`. The shard may have changed in any way since the last call.
     pub fn advance_peek(&mut self, peek: &mut Peek, mut page: Option<Page>) -> Result<PeekStatus, StorageError> {
         let account = self.accounts.get(peek.device.account_id)?;
-        if account.is_some_and(Account::is_deleted) {
-            return Ok(PeekStatus::Completed(Err(build_deleted_error(peek.device.account_id))));
+        if let Some(Err(error)) = account.map(|account| account.require_active(peek.device.account_id)) {
+            return Ok(PeekStatus::Completed(Err(error)));
         }
         let Some(device) = account.and_then(|account| account.find_device(peek.device.device_index)) else {
             return Ok(PeekStatus::Completed(Err(build_revoked_error(peek.device))));

@@ -86,7 +86,9 @@ impl Shard {
             tracing::error!(?device, "ignoring a send with malformed or unsorted recipients");
             return Ok(());
         }
-        let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
+        let Some(account) = self.accounts.modify(device.account_id)?.filter(|it| !it.is_suspended) else {
+            return Ok(());
+        };
         let account_outbox_bytes = account.outbox_bytes;
         let Some(sends) = find_sends(account, device, origin.incarnation) else { return Ok(()) };
         if send.send_sequence > sends.accepted_sequence + 1 {
@@ -191,7 +193,9 @@ impl Shard {
                     TraceStep::Blocked { account_id }
                 }
                 Some(account) => {
-                    let report = |device: &Device| report_envelope(&mut self.events, trace_id, &recipient, device);
+                    let is_suspended = account.is_suspended;
+                    let report =
+                        |device: &Device| report_envelope(&mut self.events, trace_id, &recipient, device, is_suspended);
                     if account.append_operation(&mut self.envelope_log, logged, &recipient, sender_index, report) {
                         self.events.push(ShardEvent::MailboxesExtended { account_id, is_bulk });
                     }
@@ -218,15 +222,23 @@ impl Shard {
     }
 }
 
-/// Adds the events for the envelope that was just appended to the mailbox of `device`.
+/// Adds the events for the envelope that was just appended to the mailbox of `device`. The device of an account that
+/// `is_suspended` cannot fetch it, and is not woken.
 #[inline]
-fn report_envelope(events: &mut Vec<ShardEvent>, trace_id: u64, recipient: &RecipientView<'_>, device: &Device) {
+fn report_envelope(
+    events: &mut Vec<ShardEvent>,
+    trace_id: u64,
+    recipient: &RecipientView<'_>,
+    device: &Device,
+    is_suspended: bool,
+) {
     let address = DeviceAddress { account_id: recipient.account_id, device_index: device.index };
     let sequence = device.mailbox.last_sequence();
     if trace_id != 0 {
         events.push(ShardEvent::Traced { trace_id, step: TraceStep::Appended { device: address, sequence } });
     }
     if recipient.push_priority != PushPriority::None
+        && !is_suspended
         && let Some(token) = device.push_token.clone()
     {
         let (priority, collapse_id) = (recipient.push_priority, recipient.push_collapse_id);

@@ -72,6 +72,8 @@ pub enum ShardEvent {
     MailboxesExtended { account_id: AccountId, is_bulk: bool },
     /// The account's device list, or the incarnation of one of its devices, changed.
     DevicesChanged { account_id: AccountId },
+    /// The operator suspended, resumed or deleted the account.
+    AccountStateSet { account_id: AccountId },
     /// The account blocked or unblocked another.
     BlocksChanged { account_id: AccountId },
     /// The send consumed its sequence.
@@ -183,6 +185,7 @@ impl Shard {
                 Some(Kind::RecordProgress(ack)) => self.record_progress(&ack)?,
                 Some(Kind::AdvanceTime(time)) => self.retention.advance_time(&time),
                 Some(Kind::AdvanceClock(reading)) => self.retention.advance_clock(&reading),
+                Some(Kind::SetAccountState(change)) => self.set_account_state(&change)?,
                 Some(Kind::StartBranch(id)) => self.start_branch(id),
                 Some(Kind::Request(request)) => {
                     let node_id = NodeId(request.reply_node_id);

@@ -17,6 +17,7 @@ use ruvo_cluster::{Administrator, NodeResults, provision_cluster, restore_node};
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_relay::RelayConfig;
+use ruvo_relay::admin::AccountState;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -71,6 +72,21 @@ enum AdminCommand {
     },
     /// Show the mailbox of each device of an account.
     InspectMailbox {
+        /// The account's ID.
+        account: AccountId,
+    },
+    /// Disconnect an account's devices and refuse their logins. Its mailboxes still receive.
+    SuspendAccount {
+        /// The account's ID.
+        account: AccountId,
+    },
+    /// End the suspension of an account.
+    ResumeAccount {
+        /// The account's ID.
+        account: AccountId,
+    },
+    /// Delete an account with its mailboxes and keys, for good.
+    DeleteAccount {
         /// The account's ID.
         account: AccountId,
     },
@@ -130,6 +146,15 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
         }
         AdminCommand::InspectShard { shard } => print_shard(&open_administrator()?, shard, output),
         AdminCommand::InspectMailbox { account } => print_mailboxes(&open_administrator()?, account, output),
+        AdminCommand::SuspendAccount { account } => {
+            set_account_state(&open_administrator()?, account, AccountState::Suspended, output)
+        }
+        AdminCommand::ResumeAccount { account } => {
+            set_account_state(&open_administrator()?, account, AccountState::Active, output)
+        }
+        AdminCommand::DeleteAccount { account } => {
+            set_account_state(&open_administrator()?, account, AccountState::Deleted, output)
+        }
         AdminCommand::TraceMessage { trace_id } => trace::print_trace(&open_administrator()?, trace_id, output),
         AdminCommand::Backup { output: directory } => {
             backups::create_backup(&open_administrator()?, &directory, output)
@@ -187,12 +212,29 @@ fn print_shard(administrator: &Administrator, shard_id: ShardId, output: Output)
     })
 }
 
+fn set_account_state(
+    administrator: &Administrator,
+    account_id: AccountId,
+    state: AccountState,
+    output: Output,
+) -> Result<(), Failure> {
+    administrator.set_account_state(account_id, state).map_err(convert_error)?;
+    output.print_result(&json!({ "account_id": account_id, "state": state }), || {
+        format!("Account {account_id} is {}", format_cell(&json!(state)))
+    })
+}
+
 fn print_mailboxes(administrator: &Administrator, account_id: AccountId, output: Output) -> Result<(), Failure> {
     let account = administrator.inspect_account(account_id)?;
     output.print_result(&account, || {
         let columns = json!(["trimmed", "last", "expired", "waiting", "accepted_sends", "pending_sends"]);
         let mut lines = vec![
-            format!("shard {}, device list version {}", account.shard_id, account.device_list_version),
+            format!(
+                "shard {}, device list version {}, state {}",
+                account.shard_id,
+                account.device_list_version,
+                format_cell(&json!(account.state))
+            ),
             format!("{:<34}{}", "device", format_row(&columns)),
         ];
         lines.extend(account.mailboxes.iter().map(|mailbox| {
@@ -236,12 +278,15 @@ fn print_node_results<T: Serialize>(
     output.print_result(&json!({ key: values }), || lines.join("\n"))
 }
 
-fn format_row(cells: &Value) -> String {
-    let format_cell = |cell: &Value| match cell {
+fn format_cell(cell: &Value) -> String {
+    match cell {
         Value::Null => "-".to_owned(),
         Value::String(text) => text.clone(),
         _ => cell.to_string(),
-    };
+    }
+}
+
+fn format_row(cells: &Value) -> String {
     // A longer cell, such as a term after a recovery, still ends with a space.
     let cells = cells.as_array().into_iter().flatten().map(|cell| format!("{:<15} ", format_cell(cell)));
     cells.collect::<String>().trim_end().to_owned()

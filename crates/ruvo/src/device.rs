@@ -278,8 +278,12 @@ impl Invocation {
                 result["state"] = "failed".into();
                 self.print_partial_result(result, code, &cause).map(|()| ExitCode::FAILURE)
             }
-            // The device cannot upload anything until its user acts.
-            Error::DeviceSuperseded | Error::AccountLost | Error::DeviceUnlisted | Error::IncompatibleRelay(_) => {
+            // The device cannot upload anything until its user or the operator acts.
+            Error::AccountSuspended
+            | Error::DeviceSuperseded
+            | Error::AccountLost
+            | Error::DeviceUnlisted
+            | Error::IncompatibleRelay(_) => {
                 self.print_partial_result(result, code, &pending_message).map(|()| ExitCode::FAILURE)
             }
             // The operations are stored, so a caller that took this for a failure would send them twice.

@@ -11,7 +11,7 @@ use super::{Client, Deadline};
 use crate::{Error, Result};
 
 impl Client {
-    /// Replaces or removes the token by which the operator's push gateway wakes this device: up to 512 bytes. Call it
+    /// Replaces or removes the token by which the operator's push gateway wakes this device: up to 2 KiB. Call it
     /// at each start of the app, since the relay forgets a token that the gateway reports as invalid.
     pub fn set_push_token(&self, token: Option<&str>, timeout: impl Into<Deadline>) -> Result<()> {
         let request = request::Kind::SetPushToken(SetPushToken { token: token.unwrap_or_default().to_owned() });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use ruvo_controller::{Command, MapDelta, NodeInfo};
-use ruvo_node::{AccountStatus, ShardStatus};
+use ruvo_node::{AccountStateChange, AccountStatus, ShardStatus};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_replication::{RecoveryPlan, RecoveryScope};
 use serde::de::DeserializeOwned;
@@ -136,6 +136,11 @@ impl AdminClient {
         account_id: AccountId,
     ) -> Result<Option<AccountStatus>, AdminError> {
         self.send_request(node, &AdminRequest::InspectAccount { account_id })
+    }
+
+    /// Asks `node` to submit `change`, and returns false if its map does not have the required feature version yet.
+    pub fn submit_account_state(&self, node: &AdminNode, change: AccountStateChange) -> Result<bool, AdminError> {
+        self.send_request(node, &AdminRequest::SetAccountState { change })
     }
 
     /// Ends the wait of the recovering replica of `shard_id` on `node`, or with `dry_run` only returns the plan.

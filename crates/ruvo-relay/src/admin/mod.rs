@@ -10,7 +10,9 @@ mod tests;
 use std::io::{self, BufRead, Read, Write};
 
 use ruvo_controller::Command;
-pub use ruvo_node::{DiscardedHistory, EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent};
+pub use ruvo_node::{
+    AccountState, AccountStateChange, DiscardedHistory, EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent,
+};
 use ruvo_protocol::{AccountId, ShardId};
 use ruvo_replication::RecoveryScope;
 use serde::de::DeserializeOwned;
@@ -36,6 +38,8 @@ pub enum AdminRequest {
     InspectShard { shard_id: ShardId },
     /// Answered with an optional [`ruvo_node::AccountStatus`].
     InspectAccount { account_id: AccountId },
+    /// Answered with whether the node knows of the required feature version, and so has submitted the change.
+    SetAccountState { change: AccountStateChange },
     /// Answered with a list of [`TraceEntry`].
     TraceSends { trace_id: u64 },
     /// Answered with a [`ruvo_replication::RecoveryPlan`].

@@ -9,7 +9,7 @@ use ruvo_protocol::wire::{
 use super::requests::get_error_code;
 use super::*;
 use crate::format::shard_request::Kind;
-use crate::format::{Fence, RemovePushToken};
+use crate::format::{AccountState, Fence, RemovePushToken, SetAccountState};
 use crate::keys::{Table, build_chunk_key};
 use crate::{TraceStep, WakeUp};
 
@@ -202,4 +202,37 @@ fn deleted_account_loses_its_data_and_cannot_return_but_its_sends_arrive() {
     shard.apply(command::Kind::RecordProgress(ack));
     assert_eq!(shard.shard.outbox().operation_count(), 0);
     assert_eq!(destination.read_bodies(&recipient, 0).unwrap(), ["goodbye"]);
+}
+
+fn build_state_change(account: &TestAccount, state: AccountState, previous_change_id: u64) -> command::Kind {
+    let (account_id, change_id) = (account.id().to_bytes(), previous_change_id + 1);
+    command::Kind::SetAccountState(SetAccountState { account_id, state: state.into(), change_id, previous_change_id })
+}
+
+#[test]
+fn suspended_account_only_receives_and_a_late_change_is_ignored() {
+    let (account, sender) = (TestAccount::find_in_range(LOWER_HALF, 0), TestAccount::find_in_range(LOWER_HALF, 1));
+    let mut shard = TestShard::new(LOWER_HALF, &[&account, &sender]);
+    let set_token = || Kind::SetPushToken(SetPushToken { token: "token".to_owned() });
+    shard.request(account.build_origin(), set_token());
+    let suspension = build_state_change(&account, AccountState::Suspended, 0);
+    assert_eq!(shard.apply(suspension.clone()), [ShardEvent::AccountStateSet { account_id: account.id() }]);
+    shard.write_checkpoint();
+    shard.restart();
+
+    assert_eq!(shard.apply(account.build_send(1, &[&sender], "dropped")), []);
+    assert_eq!(get_error_code(shard.request(account.build_origin(), set_token())), Some(ErrorCode::AccountSuspended));
+    let is_wake_up = |event: &ShardEvent| matches!(event, ShardEvent::WakeUpRequested(_));
+    assert!(!shard.apply(build_push_send(&sender, 1, &account, PushPriority::High)).iter().any(is_wake_up));
+
+    shard.apply(build_state_change(&account, AccountState::Active, 1));
+    assert_eq!(shard.apply(suspension), []);
+    assert!(shard.apply(build_push_send(&sender, 2, &account, PushPriority::High)).iter().any(is_wake_up));
+    assert_eq!(shard.read_bodies(&account, 0).unwrap().len(), 2);
+    shard.apply(account.build_send(1, &[&sender], "repeated"));
+    assert_eq!(shard.read_bodies(&sender, 0).unwrap(), ["repeated"]);
+
+    shard.apply(build_state_change(&account, AccountState::Deleted, 2));
+    assert_eq!(shard.apply(build_state_change(&account, AccountState::Active, 3)), []);
+    assert_eq!(get_error_code(shard.request(account.build_origin(), set_token())), Some(ErrorCode::AccountDeleted));
 }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod account_states;
 mod accounts;
 mod app_api;
 mod commands;

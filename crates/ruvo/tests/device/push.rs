@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use ruvo_client::{Change, Content, Direction, Event, Identity, Notification, fetch_notification};
+use ruvo_protocol::limits::MAX_PUSH_TOKEN_BYTES;
 use ruvo_relay::PushConfig;
 use serde_json::{Value, json};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::gateway::Gateway;
-use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds, start_unfinalized_cluster};
 
 fn start_cluster(gateway: &Gateway) -> TestCluster {
     let push = PushConfig {
@@ -82,17 +83,18 @@ fn connected_device_is_woken_if_it_does_not_acknowledge_and_an_invalid_token_is_
     let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
     let conversation_id = laptop.open_conversation(&friend);
     // The device stays connected without a subscription, like a suspended app.
-    friend.set_push_token(Some("uninstalled"), TIMEOUT).unwrap();
+    let token = "x".repeat(MAX_PUSH_TOKEN_BYTES);
+    friend.set_push_token(Some(&token), TIMEOUT).unwrap();
     let has_token =
         || cluster.administrator().inspect_account(friend.account_id()).unwrap().mailboxes[0].has_push_token;
     assert!(has_token());
 
     laptop.send(conversation_id, "Hello");
     let request = gateway.receive_request();
-    assert_eq!(request.parse_body()["wake_ups"][0]["token"], "uninstalled");
-    request.respond(200, "", r#"{"invalid_tokens": ["uninstalled"]}"#);
+    assert_eq!(request.parse_body()["wake_ups"][0]["token"], token);
+    request.respond(200, "", &json!({"invalid_tokens": [token]}).to_string());
     wait_until("the token's removal", || !has_token());
-    assert_eq!(friend.set_push_token(Some(&"x".repeat(513)), TIMEOUT).unwrap_err().code(), "refused");
+    assert_eq!(friend.set_push_token(Some(&format!("{token}x")), TIMEOUT).unwrap_err().code(), "refused");
 }
 
 #[test]
@@ -148,4 +150,15 @@ fn silent_message_is_in_the_history_but_is_not_unread_last_or_notified() {
     assert_eq!(rows, [json!([1, "later"]), json!([1, "question"])]);
     let reaction = phone.read_messages(id, Direction::Backward, None, 1).unwrap().remove(0);
     assert_eq!((reaction.is_silent, reaction.is_unread), (true, false));
+}
+
+#[test]
+fn long_token_needs_a_finalized_upgrade() {
+    let (cluster, _owner) = start_unfinalized_cluster();
+    let device = SdkDevice::create_account(&cluster);
+    let set_token = |length| device.set_push_token(Some(&"x".repeat(length)), TIMEOUT);
+    set_token(512).unwrap();
+    assert!(set_token(513).unwrap_err().to_string().contains("until the upgrade is finalized"));
+    wait_until("the reports of all nodes", || cluster.administrator().finalize_upgrade().is_ok());
+    wait_until("the new limit", || set_token(513).is_ok());
 }

@@ -1,17 +1,15 @@
 //! Relay nodes with wrong clocks, and the cluster's retention.
 
-use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use ruvo_cluster::{LocalCluster, LocalNode};
-use ruvo_controller::ClusterMap;
+use ruvo_cluster::LocalNode;
 use ruvo_protocol::Now;
 use ruvo_session::test_identity::TestAccount;
 
 use crate::device::Device;
-use crate::fixture::{PROGRAM, TIMEOUT, TestCluster, build_preload_library, create_options, run_command, wait_until};
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, wait_for_expiry};
+use crate::fixture::{PROGRAM, TIMEOUT, TestCluster, build_preload_library, run_command, wait_until};
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, start_unfinalized_cluster, wait_for_expiry};
 
 const DAY_S: i64 = 86_400;
 
@@ -92,10 +90,7 @@ fn a_conversation_during_a_jump_of_all_clocks_continues_in_order() {
 
 #[test]
 fn finalizing_an_upgrade_keeps_envelopes_and_repairs_a_stored_future_time() {
-    let owner = LocalCluster::create_temporary(create_options()).unwrap();
-    let old_map = ClusterMap { feature_version: 1, ..owner.cluster_map().clone() };
-    fs::write(owner.directory().join("cluster.toml"), toml::to_string(&old_map).unwrap()).unwrap();
-    let cluster = TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap());
+    let (cluster, _owner) = start_unfinalized_cluster();
     let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let conversation_id = friend.open_conversation(&laptop);
     run_sync_rounds(&[&laptop, &friend]);

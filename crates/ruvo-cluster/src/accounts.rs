@@ -1,0 +1,81 @@
+//! Inspecting, suspending, resuming and deleting an account.
+
+use std::time::{Duration, Instant};
+
+use ruvo_controller::ClusterMap;
+use ruvo_node::{ACCOUNT_STATE_FEATURE_VERSION, AccountState, AccountStateChange, AccountStatus};
+use ruvo_protocol::AccountId;
+use ruvo_relay::admin::{AdminError, AdminNode};
+use ruvo_relay::format_error_chain;
+
+use crate::administrator::{Administrator, select_nodes};
+use crate::error::{ClusterError, Result};
+
+/// The time that a shard has to commit a change, which includes an election.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+impl Administrator {
+    /// Returns the mailboxes of `account_id`, as the leader of its home shard has applied them.
+    pub fn inspect_account(&self, account_id: AccountId) -> Result<AccountStatus> {
+        Ok(self.read_account(&self.fetch_cluster_map(), account_id)?.1)
+    }
+
+    /// Sets the state of `account_id`, and returns once its shard has committed that. The change is logged even if the
+    /// account has that state, so that an earlier call that timed out cannot take effect afterwards.
+    pub fn set_account_state(&self, account_id: AccountId, state: AccountState) -> Result<()> {
+        let mut cluster_map = self.fetch_current_map()?;
+        if cluster_map.feature_version < ACCOUNT_STATE_FEATURE_VERSION {
+            return Err(ClusterError::UnfinalizedUpgrade { feature_version: ACCOUNT_STATE_FEATURE_VERSION });
+        }
+        let (started_at, change_id) = (Instant::now(), rand::random_range(1..=u64::MAX));
+        loop {
+            let obstacle = match self.advance_change(&cluster_map, account_id, state, change_id) {
+                Ok(None) => return Ok(()),
+                Ok(Some(obstacle)) => obstacle,
+                Err(error @ (ClusterError::NoLeader { .. } | ClusterError::Admin(AdminError::Connection { .. }))) => {
+                    format_error_chain(&error)
+                }
+                Err(error) => return Err(error),
+            };
+            if started_at.elapsed() >= CHANGE_TIMEOUT {
+                let state = format!("{obstacle}. The change may still take effect; repeat the command");
+                let expectation = "the account's shard did not commit the change";
+                return Err(ClusterError::Timeout { expectation, timeout: CHANGE_TIMEOUT, state });
+            }
+            std::thread::sleep(MIN_POLL_INTERVAL.max(started_at.elapsed() / 10));
+            cluster_map = self.fetch_cluster_map();
+        }
+    }
+
+    /// Returns `None` if the change with `change_id` is committed. Otherwise submits it, and returns what it waits for.
+    fn advance_change(
+        &self,
+        cluster_map: &ClusterMap,
+        account_id: AccountId,
+        state: AccountState,
+        change_id: u64,
+    ) -> Result<Option<String>> {
+        let (leader, account) = self.read_account(cluster_map, account_id)?;
+        if account.state == Some(AccountState::Deleted) && state != AccountState::Deleted {
+            return Err(ClusterError::DeletedAccount { account_id });
+        }
+        if account.state == Some(AccountState::Deleted) || account.state_change_id == change_id {
+            return Ok(None);
+        }
+        let change = AccountStateChange { account_id, state, change_id, previous_change_id: account.state_change_id };
+        Ok(Some(match self.client.submit_account_state(&leader, change)? {
+            true => format!("node {} has submitted it to shard {}", leader.node_id, account.shard_id),
+            false => format!("node {} does not have the current cluster map", leader.node_id),
+        }))
+    }
+
+    /// Returns the leader of the home shard of `account_id`, and the account as that node has applied it.
+    fn read_account(&self, cluster_map: &ClusterMap, account_id: AccountId) -> Result<(AdminNode, AccountStatus)> {
+        let shard_id = cluster_map.find_shard(account_id.shard_hash()).shard_id;
+        let leader_id = self.find_leader(cluster_map, shard_id)?;
+        let leader = select_nodes(cluster_map, |node_id| node_id == leader_id).remove(0);
+        let account = self.client.inspect_account(&leader, account_id)?;
+        Ok((leader, account.ok_or(ClusterError::UnknownAccount { account_id, shard_id })?))
+    }
+}

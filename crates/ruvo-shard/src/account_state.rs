@@ -1,0 +1,56 @@
+//! Suspending, resuming and deleting an account.
+
+use ruvo_protocol::AccountId;
+use ruvo_protocol::wire::{Error, ErrorCode};
+use ruvo_storage::StorageError;
+
+use crate::account::Account;
+use crate::format::{AccountState, SetAccountState};
+use crate::keys::Table;
+use crate::{Shard, ShardEvent};
+
+/// The feature version that has [`SetAccountState`].
+pub const ACCOUNT_STATE_FEATURE_VERSION: u32 = 2;
+
+impl Account {
+    /// Fails if this account, whose ID is `account_id`, is suspended or deleted.
+    pub fn require_active(&self, account_id: AccountId) -> Result<(), Error> {
+        let (code, description) = match self.state() {
+            AccountState::Active => return Ok(()),
+            AccountState::Suspended => (ErrorCode::AccountSuspended, "is suspended by the operator"),
+            AccountState::Deleted => (ErrorCode::AccountDeleted, "was deleted"),
+        };
+        Err(Error::new(code, format!("account {account_id} {description}")))
+    }
+}
+
+impl Shard {
+    pub(crate) fn set_account_state(&mut self, change: &SetAccountState) -> Result<(), StorageError> {
+        let Ok(account_id) = AccountId::try_from(&change.account_id[..]) else { return Ok(()) };
+        if self.range.contains(account_id.shard_hash())
+            && let Some(account) = self.accounts.modify(account_id)?
+            && !account.is_deleted()
+            && account.state_change_id == change.previous_change_id
+        {
+            account.state_change_id = change.change_id;
+            account.is_suspended = change.state() == AccountState::Suspended;
+            if change.state() == AccountState::Deleted {
+                self.delete_account(account_id)?;
+            }
+            self.events.push(ShardEvent::AccountStateSet { account_id });
+        }
+        Ok(())
+    }
+
+    /// The account's record stays without devices, so that its ID cannot be registered again. Its accepted sends are
+    /// still forwarded.
+    pub(crate) fn delete_account(&mut self, account_id: AccountId) -> Result<(), StorageError> {
+        let account = self.accounts.modify(account_id)?.expect("the caller has found the account");
+        account.blocked_account_ids = Vec::new();
+        let devices = std::mem::take(&mut account.devices);
+        self.records.delete(Table::Recovery.build_account_key(account_id));
+        self.records.delete(Table::AccountLog.build_account_key(account_id));
+        self.discard_devices(account_id, devices);
+        Ok(())
+    }
+}
