@@ -116,9 +116,13 @@ impl Cluster {
         let map = self.find_newest_map();
         map.iter().flat_map(|map| &map.nodes).for_each(|node| tracing::debug!("final map: {node:?}"));
         map.iter().flat_map(|map| map.list_groups()).for_each(|group| tracing::debug!("final map: {group:?}"));
-        for status in self.hosts.iter().flat_map(|host| &host.process).map(|process| process.node.status()) {
-            let (node_id, map_version) = (status.node_id.0, status.map_version);
-            status.shards.iter().for_each(|shard| tracing::debug!(node_id, map_version, "final replica: {shard:?}"));
+        for node in self.hosts.iter().flat_map(|host| &host.process).map(|process| &process.node) {
+            let mut status = node.status();
+            let (node_id, shards) = (status.node_id.0, std::mem::take(&mut status.shards));
+            tracing::debug!(node_id, "final node: {status:?}");
+            for shard in shards {
+                tracing::debug!(node_id, "final replica: {shard:?}, {:?}", node.configuration(shard.shard_id));
+            }
         }
     }
 
