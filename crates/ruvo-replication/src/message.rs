@@ -148,6 +148,9 @@ pub(crate) struct Heartbeat {
     /// Identifies the read index that this heartbeat confirms, if any.
     #[prost(bytes = "bytes", tag = "3")]
     pub read_context: Bytes,
+    /// The message's term minus that of the entry at `commit_index`. `None` if that is compacted, and from earlier releases.
+    #[prost(uint64, optional, tag = "4")]
+    pub commit_term_distance: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -6,6 +6,7 @@ use ruvo_protocol::NodeId;
 
 use super::Replica;
 use super::raft_core::{Transition, build_raft_message};
+use crate::LogPosition;
 use crate::context::Context;
 use crate::message::{Append, Body, Heartbeat, HeartbeatResponse};
 
@@ -46,8 +47,7 @@ impl Replica {
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeId, term: u64, heartbeat: Heartbeat, context: &mut Context) {
         if term >= self.raft.term() {
-            // A heartbeat commits only the entries that this replica has acknowledged in that term.
-            if heartbeat.commit_index > self.log().last_index() {
+            if self.lacks_acknowledged_entry(term, &heartbeat) {
                 context.is_disk_behind = true;
                 return;
             } else if !self.follow_leader(from, term, context) {
@@ -75,6 +75,17 @@ impl Replica {
     pub(super) fn report_committed_position(&mut self, context: &mut Context) {
         if let Some(leader) = self.leader() {
             self.send_when_durable(leader, Body::AlreadyCommitted(self.committed_position()), context);
+        }
+    }
+
+    /// A heartbeat commits only the entries that this replica has acknowledged in that `term`.
+    fn lacks_acknowledged_entry(&self, term: u64, heartbeat: &Heartbeat) -> bool {
+        let (log, index) = (self.log(), heartbeat.commit_index);
+        match heartbeat.commit_term_distance.map(|distance| term.saturating_sub(distance)) {
+            None => index > log.last_index(),
+            // The terms of one history never decrease.
+            Some(term) if index < log.base().index => term > log.base().term,
+            Some(term) => !log.contains(LogPosition { term, index }),
         }
     }
 

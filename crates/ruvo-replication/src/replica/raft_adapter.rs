@@ -59,6 +59,9 @@ impl Replica {
                 commit_index: message.commit,
                 replicated_index: self.replicated_index,
                 read_context: message.context,
+                commit_term_distance: (self.log().base().index.max(1)..=self.log().last_index())
+                    .contains(&message.commit)
+                    .then(|| message.term - self.log().get_position(message.commit).term),
             }),
             MessageType::MsgHeartbeatResponse => self.build_heartbeat_response(message.context, context),
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => Body::VoteRequest(VoteRequest {

@@ -173,3 +173,23 @@ fn two_empty_replicas_that_are_forced_together_start_without_the_dead_third() {
     }
     cluster.run_until(5000, |cluster| (0..2).all(|node| cluster.get_status(node, SHARD).unwrap().is_current));
 }
+
+#[test]
+fn a_node_that_is_reverted_to_a_longer_log_of_an_earlier_epoch_catches_up_from_its_leader() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let old_images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+    run_load(&mut cluster, 20);
+    cluster.run_for(1000);
+    let image = cluster.machines[1].disk.save_machine_image();
+    for (node, old_image) in old_images.iter().enumerate() {
+        cluster.stop_node(node, true);
+        cluster.machines[node].disk.restore_image(old_image);
+    }
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(5000);
+    cluster.stop_node(1, true);
+    cluster.machines[1].disk.restore_machine_image(&image);
+    cluster.start_node(1);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+}
