@@ -2,7 +2,7 @@
 
 use prost::Message;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
-use ruvo_protocol::{HashRange, ShardId, extract_generation};
+use ruvo_protocol::{HashRange, NodeId, ShardId, extract_generation};
 use ruvo_replication::Configuration;
 
 use crate::effect::Effect;
@@ -24,6 +24,18 @@ impl Node {
         if std::mem::take(&mut self.needs_reconciliation) {
             self.reconcile_replicas();
             self.advance_confirmations();
+        }
+    }
+
+    /// Lets a replica that the map lists add this node to its shard, since the controller may have lost that move. Any
+    /// other `requester` may be from a second history, which the replica would revive.
+    pub(crate) fn handle_replica_request(&mut self, shard_id: ShardId, requester: NodeId) {
+        let map = &self.cluster_map;
+        if self.control.reporter.is_map_confirmed(map)
+            && let Some(group) = map.find_group(shard_id).filter(|group| group.has_node(requester))
+            && let Some(configuration) = build_configuration(map, group).filter(|it| !is_orphan(map, it))
+        {
+            self.replication.create_replica(shard_id, &configuration);
         }
     }
 

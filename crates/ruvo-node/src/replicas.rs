@@ -139,6 +139,7 @@ impl Node {
                     self.handle_split_committed(shard, child, child_range)
                 }
                 Event::ReplicaRemoved { shard } => self.remove_replica(shard),
+                Event::ReplicaRequested { shard, requester } => self.handle_replica_request(shard, requester),
                 Event::PeersChanged => self.output.effects.push_back(Effect::UpdatePeers),
             }
         }

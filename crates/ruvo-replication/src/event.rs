@@ -38,6 +38,9 @@ pub enum Event {
     SplitCommitted { shard: ShardId, child: ShardId, child_range: HashRange },
     /// The replica no longer exists, and its keys are being deleted.
     ReplicaRemoved { shard: ShardId },
+    /// The replica on `requester` takes this node for a voter of `shard`, of which the node neither has nor expects a
+    /// replica. Call [`crate::Replication::create_replica`] if the map may have lost the move to this node.
+    ReplicaRequested { shard: ShardId, requester: NodeId },
     /// [`crate::Replication::list_peers`] changed.
     PeersChanged,
     /// The preceding events include every entry that was committed when the request was made.
@@ -49,10 +52,10 @@ pub enum Event {
 }
 
 impl Event {
-    /// Returns the shard that the event is about, if it is about one.
+    /// Returns the shard of the replica that the event is about, if it is about one.
     pub fn get_shard(&self) -> Option<ShardId> {
         match *self {
-            Self::SendToPeer { .. } | Self::RunJob(_) | Self::PeersChanged => None,
+            Self::SendToPeer { .. } | Self::RunJob(_) | Self::ReplicaRequested { .. } | Self::PeersChanged => None,
             Self::StateLoaded { shard, .. }
             | Self::Committed { shard, .. }
             | Self::EpochChanged { shard, .. }

@@ -99,32 +99,30 @@ impl Replication {
 
     pub(super) fn handle_message_without_replica(&mut self, shard: ShardId, from: NodeId, term: u64, body: Body) {
         let expected_version = self.expected_shards.get(&shard).copied();
-        if let (Body::RecoveryRequest(nonce), None | Some(ShardClaim::Removed(_))) =
-            (&body, self.context.claims.get(&shard))
-        {
-            self.context
-                .peers
-                .send_message(from, ShardMessage { shard: shard.0, term, body: Some(Body::Vacancy(*nonce)) });
+        let removal = match self.context.claims.get(&shard) {
+            Some(ShardClaim::Present) => return,
+            _ => self.find_removal(shard).map(|removal| Body::CommittedConfiguration(Box::new(removal.clone()))),
+        };
+        if expected_version.is_none() && matches!(body, Body::VoteRequest(_) | Body::RecoveryRequest(_)) {
+            self.context.emit(Event::ReplicaRequested { shard, requester: from });
         }
-        let response = match (body, self.context.claims.get(&shard)) {
-            (_, Some(ShardClaim::Present)) => return,
-            (Body::Invitation(configuration), _) => return self.create_empty_replica(shard, &configuration),
-            (Body::CommittedConfiguration(configuration), _) => {
-                if expected_version.is_some_and(|version| version <= configuration.version()) {
-                    self.create_empty_replica(shard, &configuration);
-                }
-                return;
+        let responses = match body {
+            Body::Invitation(configuration) => return self.create_empty_replica(shard, &configuration),
+            Body::CommittedConfiguration(configuration)
+                if expected_version.is_some_and(|version| version <= configuration.version()) =>
+            {
+                return self.create_empty_replica(shard, &configuration);
             }
-            (Body::Heartbeat(_), _) => Body::ReplicaMissing(()),
-            (
-                Body::VoteRequest(_) | Body::RecoveryRequest(_) | Body::ConfigurationRequest(()),
-                Some(ShardClaim::Removed(removal)),
-            ) => Body::CommittedConfiguration(Box::new(removal.clone())),
+            Body::Heartbeat(_) => [Some(Body::ReplicaMissing(())), None],
             // A recovering replica sends its configuration without being asked.
-            (Body::VoteRequest(_), None) if expected_version.is_some() => Body::ConfigurationRequest(()),
+            Body::RecoveryRequest(nonce) => [Some(Body::Vacancy(nonce)), removal],
+            Body::VoteRequest(_) => [removal, expected_version.map(|_| Body::ConfigurationRequest(()))],
+            Body::ConfigurationRequest(()) => [removal, None],
             _ => return,
         };
-        self.context.peers.send_message(from, ShardMessage { shard: shard.0, term, body: Some(response) });
+        for response in responses.into_iter().flatten() {
+            self.context.peers.send_message(from, ShardMessage { shard: shard.0, term, body: Some(response) });
+        }
     }
 
     /// Opens the children whose records have become durable.

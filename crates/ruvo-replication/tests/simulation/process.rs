@@ -131,7 +131,7 @@ impl Process {
                     let status = self.replication.replica_status(shard);
                     status.leader.into_iter().for_each(|leader| checker.check_leader(shard, status.term, leader));
                 }
-                Event::PeersChanged => {}
+                Event::ReplicaRequested { .. } | Event::PeersChanged => {}
             }
         }
         for (&shard, state) in &mut self.shards {
