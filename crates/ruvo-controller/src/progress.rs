@@ -9,7 +9,7 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
     let Some(updated_group) = update_row(map, group, &report.configuration) else {
         if group.configuration.is_empty() && group.parent_version.is_none() && !group.has_started {
             delta.add_group(ShardInfo { has_started: true, ..group.clone() });
-        } else if has_met_other_target(group, &report.configuration) {
+        } else if has_met_other_target(group, &report.configuration) || covers_other_child(map, group, report) {
             delta.set_target(group, group.get_desired_replicas().clone());
         }
         if group.shard_id != CONTROLLER_SHARD_ID && report.configuration.version == group.configuration_version {
@@ -58,6 +58,16 @@ fn has_met_other_target(row: &ShardInfo, configuration: &ConfigurationReport) ->
     configuration.version == row.configuration_version
         && configuration.met_target_version >= Some(row.target_version)
         && !(configuration.voters == *row.get_desired_replicas() && row.cancelled_nodes.is_empty())
+}
+
+/// Whether the shard owns the hashes of a later row that is not its pending child. Either its report of the split is still
+/// to come, or the row is from a fork of the map. Its next configuration, which a new target causes, decides that.
+fn covers_other_child(map: &ClusterMap, row: &ShardInfo, report: &ShardReport) -> bool {
+    let ConfigurationReport { version, met_target_version, .. } = report.configuration;
+    row.shard_id != CONTROLLER_SHARD_ID
+        && version == row.configuration_version
+        && met_target_version >= Some(row.target_version)
+        && list_covered_rows(map, row, report).iter().any(|it| it.parent_version != Some(version))
 }
 
 fn update_row(map: &ClusterMap, row: &ShardInfo, configuration: &ConfigurationReport) -> Option<ShardInfo> {

@@ -97,3 +97,15 @@ fn child_that_returns_to_the_map_after_the_recovery_of_its_parent_is_retired() {
     let child = map.find_shard(MIDDLE);
     assert_eq!((child.parent_version, &child.retired_ids), (Some(recovered_version), &vec![CHILD_ID]));
 }
+
+#[test]
+fn parent_that_covers_the_child_of_a_fork_gets_a_new_target() {
+    let (mut map, last_hash) = plan_split();
+    (map.shards[0].has_started, map.shards[1].parent_version) = (true, None);
+    let configuration = ConfigurationReport { met_target_version: Some(0), ..build_configuration(1, 0, last_hash) };
+    let report = ShardReport { shard_id: ShardId(0), configuration, children: Vec::new(), load: None, stored_bytes: 0 };
+    let mut delta = MapDelta::start(&map);
+    record_progress(&map, &map.shards[0], &report, &mut delta);
+    map.apply_delta(delta);
+    assert_eq!(map.shards[0].target_version, map.version);
+}
