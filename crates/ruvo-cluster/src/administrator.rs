@@ -149,7 +149,11 @@ impl Administrator {
         dry_run: bool,
     ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
         let nodes = if node_ids.is_empty() { self.select_replicas(shard_id)? } else { self.select_members(node_ids)? };
-        let scope = self.survey_cluster(None)?.has_only_empty_children(shard_id).then_some(RecoveryScope::FormerRange);
+        let survey = self.survey_cluster(None)?;
+        let group = survey.cluster_map.find_group(shard_id);
+        let scope = group.map(|group| survey.create_advisor().select_recovery_scope(group));
+        // An earlier release has no scopes.
+        let scope = scope.filter(|&scope| scope != RecoveryScope::default());
         let recover = |node: &AdminNode| {
             self.client.recover_shard(node, shard_id, scope, dry_run).map(|plan| (node.node_id, plan))
         };

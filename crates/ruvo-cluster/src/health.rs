@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use ruvo_controller::{ClusterMap, NodeInfo, ShardInfo};
+use ruvo_node::RecoveryAdvisor;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::RelayStatus;
 use ruvo_replication::{ReplicaCondition, ReplicaStatus};
@@ -17,6 +18,7 @@ use serde::Serialize;
 use self::leaders::describe_leader_conflict;
 pub(crate) use self::leaders::list_leader_conflicts;
 pub use self::leaders::{LeaderConflict, Leadership};
+use self::recovery::describe_conflict;
 
 /// A replica that is further behind its leader would delay commits if they needed it. The statuses are not
 /// simultaneous, so this exceeds what a busy shard commits in a few seconds.
@@ -87,9 +89,10 @@ impl ClusterSurvey {
         let nodes = self.cluster_map.list_members().collect_vec();
         let shards = self.list_existing_shards().collect_vec();
         let statuses = nodes.iter().filter_map(|node| self.find_status(node.node_id)).collect_vec();
+        let advisor = self.create_advisor();
         let (mut outages, mut degraded_shard_count) = (Vec::new(), 0);
         for &shard in &shards {
-            match self.describe_outage(shard).or_else(|| self.describe_full_disk(shard)) {
+            match self.describe_outage(shard, &advisor).or_else(|| self.describe_full_disk(shard)) {
                 Some(description) => outages.push((shard.shard_id, description)),
                 None if self.list_unready_replicas(shard).iter().any(|id| shard.replicas.contains(id)) => {
                     degraded_shard_count += 1;
@@ -97,9 +100,10 @@ impl ClusterSurvey {
                 None => {}
             }
         }
-        let node_problems =
-            group_problems(nodes.iter().filter_map(|node| Some((node.node_id, self.describe_node_problem(node)?))));
-        let controller_problem = self.describe_outage(&self.cluster_map.controller);
+        let node_problems = group_problems(
+            nodes.iter().filter_map(|node| Some((node.node_id, self.describe_node_problem(node, &advisor)?))),
+        );
+        let controller_problem = self.describe_outage(&self.cluster_map.controller, &advisor);
         let critical_problems = group_problems(self.describe_leader_conflicts());
         let state = if !critical_problems.is_empty() || statuses.iter().any(|status| status.has_history_conflict()) {
             HealthState::Critical
@@ -189,7 +193,7 @@ impl ClusterSurvey {
 
     /// Returns what the shard waits for, unless it has a leader and a majority of intact replicas whose disks work.
     /// [`Self::describe_full_disk`] covers the disks that wait for space.
-    fn describe_outage(&self, shard: &ShardInfo) -> Option<String> {
+    fn describe_outage(&self, shard: &ShardInfo, advisor: &RecoveryAdvisor<'_>) -> Option<String> {
         let replicas = shard.replicas.iter().map(|&node_id| (node_id, self.find_replica(shard, node_id))).collect_vec();
         let is_durable = |&&(node_id, replica): &&(NodeId, Option<&ReplicaStatus>)| {
             replica.is_some_and(|replica| replica.condition == ReplicaCondition::Intact)
@@ -206,28 +210,9 @@ impl ClusterSurvey {
                 .is_none()
                 .then(|| format!("{description} {}", shard.replicas.iter().sorted().join(", ")));
         }
-        let is_empty = |&(node_id, replica): &(NodeId, Option<&ReplicaStatus>)| {
-            self.find_status(node_id).is_some() && replica.is_none_or(|replica| replica.last_index == 0)
-        };
-        if replicas.iter().all(is_empty) {
-            let description = "every replica is empty. Mount the disks, run `ruvo admin salvage` on damaged ones, or \
-                               restore a backup; if the cluster is new, its nodes were started before `ruvo relay \
-                               --bootstrap`";
-            return Some(description.to_owned());
-        }
-        if let Some(reason) = replicas.iter().find_map(|&(_, replica)| replica?.recovery_wait_reason) {
-            return Some(self.describe_recovery_wait(shard, reason));
-        }
-        let waits = replicas.iter().filter_map(|&(node_id, replica)| Some((node_id, replica?.waiting_for?)));
-        Some(match waits.min() {
-            Some((node_id, awaited_id)) => format!(
-                "waiting for node {awaited_id}, since the disk of node {node_id} may be old. Start node {awaited_id}, \
-                 with an empty disk if necessary, or see `ruvo admin recover-shard --help`"
-            ),
-            None => {
-                let causes = missing_ids.into_iter().sorted().map(|id| self.describe_unready_replica(shard, id));
-                format!("no majority: {}", causes.format(", "))
-            }
+        self.describe_recovery_wait(shard, advisor).or_else(|| {
+            let causes = missing_ids.into_iter().sorted().map(|id| self.describe_unready_replica(shard, id));
+            Some(format!("no majority: {}", causes.format(", ")))
         })
     }
 
@@ -248,7 +233,7 @@ impl ClusterSurvey {
         format!("node {node_id} {state}")
     }
 
-    fn describe_node_problem(&self, node: &NodeInfo) -> Option<String> {
+    fn describe_node_problem(&self, node: &NodeInfo, advisor: &RecoveryAdvisor<'_>) -> Option<String> {
         let status = match self.statuses.get(&node.node_id)? {
             Ok(status) => status,
             Err(cause) => return Some(format!("unreachable in zone {}: {cause}", node.zone)),
@@ -259,7 +244,7 @@ impl ClusterSurvey {
             (expires_soon, "the certificate expires within 14 days"),
         ];
         let problem = problems.into_iter().find(|&(applies, _)| applies).map(|(_, description)| description.to_owned());
-        self.describe_conflict(status).or_else(|| status.describe_unreadiness()).or(problem)
+        describe_conflict(&status.node, advisor).or_else(|| status.describe_unreadiness()).or(problem)
     }
 }
 

@@ -105,10 +105,12 @@ impl Node {
             self.conflicts.discard_at.get_or_insert(self.now.instant + DISCARD_DELAY);
             return DiscardedHistory::Disk;
         }
-        match self.replication.discard_conflicting_replicas() {
-            shard_ids if shard_ids.is_empty() => DiscardedHistory::Nothing,
-            shard_ids => DiscardedHistory::Replicas(shard_ids),
+        let mut shard_ids = self.replication.discard_conflicting_replicas();
+        if shard_ids.is_empty() {
+            shard_ids.extend(self.replication.list_shards().filter(|&shard_id| self.is_replica_unlisted(shard_id)));
+            shard_ids.iter().for_each(|&shard_id| self.replication.discard_replica(shard_id));
         }
+        if shard_ids.is_empty() { DiscardedHistory::Nothing } else { DiscardedHistory::Replicas(shard_ids) }
     }
 
     /// Returns whether the messages of `frame` may be handled. A node without a `bootstrap_id` adopts the frame's.

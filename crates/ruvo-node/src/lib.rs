@@ -9,6 +9,7 @@
 
 mod account_state;
 mod admission;
+mod advice;
 mod catch_up;
 mod checkpoints;
 mod cluster_clock;
@@ -54,6 +55,7 @@ mod timers;
 mod traces;
 
 pub use account_state::AccountStateChange;
+pub use advice::{HistoryConflict, RecoveryAdvisor, RecoveryWait};
 pub use config::{IgnoredSetting, NodeConfig, NodeOptions};
 pub use conflicts::{BootstrapConflict, DiscardedHistory};
 pub use effect::{ConnectionId, Effect, JobResult};

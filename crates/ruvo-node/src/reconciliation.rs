@@ -39,6 +39,17 @@ impl Node {
         }
     }
 
+    /// Whether the confirmed map has no place for the replica of `shard_id`, and no leader's report will change that.
+    pub(crate) fn is_replica_unlisted(&self, shard_id: ShardId) -> bool {
+        let (map, configuration) = (&self.cluster_map, self.replication.configuration(shard_id));
+        let row = configuration.range().map_or(&map.controller, |range| map.find_shard(range.first));
+        self.control.reporter.is_map_confirmed(map)
+            && (row.shard_id != shard_id
+                || (!row.has_node(self.node_id)
+                    && configuration.version() >= row.configuration_version
+                    && self.replication.replica_status(shard_id).leader.is_none()))
+    }
+
     fn reconcile_replicas(&mut self) {
         let local_ids: Vec<ShardId> = self.replication.list_shards().collect();
         for &shard_id in &local_ids {

@@ -83,6 +83,9 @@ pub struct ShardStatus {
     /// The version of the newest configuration that it knows to be committed.
     #[serde(default)]
     pub configuration_version: u64,
+    /// Whether the node's map neither lists nor removes it, because it is from another history or ahead of the map.
+    #[serde(default)]
+    pub is_unlisted: bool,
     /// Whether it has paused applying for the checkpoint of a split.
     pub is_splitting: bool,
     /// Random. It changes when the shard may have lost data. That of the controller is 0 until then.
@@ -154,6 +157,7 @@ impl Node {
             voters: self.replication.configuration(shard_id).list_voters().collect(),
             range: self.replication.configuration(shard_id).range(),
             configuration_version: self.replication.configuration(shard_id).version(),
+            is_unlisted: self.is_replica_unlisted(shard_id),
             is_splitting: false,
             epoch,
             outbox_operation_count: 0,

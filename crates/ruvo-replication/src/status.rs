@@ -90,7 +90,7 @@ pub struct Confirmation {
 }
 
 /// Which hashes a forced recovery gives a shard whose best log ends before one of its splits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecoveryScope {
     /// Those that it had last. Its children continue. Before feature version 2, it acts like `FormerRange`.

@@ -90,6 +90,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
         voters: shard.replicas.clone(),
         range: None,
         configuration_version: 0,
+        is_unlisted: false,
         is_splitting: false,
         epoch: 0,
         outbox_operation_count: 0,

@@ -36,13 +36,16 @@ enum Evidence {
     Unverified,
     /// An operator has resolved a conflict in favor of the removal.
     Discarded,
+    /// An operator has discarded a replica that no configuration removes. The removal has version 0.
+    Unlisted,
 }
 
 impl Replica {
     /// Returns whether the replica has been removed, and can be destroyed now. Otherwise a later tick tries again.
     pub fn prepare_removal(&mut self, context: &mut Context) -> bool {
         let Some(Removal { configuration, evidence }) = self.find_removal() else { return false };
-        let is_superseded = *evidence == Evidence::Discarded || self.is_superseded_by(configuration.version());
+        let is_superseded = matches!(evidence, Evidence::Discarded | Evidence::Unlisted)
+            || self.is_superseded_by(configuration.version());
         let needs_copy = is_superseded
             || *evidence == Evidence::Unverified
             || extract_generation(configuration.version()) < extract_generation(self.raft.term());
@@ -77,6 +80,14 @@ impl Replica {
         self.recovery.is_discard_requested
     }
 
+    /// Stops the replica, and removes it without a configuration.
+    pub fn discard(&mut self, context: &mut Context) {
+        self.membership.removal =
+            Some(Removal { configuration: Configuration::default(), evidence: Evidence::Unlisted });
+        self.start_recovery(ReplicaCondition::Recovering, context);
+        context.removable_shards.insert(self.shard);
+    }
+
     /// Makes the replica ignore the configuration that conflicts with it, if there is one.
     pub(super) fn override_conflicting_removal(&mut self) {
         let has_conflict = self.recovery.has_conflict();
@@ -90,9 +101,10 @@ impl Replica {
     /// Returns the removal of this replica, unless the replica knows a later configuration.
     pub(super) fn find_removal(&self) -> Option<&Removal> {
         // An uncommitted configuration with the same version lost against it.
-        self.membership.removal.as_ref().filter(|Removal { configuration, .. }| {
-            configuration.version() >= self.membership.active.version()
-                && configuration.version() > self.newest_committed_configuration().version()
+        self.membership.removal.as_ref().filter(|Removal { configuration, evidence }| {
+            *evidence == Evidence::Unlisted
+                || (configuration.version() >= self.membership.active.version()
+                    && configuration.version() > self.newest_committed_configuration().version())
         })
     }
 

@@ -41,6 +41,11 @@ impl Replication {
         replicas.filter_map(|(&shard, replica)| replica.discard_conflicting_history().then_some(shard)).collect()
     }
 
+    /// Removes the replica of `shard`, once a file has its state. Any configuration may add this node again.
+    pub fn discard_replica(&mut self, shard: ShardId) {
+        self.update_replica(shard, Replica::discard);
+    }
+
     /// All replicas share the WAL, so the others may have forgotten their promises too.
     pub(super) fn recover_if_disk_is_behind(&mut self) {
         if std::mem::take(&mut self.context.is_disk_behind) {

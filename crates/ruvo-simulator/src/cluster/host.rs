@@ -7,6 +7,7 @@ use bytes::Bytes;
 use ruvo_controller::{ClusterMap, Command};
 use ruvo_node::{ConnectionId, DiscardedHistory, JobResult, Node, NodeConfig, NodeError};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
+use ruvo_replication::RecoveryScope;
 use ruvo_storage::{DiskCondition, Job, JobQueue, SimulatedDisk, Storage, StorageError};
 
 use super::{ClusterTask, Membership};
@@ -32,7 +33,7 @@ pub enum Input {
     PeerDisconnected(NodeId),
     JobResult(Box<Result<JobResult, StorageError>>),
     Command(Box<Command>),
-    ForceRecovery(ShardId),
+    ForceRecovery(ShardId, RecoveryScope),
     DiscardHistory,
     InvalidPushToken(DeviceAddress, String),
     Shutdown,
@@ -248,8 +249,8 @@ impl Host {
                 Input::PeerDisconnected(node_id) => node.handle_peer_disconnected(node_id, now),
                 Input::JobResult(result) => node.handle_job_result(*result, now),
                 Input::Command(command) => _ = node.change_cluster(&command, now),
-                Input::ForceRecovery(shard_id) => {
-                    let result = node.force_recovery(shard_id, ruvo_replication::RecoveryScope::OwnRange, false, now);
+                Input::ForceRecovery(shard_id, scope) => {
+                    let result = node.force_recovery(shard_id, scope, false, now);
                     tracing::debug!(?result, "forced a recovery");
                     scheduler.add_count("forced_recoveries", u64::from(result.is_ok()));
                 }

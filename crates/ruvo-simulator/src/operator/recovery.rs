@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, ShardInfo};
-use ruvo_node::NodeStatus;
+use ruvo_node::{HistoryConflict, NodeStatus, RecoveryAdvisor};
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_replication::{RecoveryWaitReason, ReplicaStatus};
+use ruvo_replication::RecoveryScope;
 
 use crate::CheckResult;
 use crate::cluster::{Cluster, Input, Membership};
@@ -18,8 +18,8 @@ const REACTION_DELAY: Duration = Duration::from_secs(3);
 /// A command, with the nodes that get it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Remedy {
-    DiscardHistory(Vec<NodeId>),
-    RecoverShard(ShardId, Vec<NodeId>),
+    DiscardHistory(HistoryConflict),
+    RecoverShard { shard_id: ShardId, scope: RecoveryScope, node_ids: Vec<NodeId> },
 }
 
 #[derive(Default)]
@@ -47,21 +47,33 @@ impl RecoveryOperator {
             }
             tracing::debug!(?remedy, "following the status");
             self.request_times.remove(&remedy);
-            let (Remedy::DiscardHistory(node_ids) | Remedy::RecoverShard(_, node_ids)) = &remedy;
-            let kept_map = find_other_history(node_ids[0], cluster).cloned();
-            for &node_id in node_ids {
-                let input = match remedy {
-                    Remedy::DiscardHistory(_) => {
-                        kept_map.iter().try_for_each(|map| cluster.replace_map_file(node_id, map, scheduler))?;
-                        Input::DiscardHistory
-                    }
-                    Remedy::RecoverShard(shard_id, _) => Input::ForceRecovery(shard_id),
-                };
-                cluster.get_host(node_id).push_input(input, scheduler);
-            }
+            follow_remedy(remedy, cluster, scheduler)?;
         }
         Ok(())
     }
+}
+
+fn follow_remedy(remedy: Remedy, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+    let (node_ids, kept_map) = match remedy {
+        Remedy::RecoverShard { shard_id, scope, node_ids } => {
+            for node_id in node_ids {
+                cluster.get_host(node_id).push_input(Input::ForceRecovery(shard_id, scope), scheduler);
+            }
+            return Ok(());
+        }
+        Remedy::DiscardHistory(HistoryConflict::Cluster { node_ids }) => {
+            let kept_map = find_other_history(node_ids[0], cluster).cloned();
+            (node_ids, kept_map)
+        }
+        Remedy::DiscardHistory(
+            HistoryConflict::Shard { node_ids, .. } | HistoryConflict::UnlistedReplicas { node_ids, .. },
+        ) => (node_ids, None),
+    };
+    for node_id in node_ids {
+        kept_map.iter().try_for_each(|map| cluster.replace_map_file(node_id, map, scheduler))?;
+        cluster.get_host(node_id).push_input(Input::DiscardHistory, scheduler);
+    }
+    Ok(())
 }
 
 /// Returns the newest map that is from another history than the node, if there is one.
@@ -73,46 +85,17 @@ fn find_other_history(node_id: NodeId, cluster: &Cluster) -> Option<&ClusterMap>
 
 /// Conflicts come first, then the controller, and then the shards.
 fn list_remedies(map: &ClusterMap, statuses: &[NodeStatus]) -> Vec<Remedy> {
-    if let Some(node_ids) = find_discarded_side(statuses) {
-        return vec![Remedy::DiscardHistory(node_ids)];
+    let advisor = RecoveryAdvisor::new(map, statuses);
+    if let Some(conflict) = statuses.iter().filter_map(|status| advisor.find_conflict(status)).min() {
+        return vec![Remedy::DiscardHistory(conflict)];
     }
     let find_recovery = |group: &ShardInfo| {
-        needs_forced_recovery(group, statuses)
-            .then(|| Remedy::RecoverShard(group.shard_id, group.list_nodes().collect()))
+        advisor.find_recovery_wait(group).filter(|wait| wait.needs_forced_recovery())?;
+        let (shard_id, scope) = (group.shard_id, advisor.select_recovery_scope(group));
+        Some(Remedy::RecoverShard { shard_id, scope, node_ids: group.list_nodes().collect() })
     };
     match find_recovery(&map.controller) {
         Some(remedy) => vec![remedy],
         None => map.shards.iter().filter(|shard| shard.parent_version.is_none()).filter_map(find_recovery).collect(),
     }
-}
-
-/// Of two bootstraps, the status names the one that has stopped, or else the smaller one.
-fn find_discarded_side(statuses: &[NodeStatus]) -> Option<Vec<NodeId>> {
-    let list_ids = |is_selected: &dyn Fn(&NodeStatus) -> bool| {
-        statuses.iter().filter(|status| is_selected(status)).map(|status| status.node_id).collect::<Vec<_>>()
-    };
-    if statuses.iter().any(|status| status.bootstrap_conflict.is_some()) {
-        let sides = statuses.iter().flat_map(|status| status.history_id).map(|history_id| {
-            let is_member = |status: &NodeStatus| status.history_id == Some(history_id);
-            let is_stopped = |status: &NodeStatus| status.bootstrap_conflict.as_ref().is_some_and(|it| it.is_stopped);
-            let is_serving = !statuses.iter().any(|status| is_member(status) && is_stopped(status));
-            (is_serving, list_ids(&is_member))
-        });
-        return sides.min_by_key(|(is_serving, node_ids)| (*is_serving, node_ids.len())).map(|(_, node_ids)| node_ids);
-    }
-    let conflict = Some(RecoveryWaitReason::Conflict);
-    let node_ids = list_ids(&|status| status.shards.iter().any(|it| it.replica.recovery_wait_reason == conflict));
-    (!node_ids.is_empty()).then_some(node_ids)
-}
-
-fn needs_forced_recovery(group: &ShardInfo, statuses: &[NodeStatus]) -> bool {
-    let voters = statuses.iter().filter(|status| group.replicas.contains(&status.node_id));
-    let shards = voters.flat_map(|status| &status.shards).filter(|shard| shard.shard_id == group.shard_id);
-    let replicas: Vec<&ReplicaStatus> = shards.map(|shard| &shard.replica).collect();
-    let is_all_empty = !replicas.is_empty() && replicas.iter().all(|replica| replica.last_index == 0);
-    is_all_empty
-        || replicas
-            .iter()
-            .flat_map(|replica| replica.recovery_wait_reason)
-            .any(|reason| matches!(reason, RecoveryWaitReason::LostController | RecoveryWaitReason::LostSplit { .. }))
 }

@@ -1,0 +1,164 @@
+//! Finds the conflicts and the waiting recoveries in the statuses of all nodes, and what ends each.
+//!
+//! `ruvo admin status` prints this advice, and the simulator's operator follows it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
+use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_replication::{RecoveryScope, RecoveryWaitReason, ReplicaStatus};
+
+use crate::{NodeStatus, ShardStatus, build_configuration};
+
+/// A cluster's map, and the status of each node that has answered.
+pub struct RecoveryAdvisor<'a> {
+    map: &'a ClusterMap,
+    statuses: BTreeMap<NodeId, &'a NodeStatus>,
+    /// The ranges that have a current leader of a group in `map`, by first hash. That of the controller is under `None`.
+    served_ranges: BTreeMap<Option<u64>, Option<HashRange>>,
+}
+
+/// Two histories, of which `discard-history` on `node_ids` gives up the one that is likely to be wrong.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs)]
+pub enum HistoryConflict {
+    /// They descend from different bootstraps or recoveries of the controller.
+    Cluster { node_ids: Vec<NodeId> },
+    /// Other nodes have continued the shard without the entries of these replicas.
+    Shard { shard_id: ShardId, node_ids: Vec<NodeId> },
+    /// The map does not list these replicas, and other nodes serve their range.
+    UnlistedReplicas { shard_id: ShardId, node_ids: Vec<NodeId> },
+}
+
+/// What a group without a majority of intact replicas waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum RecoveryWait {
+    /// Every replica is empty.
+    EmptyReplicas,
+    /// A [`HistoryConflict`].
+    Conflict,
+    /// Every log ends before the split of `child_id`.
+    LostSplit { child_id: ShardId },
+    /// The answer of a node that may have a newer map.
+    NewerMap { awaited_id: NodeId },
+    /// The controller's confirmation.
+    UnconfirmedMap,
+    /// The controller has lost a majority of its disks.
+    LostController,
+    /// The answer of another voter, since the disk of `node_id` may be old.
+    Voter { node_id: NodeId, awaited_id: NodeId },
+}
+
+impl RecoveryWait {
+    /// Whether only `recover-shard` or a restore ends the wait, once every node runs.
+    pub fn needs_forced_recovery(self) -> bool {
+        matches!(self, Self::EmptyReplicas | Self::LostSplit { .. } | Self::LostController)
+    }
+}
+
+impl<'a> RecoveryAdvisor<'a> {
+    /// Takes time linear in the number of replicas.
+    pub fn new(map: &'a ClusterMap, statuses: impl IntoIterator<Item = &'a NodeStatus>) -> Self {
+        let statuses = BTreeMap::from_iter(statuses.into_iter().map(|status| (status.node_id, status)));
+        let replicas = statuses.values().flat_map(|status| &status.shards);
+        let leaders = replicas.filter(|it| it.replica.is_leader && it.replica.is_current && !it.is_unlisted);
+        let served_ranges = leaders.map(|leader| (leader.range.map(|range| range.first), leader.range)).collect();
+        Self { map, statuses, served_ranges }
+    }
+
+    /// Returns a conflict in which the node with `status` takes part.
+    pub fn find_conflict(&self, status: &NodeStatus) -> Option<HistoryConflict> {
+        if status.bootstrap_conflict.is_some() {
+            return self.select_discarded_side().map(|node_ids| HistoryConflict::Cluster { node_ids });
+        }
+        let find_nodes = |is_selected: &dyn Fn(&ShardStatus) -> bool| {
+            let shard_id = status.shards.iter().find(|shard| is_selected(shard))?.shard_id;
+            let has_replica = |it: &&&NodeStatus| it.shards.iter().any(|it| it.shard_id == shard_id && is_selected(it));
+            Some((shard_id, self.statuses.values().filter(has_replica).map(|it| it.node_id).collect()))
+        };
+        match find_nodes(&|shard| shard.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)) {
+            Some((shard_id, node_ids)) => Some(HistoryConflict::Shard { shard_id, node_ids }),
+            None => find_nodes(&|shard| shard.is_unlisted && self.is_served(shard.range))
+                .map(|(shard_id, node_ids)| HistoryConflict::UnlistedReplicas { shard_id, node_ids }),
+        }
+    }
+
+    /// Returns what the recovery of `group` waits for, if it does.
+    pub fn find_recovery_wait(&self, group: &ShardInfo) -> Option<RecoveryWait> {
+        if group.replicas.iter().all(|&node_id| self.has_no_entry_after(0, group, node_id)) {
+            return Some(RecoveryWait::EmptyReplicas);
+        }
+        let replicas = || group.replicas.iter().filter_map(|&id| Some((id, self.find_replica(group, id)?)));
+        let Some(reason) = replicas().find_map(|(_, replica)| replica.recovery_wait_reason) else {
+            let waits = replicas().filter_map(|(node_id, replica)| Some((node_id, replica.waiting_for?)));
+            return waits.min().map(|(node_id, awaited_id)| RecoveryWait::Voter { node_id, awaited_id });
+        };
+        let awaited_id = group.replicas.iter().find_map(|node_id| self.statuses.get(node_id)?.awaited_node);
+        Some(match (reason, awaited_id.filter(|_| group.shard_id == CONTROLLER_SHARD_ID)) {
+            (RecoveryWaitReason::Conflict, _) => RecoveryWait::Conflict,
+            (RecoveryWaitReason::LostSplit { child }, _) => RecoveryWait::LostSplit { child_id: child },
+            (_, Some(awaited_id)) => RecoveryWait::NewerMap { awaited_id },
+            (RecoveryWaitReason::UnconfirmedMap, None) => RecoveryWait::UnconfirmedMap,
+            (RecoveryWaitReason::LostController, None) => RecoveryWait::LostController,
+        })
+    }
+
+    /// Returns the hashes that a forced recovery should give `group`. If it has lost a split, and every node has answered
+    /// that it has no data of the hashes that left then, the copy from before the split is the only one.
+    pub fn select_recovery_scope(&self, group: &ShardInfo) -> RecoveryScope {
+        // A bootstrapped log ends at index 1.
+        let is_empty = |row: &ShardInfo| row.list_nodes().all(|node_id| self.has_no_entry_after(1, row, node_id));
+        let has_only_empty_children = self.find_former_range(group).is_some_and(|range| {
+            let rows = self.map.shards.iter();
+            rows.filter(|row| row.shard_id != group.shard_id && range.contains(row.first_hash)).all(is_empty)
+        });
+        if has_only_empty_children { RecoveryScope::FormerRange } else { RecoveryScope::OwnRange }
+    }
+
+    /// Selects the side that has stopped, or else the smallest one. The nodes without a status count as one empty side, so
+    /// that no serving node is discarded in their favor.
+    fn select_discarded_side(&self) -> Option<Vec<NodeId>> {
+        let mut sides = BTreeMap::<Option<u64>, (bool, BTreeSet<NodeId>)>::new();
+        for status in self.statuses.values().filter(|status| status.history_id.is_some()) {
+            let Some(conflict) = &status.bootstrap_conflict else { continue };
+            let (is_stopped, node_ids) = sides.entry(status.history_id).or_default();
+            *is_stopped |= conflict.is_stopped;
+            node_ids.insert(status.node_id);
+            for &node_id in conflict.nodes.iter().filter(|node_id| !self.statuses.contains_key(node_id)) {
+                sides.entry(None).or_default().1.insert(node_id);
+            }
+        }
+        let count_nodes =
+            |id: Option<u64>| self.statuses.values().filter(|it| id.is_some() && it.history_id == id).count();
+        let has_two_sides = sides.len() > 1;
+        let side =
+            sides.into_iter().min_by_key(|&(history_id, (is_stopped, _))| (!is_stopped, count_nodes(history_id)));
+        side.filter(|_| has_two_sides).map(|(_, (_, node_ids))| Vec::from_iter(node_ids))
+    }
+
+    /// Returns the hashes that `group` had before the first split that it has lost, if it has lost one.
+    fn find_former_range(&self, group: &ShardInfo) -> Option<HashRange> {
+        let RecoveryWait::LostSplit { child_id } = self.find_recovery_wait(group)? else { return None };
+        let (_, child) = build_configuration(self.map, group)?.list_children().find(|&(id, _)| id == child_id)?;
+        Some(HashRange { first: group.first_hash, last: child.range()?.last })
+    }
+
+    /// Whether a group of the map has a current leader for the first hash of `range`, or else for the controller.
+    fn is_served(&self, range: Option<HashRange>) -> bool {
+        let first_hash = range.map(|range| range.first);
+        let served_range = self.served_ranges.range(..=first_hash).next_back();
+        served_range.is_some_and(|(_, served_range)| served_range.map(|range| range.last) >= first_hash)
+    }
+
+    /// Whether `node_id` has answered, and has no replica of `group` whose log continues after `index`.
+    fn has_no_entry_after(&self, index: u64, group: &ShardInfo, node_id: NodeId) -> bool {
+        self.statuses.contains_key(&node_id)
+            && self.find_replica(group, node_id).is_none_or(|it| it.last_index <= index)
+    }
+
+    fn find_replica(&self, group: &ShardInfo, node_id: NodeId) -> Option<&'a ReplicaStatus> {
+        let shards = &self.statuses.get(&node_id)?.shards;
+        shards.iter().find(|status| status.shard_id == group.shard_id).map(|status| &status.replica)
+    }
+}
