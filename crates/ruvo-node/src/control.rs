@@ -313,14 +313,10 @@ impl Node {
         {
             tracing::info!(term, "this node leads the controller");
             let voters = self.replication.configuration(CONTROLLER_SHARD_ID).list_voters().collect();
-            let controller = Controller::new(
-                self.node_id,
-                self.cluster_map.clone(),
-                replica.epoch,
-                voters,
-                self.rng.random(),
-                self.now,
-            );
+            // A node without a map may have adopted an ID from its peers, which would take any other for a conflict.
+            let bootstrap_id = self.output.bootstrap_id.unwrap_or_else(|| self.rng.random());
+            let controller =
+                Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, voters, bootstrap_id, self.now);
             replica.role = Role::Leader { term, controller: Box::new(controller) };
         }
         if let Some(controller) = replica.get_controller() {
