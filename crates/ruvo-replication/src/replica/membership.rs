@@ -138,6 +138,14 @@ impl Replica {
             && extract_generation(logged.version()) == extract_generation(self.raft.term())
     }
 
+    /// Whether a log that ends at `position` is behind this one, or lacks a committed configuration of its generation.
+    pub(super) fn is_outdated_log(&self, position: LogPosition) -> bool {
+        let committed = self.newest_committed_configuration();
+        position < self.log().last_position()
+            || (committed.entry_index().is_some_and(|index| position.index < index)
+                && extract_generation(position.term) <= extract_generation(committed.version()))
+    }
+
     /// Makes a new leader log an epoch if its generation has none, and the members if its log has older ones.
     pub(super) fn append_recovery_entry(&mut self, epoch: u64, context: &mut Context) {
         let (active, logged) = (&self.membership.active, self.find_configuration(self.log().last_index()));

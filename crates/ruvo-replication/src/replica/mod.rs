@@ -200,7 +200,7 @@ impl Replica {
             _ if self.recovery.is_isolated() => {}
 
             // A candidate is either a member that this replica has not heard of yet, or a removed one.
-            Body::VoteRequest(request) if !is_member && request.last_position < self.log().last_position() => {
+            Body::VoteRequest(request) if !is_member && self.is_outdated_log(request.last_position) => {
                 self.send_configuration(from, context);
             }
             Body::VoteRequest(request) => self.handle_vote_request(from, term, request, context),
@@ -208,7 +208,13 @@ impl Replica {
                 self.send_when_durable(from, Body::TermFence(()), context);
             }
             Body::Append(append) => self.handle_append(from, term, append, context),
-            Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, term, heartbeat, context),
+            Body::Heartbeat(heartbeat) => {
+                if !is_member {
+                    // Old disks may have elected a leader that was removed.
+                    self.send_configuration(from, context);
+                }
+                self.handle_heartbeat(from, term, heartbeat, context);
+            }
 
             _ if !is_member && self.leader() != Some(from) => {}
             Body::VoteResponse(response) => self.handle_vote_response(from, term, response, context),

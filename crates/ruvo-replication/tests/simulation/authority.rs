@@ -193,3 +193,21 @@ fn a_node_that_is_reverted_to_a_longer_log_of_an_earlier_epoch_catches_up_from_i
     cluster.start_node(1);
     cluster.run_until(5000, |cluster| cluster.is_converged());
 }
+
+#[test]
+fn a_lagging_voter_that_knows_of_a_removal_does_not_elect_the_reverted_node() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 5);
+    cluster.run_for(1000);
+    let image = cluster.machines[1].disk.save_machine_image();
+    set_target(&mut cluster, SHARD, &[0, 3, 2]);
+    cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).is_none());
+    synchronize_maps(&mut cluster);
+    [0, 1, 3].into_iter().for_each(|node| cluster.stop_node(node, true));
+    cluster.machines[1].disk.restore_machine_image(&image);
+    cluster.start_node(2);
+    cluster.start_node_without_map(1);
+    cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).is_none());
+    assert!(cluster.list_leaders(SHARD).is_empty());
+}
