@@ -48,12 +48,14 @@ pub enum RecoveryWait {
     LostController,
     /// The answer of another voter, since the disk of `node_id` may be old.
     Voter { node_id: NodeId, awaited_id: NodeId },
+    /// The answer of a node that the map has removed or lost.
+    UnlistedNode { awaited_id: NodeId },
 }
 
 impl RecoveryWait {
     /// Whether only `recover-shard` or a restore ends the wait, once every node runs.
     pub fn needs_forced_recovery(self) -> bool {
-        matches!(self, Self::EmptyReplicas | Self::LostSplit { .. } | Self::LostController)
+        matches!(self, Self::EmptyReplicas | Self::LostSplit { .. } | Self::LostController | Self::UnlistedNode { .. })
     }
 }
 
@@ -79,20 +81,26 @@ impl<'a> RecoveryAdvisor<'a> {
         };
         match find_nodes(&|shard| shard.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)) {
             Some((shard_id, node_ids)) => Some(HistoryConflict::Shard { shard_id, node_ids }),
-            None => find_nodes(&|shard| shard.is_unlisted && self.is_served(shard.range))
+            None => find_nodes(&|shard| shard.is_unlisted && self.is_served(shard.range.map(|range| range.first)))
                 .map(|(shard_id, node_ids)| HistoryConflict::UnlistedReplicas { shard_id, node_ids }),
         }
     }
 
     /// Returns what the recovery of `group` waits for, if it does.
     pub fn find_recovery_wait(&self, group: &ShardInfo) -> Option<RecoveryWait> {
-        if group.replicas.iter().all(|&node_id| self.has_no_entry_after(0, group, node_id)) {
+        // A row whose hashes another shard serves is about to be retired.
+        if self.is_served((group.shard_id != CONTROLLER_SHARD_ID).then_some(group.first_hash)) {
+            return None;
+        } else if group.replicas.iter().all(|&node_id| self.has_no_entry_after(0, group, node_id)) {
             return Some(RecoveryWait::EmptyReplicas);
         }
         let replicas = || group.replicas.iter().filter_map(|&id| Some((id, self.find_replica(group, id)?)));
         let Some(reason) = replicas().find_map(|(_, replica)| replica.recovery_wait_reason) else {
             let waits = replicas().filter_map(|(node_id, replica)| Some((node_id, replica.waiting_for?)));
-            return waits.min().map(|(node_id, awaited_id)| RecoveryWait::Voter { node_id, awaited_id });
+            return waits.min().map(|(node_id, awaited_id)| match self.map.has_member(awaited_id) {
+                true => RecoveryWait::Voter { node_id, awaited_id },
+                false => RecoveryWait::UnlistedNode { awaited_id },
+            });
         };
         let awaited_id = group.replicas.iter().find_map(|node_id| self.statuses.get(node_id)?.awaited_node);
         Some(match (reason, awaited_id.filter(|_| group.shard_id == CONTROLLER_SHARD_ID)) {
@@ -144,11 +152,10 @@ impl<'a> RecoveryAdvisor<'a> {
         Some(HashRange { first: group.first_hash, last: child.range()?.last })
     }
 
-    /// Whether a group of the map has a current leader for the first hash of `range`, or else for the controller.
-    fn is_served(&self, range: Option<HashRange>) -> bool {
-        let first_hash = range.map(|range| range.first);
-        let served_range = self.served_ranges.range(..=first_hash).next_back();
-        served_range.is_some_and(|(_, served_range)| served_range.map(|range| range.last) >= first_hash)
+    /// Whether a group of the map has a current leader for `hash`. `None` stands for the controller.
+    fn is_served(&self, hash: Option<u64>) -> bool {
+        let served_range = self.served_ranges.range(..=hash).next_back();
+        served_range.is_some_and(|(_, served_range)| served_range.map(|range| range.last) >= hash)
     }
 
     /// Whether `node_id` has answered, and has no replica of `group` whose log continues after `index`.

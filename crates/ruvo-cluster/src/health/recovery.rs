@@ -45,6 +45,9 @@ impl ClusterSurvey {
                 "a majority of its disks is lost. Start every node, since the controller may have moved to others; if \
                  this remains, run {command}"
             ),
+            RecoveryWait::UnlistedNode { awaited_id } => format!(
+                "waiting for node {awaited_id}, which the map does not list. Start it if it exists, or run {command}"
+            ),
             RecoveryWait::Voter { node_id, awaited_id } => format!(
                 "waiting for node {awaited_id}, since the disk of node {node_id} may be old. Start node {awaited_id}, \
                  with an empty disk if necessary, or see `ruvo admin recover-shard --help`"

@@ -226,11 +226,12 @@ impl SurveyResult<'_> {
         self.reports.values().map(|report| report.term).fold(0, u64::max)
     }
 
-    /// Lists the other nodes to which the controller may have moved the shard, if only lost disks would know of that.
+    /// Lists the other nodes to which the group may have moved in forgotten entries, once it is about to start an epoch.
     fn list_possible_members(&self) -> impl Iterator<Item = NodeId> {
-        let confirmation = self.survey.confirmation.as_ref();
-        let confirmation = confirmation.filter(|_| self.could_commit_alone(|report| !report.has_kept_disk()));
-        let nodes = confirmation.into_iter().flat_map(|confirmation| &confirmation.nodes).copied();
+        let nodes = self.survey.confirmation.iter().flat_map(|confirmation| {
+            confirmation.nodes.iter().copied().chain(self.configurations.iter().flat_map(Configuration::list_members))
+        });
+        let nodes = BTreeSet::from_iter(nodes).into_iter();
         nodes.filter(|&node| node != self.node_id && !self.voters.contains(&node))
     }
 

@@ -211,3 +211,22 @@ fn a_lagging_voter_that_knows_of_a_removal_does_not_elect_the_reverted_node() {
     cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).is_none());
     assert!(cluster.list_leaders(SHARD).is_empty());
 }
+
+#[test]
+fn former_voters_with_old_and_empty_disks_wait_for_the_nodes_of_a_move() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.run_for(1000);
+    let images = [0, 1].map(|node| cluster.machines[node].disk.save_image());
+    set_target(&mut cluster, SHARD, &[3, 4, 5]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    cluster.partition_nodes(&[0, 1, 2], &[3, 4, 5]);
+    for (node, image) in images.iter().enumerate() {
+        cluster.stop_node(node, true);
+        cluster.machines[node].disk.restore_image(image);
+        cluster.machines[node].disk.reboot();
+    }
+    wipe_node(&mut cluster, 2);
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(10_000);
+    assert_eq!(cluster.list_leaders(SHARD), [3]);
+}
