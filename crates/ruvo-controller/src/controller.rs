@@ -9,7 +9,8 @@ use crate::cluster_map::EPOCH_MASK;
 use crate::liveness::Liveness;
 use crate::report::{compute_report_period, is_overtaken};
 use crate::{
-    ClusterMap, Command, CommandError, MapDelta, Message, NodeInfo, NodeReport, Outbox, ShardReport, planner, progress,
+    ClusterMap, Command, CommandError, ControllerMembers, MapDelta, Message, NodeInfo, NodeReport, Outbox, ShardReport,
+    planner, progress,
 };
 
 /// The least time between two plans.
@@ -36,9 +37,16 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Takes over as the leader `node_id`. `epoch` and `voters` are those of the controller's Raft group. In a map of version 0,
+    /// Takes over as the leader `node_id`. `epoch` and `members` are those of the controller's Raft group. In a map of version 0,
     /// `random_value` selects the `bootstrap_id`.
-    pub fn new(node_id: NodeId, map: ClusterMap, epoch: u64, voters: Vec<NodeId>, random_value: u64, now: Now) -> Self {
+    pub fn new(
+        node_id: NodeId,
+        map: ClusterMap,
+        epoch: u64,
+        members: ControllerMembers,
+        random_value: u64,
+        now: Now,
+    ) -> Self {
         let mut controller = Self {
             polled_version: map.version,
             liveness: Liveness::default(),
@@ -59,7 +67,7 @@ impl Controller {
                 .map
                 .list_groups()
                 .for_each(|group| delta.set_target(group, group.get_desired_replicas().clone()));
-            delta.recoveries.push(controller.map.describe_recovery(delta.controller_epoch, voters));
+            delta.recoveries.push(controller.map.describe_recovery(delta.controller_epoch, members));
             controller.polled_version = 0;
         }
         (delta.controller_leader, delta.controller_term) = (Some(node_id), delta.version);
@@ -108,12 +116,12 @@ impl Controller {
 
     /// Records once that this leader confirms recoveries of shards, and returns the `recovery_id` that a committed map must
     /// have first. If the controller has resumed from old disks, a current map can then refute those epochs.
-    pub fn record_shard_recovery(&mut self, voters: Vec<NodeId>, random_value: u64) -> u64 {
+    pub fn record_shard_recovery(&mut self, members: ControllerMembers, random_value: u64) -> u64 {
         if let Some(recovery_id) = self.recovery_id {
             return recovery_id;
         }
         let (recovery_id, mut delta) = (random_value & EPOCH_MASK | 1, MapDelta::start(&self.map));
-        delta.recoveries.push(self.map.describe_recovery(recovery_id, voters));
+        delta.recoveries.push(self.map.describe_recovery(recovery_id, members));
         self.apply_delta(delta);
         *self.recovery_id.insert(recovery_id)
     }

@@ -30,7 +30,7 @@ pub use command::{Command, CommandError};
 pub use controller::Controller;
 pub use delta::MapDelta;
 pub use gossip::MapGossip;
-pub use lineage::ControllerRecovery;
+pub use lineage::{ControllerMembers, ControllerRecovery};
 pub use load_meter::LoadMeter;
 pub use message::{Message, Outbox, decode_json, encode_json};
 pub use placement::REPLICA_COUNT;

@@ -21,6 +21,15 @@ pub struct ControllerRecovery {
     pub last_node_id: NodeId,
 }
 
+/// From the committed configuration of the controller's Raft group.
+#[derive(Clone, Debug)]
+pub struct ControllerMembers {
+    /// Its voters.
+    pub voters: Vec<NodeId>,
+    /// The [`ShardInfo::target_version`] that it has adopted. Unlike its own version, a recovery does not raise that.
+    pub target_version: u64,
+}
+
 impl ClusterMap {
     /// Identifies the bootstrap and the recoveries from which the map descends, unless it is the first map.
     pub fn find_history_id(&self) -> Option<u64> {
@@ -33,12 +42,12 @@ impl ClusterMap {
         Some(&self.recoveries[..=index])
     }
 
-    /// Describes a recovery from this map, by a controller with `voters`.
-    pub(crate) fn describe_recovery(&self, recovery_id: u64, voters: Vec<NodeId>) -> ControllerRecovery {
-        let row = &self.controller;
-        // The row follows a move only after a report.
-        let is_ahead_of_row =
-            voters.iter().all(|&id| row.has_node(id)) && voters.iter().any(|id| !row.replicas.contains(id));
+    /// Describes a recovery from this map, by a controller with `members`.
+    pub(crate) fn describe_recovery(&self, recovery_id: u64, members: ControllerMembers) -> ControllerRecovery {
+        let (row, ControllerMembers { voters, target_version }) = (&self.controller, members);
+        // The row follows a move only after a report, and the entry of a later target may be lost.
+        let is_ahead_of_row = voters.iter().any(|id| !row.replicas.contains(id))
+            && (voters.iter().all(|&id| row.has_node(id)) || target_version > row.target_version);
         let configuration_version = row.configuration_version + u64::from(is_ahead_of_row);
         let last_node_id = self.nodes.last().expect("a map has a node").node_id;
         ControllerRecovery { recovery_id, voters, configuration_version, last_node_id }

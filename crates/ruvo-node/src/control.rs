@@ -7,8 +7,8 @@ use bytes::Bytes;
 use prost::Message as _;
 use rand::RngExt;
 use ruvo_controller::{
-    CONTROLLER_SHARD_ID, Command, CommandError, ConfigurationReport, Controller, MapGossip, Message, NodeReport,
-    Outbox, Reporter, ShardReport, decode_json, encode_json,
+    CONTROLLER_SHARD_ID, Command, CommandError, ConfigurationReport, Controller, ControllerMembers, MapGossip, Message,
+    NodeReport, Outbox, Reporter, ShardReport, decode_json, encode_json,
 };
 use ruvo_protocol::{FEATURE_VERSION, HashRange, NodeId, Now, ShardId};
 use ruvo_replication::{Configuration, Event, Replication};
@@ -171,8 +171,8 @@ impl Node {
         let Some(replica) = &mut self.control.replica else { return };
         let Some(controller) = replica.get_controller() else { return };
         if is_recovery {
-            let voters = self.replication.configuration(CONTROLLER_SHARD_ID).list_voters().collect();
-            let recovery_id = controller.record_shard_recovery(voters, self.rng.random());
+            let members = describe_members(&self.replication);
+            let recovery_id = controller.record_shard_recovery(members, self.rng.random());
             if self.cluster_map.find_recoveries_through(recovery_id).is_none() {
                 return;
             }
@@ -312,11 +312,11 @@ impl Node {
             && self.replication.begin_checkpoint(CONTROLLER_SHARD_ID).index() == self.replication.replica_status(CONTROLLER_SHARD_ID).last_index
         {
             tracing::info!(term, "this node leads the controller");
-            let voters = self.replication.configuration(CONTROLLER_SHARD_ID).list_voters().collect();
+            let members = describe_members(&self.replication);
             // A node without a map may have adopted an ID from its peers, which would take any other for a conflict.
             let bootstrap_id = self.output.bootstrap_id.unwrap_or_else(|| self.rng.random());
             let controller =
-                Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, voters, bootstrap_id, self.now);
+                Controller::new(self.node_id, self.cluster_map.clone(), replica.epoch, members, bootstrap_id, self.now);
             replica.role = Role::Leader { term, controller: Box::new(controller) };
         }
         if let Some(controller) = replica.get_controller() {
@@ -375,6 +375,11 @@ fn request_read(last_read_id: &mut u64, replication: &mut Replication) -> u64 {
     *last_read_id += 1;
     replication.request_read_index(CONTROLLER_SHARD_ID, *last_read_id);
     *last_read_id
+}
+
+fn describe_members(replication: &Replication) -> ControllerMembers {
+    let configuration = replication.configuration(CONTROLLER_SHARD_ID);
+    ControllerMembers { voters: configuration.list_voters().collect(), target_version: configuration.target_version() }
 }
 
 fn build_shard_report(

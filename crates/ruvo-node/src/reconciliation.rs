@@ -31,7 +31,7 @@ impl Node {
     /// other `requester` may be from a second history, which the replica would revive.
     pub(crate) fn handle_replica_request(&mut self, shard_id: ShardId, requester: NodeId) {
         let map = &self.cluster_map;
-        if self.control.reporter.is_map_confirmed(map)
+        if (self.control.reporter.is_map_confirmed(map) || shard_id == CONTROLLER_SHARD_ID)
             && let Some(group) = map.find_group(shard_id).filter(|group| group.has_node(requester))
             && let Some(configuration) = build_configuration(map, group).filter(|it| !is_orphan(map, it))
         {

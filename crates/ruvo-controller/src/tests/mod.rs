@@ -46,7 +46,7 @@ impl Model {
             NodeId(0),
             map.clone(),
             0,
-            map.controller.replicas.clone(),
+            ControllerMembers { voters: map.controller.replicas.clone(), target_version: 0 },
             0,
             Now { instant: now, wall_time_ms: 0 },
         );
