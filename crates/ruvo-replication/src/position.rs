@@ -10,6 +10,11 @@ const MAX_CLOCK_GENERATION: u64 = 0xF000_0000;
 /// A first term is below this, which keeps the terms of generation 0 at 4 bytes.
 const MAX_FIRST_TERM: u64 = 1 << 27;
 
+/// An election skips fewer terms than this.
+const MAX_SKIPPED_TERM_COUNT: u64 = 1 << 12;
+/// From this term of a generation on, elections skip none. That takes at least 500,000 elections on average.
+const MAX_SKIPPING_TERM: u64 = 3 << (GENERATION_SHIFT - 2);
+
 /// The epochs of generation 0 are below this, and all others are not.
 const MIN_RECOVERED_EPOCH: u64 = 1 << 63;
 
@@ -75,6 +80,13 @@ pub(crate) fn start_generation(term: u64, wall_time_ms: u64, random: &mut impl R
 /// Returns the term of a bootstrapped replica. It is random, so that two bootstraps share no log position.
 pub(crate) fn draw_first_term(random: &mut impl RngExt) -> u64 {
     random.random_range(BOOTSTRAP_POSITION.term + 1..MAX_FIRST_TERM)
+}
+
+/// Returns a candidate's term, at least `next_term`. A majority that has forgotten an election would otherwise repeat its
+/// term, and Raft would take the entries of the two leaders for the same ones.
+pub(crate) fn draw_election_term(next_term: u64, random: &mut impl RngExt) -> u64 {
+    let can_skip = next_term % (1 << GENERATION_SHIFT) < MAX_SKIPPING_TERM;
+    next_term + if can_skip { random.random_range(0..MAX_SKIPPED_TERM_COUNT) } else { 0 }
 }
 
 /// Returns a random epoch for the generation of `term`.

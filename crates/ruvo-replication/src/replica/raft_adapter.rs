@@ -14,7 +14,7 @@ use crate::message::{Append, AppendResponse, Body, Heartbeat, LogEntry, ShardMes
 impl Replica {
     /// Runs `transition` and handles all of its output. A handler may run a further transition.
     pub(super) fn run_transition(&mut self, transition: Transition, context: &mut Context) {
-        self.raft.apply_transition(transition);
+        self.raft.apply_transition(transition, &mut context.random);
         while let Some(output) = self.raft.poll_output() {
             match output {
                 RaftOutput::EntriesAppended { first_index, entry_bytes } => {

@@ -10,12 +10,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, HardState, Message, MessageType};
 use raft::{Changer, Config, Progress, ProgressTracker, Raft, ReadState, StateRole};
+use rand::RngExt;
 use ruvo_protocol::NodeId;
 
 use super::LEASE_TICKS;
 use crate::context::Context;
 use crate::log::Log;
 use crate::message::LogEntry;
+use crate::position::draw_election_term;
 use crate::{Configuration, LogPosition};
 
 /// The append messages that a leader sends a follower without a response.
@@ -98,8 +100,9 @@ impl RaftCore {
         }
     }
 
-    pub fn apply_transition(&mut self, transition: Transition) {
+    pub fn apply_transition(&mut self, transition: Transition, random: &mut impl RngExt) {
         let raft = &mut self.raft;
+        let previous_term = raft.term;
         match transition {
             Transition::Step(message) => {
                 raft.step(message).expect("raft-rs refuses only proposals, and those are checked first");
@@ -135,6 +138,12 @@ impl RaftCore {
                 raft.send_append(to_raft_id(node));
                 raft.mut_store().fetched = None;
             }
+        }
+        if raft.state == StateRole::Candidate && raft.term > previous_term {
+            // raft-rs always takes the next term. Nothing has written or sent it yet.
+            let term = draw_election_term(raft.term, random);
+            raft.term = term;
+            raft.msgs.iter_mut().for_each(|message| message.term = term);
         }
         self.store_unstable_entries();
         self.messages.extend(self.raft.msgs.drain(..));

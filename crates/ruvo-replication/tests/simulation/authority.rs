@@ -230,3 +230,20 @@ fn former_voters_with_old_and_empty_disks_wait_for_the_nodes_of_a_move() {
     cluster.run_for(10_000);
     assert_eq!(cluster.list_leaders(SHARD), [3]);
 }
+
+#[test]
+fn a_reverted_majority_does_not_repeat_a_term() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let images = [0, 1].map(|node| cluster.machines[node].disk.save_machine_image());
+    let terms = [(); 2].map(|()| {
+        (0..3).for_each(|node| cluster.stop_node(node, true));
+        for (node, image) in images.iter().enumerate() {
+            cluster.machines[node].disk.restore_machine_image(image);
+            cluster.start_node(node);
+        }
+        cluster.run_until(5000, |cluster| cluster.get_status(0, SHARD).unwrap().is_current);
+        cluster.get_status(0, SHARD).unwrap().term
+    });
+    assert_ne!(terms[0], terms[1]);
+}
