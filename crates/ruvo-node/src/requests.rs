@@ -148,11 +148,20 @@ impl Node {
 
     pub(crate) fn handle_shard_response(&mut self, response: Response) {
         let Some(pending) = self.requests.remove(response.request_id) else { return };
+        let session = self.connections.get_session(pending.connection_id);
+        let has_mailbox_session = session.is_some_and(|session| !session.is_requests_only());
         match response.kind {
             // The fence may be out of date, and only a login reads the current one.
             Some(response::Kind::Error(error))
                 if pending.request.fence.is_some() && error.code() == ErrorCode::Unavailable =>
             {
+                self.close_with_error(pending.connection_id, error);
+            }
+            // The leader may be from another history than the login. Only a login presents the device's position.
+            Some(response::Kind::Error(error))
+                if error.code() == ErrorCode::DeviceSuperseded && has_mailbox_session =>
+            {
+                let error = Error::new(ErrorCode::Unavailable, "the shard has another incarnation of this device");
                 self.close_with_error(pending.connection_id, error);
             }
             kind => self.answer_requester(pending.connection_id, pending.requester, kind),
