@@ -188,16 +188,22 @@ fn resolve_message(
     let is_complete = |record: &Record| record.has_content || record.resolution.is_pruned;
     let is_deleted = records.iter().any(|record| is_delete(&record.header));
 
+    candidates.retain(|&index| is_by_author(&records[index].header));
+    // An edit replaces the whole content, which every other device may have pruned.
+    let is_edited = candidates.iter().any(|&index| is_edit(&records[index].header) && is_complete(&records[index]));
     for (index, record) in records.iter_mut().enumerate() {
-        let needs_content = matches!(record.header.payload.action, Action::Message | Action::Edit { .. })
-            && withheld.binary_search(&index).is_err();
-        if needs_content && !is_complete(record) && !is_deleted {
+        let needs_content = match record.header.payload.action {
+            _ if is_deleted || withheld.binary_search(&index).is_ok() => false,
+            Action::Message => !is_edited || candidates.binary_search(&index).is_err(),
+            _ => is_edit(&record.header),
+        };
+        if needs_content && !is_complete(record) {
             record.resolution.status = Status::AwaitsContent;
         } else if !is_by_author(&record.header) {
             record.resolution.status = Status::Inactive;
         }
     }
-    candidates.retain(|&index| is_by_author(&records[index].header) && (is_complete(&records[index]) || is_deleted));
+    candidates.retain(|&index| records[index].resolution.status != Status::AwaitsContent);
     let (mut edits, originals): (Vec<usize>, Vec<usize>) =
         candidates.iter().partition(|&&index| is_edit(&records[index].header));
 

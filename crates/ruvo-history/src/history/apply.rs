@@ -59,7 +59,7 @@ impl History<'_> {
         let (conversation_id, subject) = (header.payload.conversation_id, Subject::from_payload(&header.payload));
         let records = self.load_dot(conversation_id, header.dot())?;
         match (records.iter().find(|record| record.header.encoded == header.encoded), &operation.content) {
-            (Some(record), Some(content)) if record.resolution.status == Status::AwaitsContent => {
+            (Some(record), Some(content)) if self.accepts_content(record, &subject)? => {
                 self.store.put_content(record.handle, content)?;
                 self.resolve_subject(&subject)
             }
@@ -70,6 +70,14 @@ impl History<'_> {
                 self.rank_dot(conversation_id, header.dot())
             }
         }
+    }
+
+    /// Whether a duplicate's content is stored for `record`. An edited message awaits none, but its edit may be voided.
+    fn accepts_content(&self, record: &Record, subject: &Subject) -> Result<bool, StoreError> {
+        let lacks_text =
+            record.header.payload.action == Action::Message && !record.has_content && !record.resolution.is_pruned;
+        Ok(record.resolution.status == Status::AwaitsContent
+            || lacks_text && self.load_subject(subject)?.iter().any(|it| it.resolution.status == Status::Edited))
     }
 
     /// Performs the effects of a header that depend on no other operation, all of which are monotonic.

@@ -44,6 +44,21 @@ impl History<'_> {
         Ok(holes.into_values().collect())
     }
 
+    /// Whether a message, an edit or a delete of the local account lacks its view, so that sync cannot serve it.
+    pub fn has_own_operation_without_view(&mut self) -> Result<bool, HistoryError> {
+        let (account_id, mut is_found) = (self.local_account_id(), false);
+        for group in self.list_conversations()?.into_iter().filter(|it| it.id.is_group() && it.has_gap) {
+            self.scan_waiting(group.id, |_, record| {
+                let payload = &record.header.payload;
+                is_found |= record.resolution.lacks_membership
+                    && payload.lane == Lane::Message
+                    && payload.identity.author == account_id;
+                Ok(())
+            })?;
+        }
+        Ok(is_found)
+    }
+
     /// Returns the dots of the operations that are stored without the content that they await.
     pub fn list_awaited_contents(&mut self, conversation_id: ConversationId) -> Result<VersionVector, HistoryError> {
         let mut dots = VersionVector::default();

@@ -52,6 +52,17 @@ fn pruned_messages_are_no_gap_and_take_later_edits_and_deletes() {
 }
 
 #[test]
+fn new_device_shows_the_edit_of_a_message_whose_first_text_is_pruned() {
+    let ([mut phone, _, mut friend], id, messages) = create_conversation();
+    prune(&mut phone, id, 20);
+    deliver(&friend.publish(id, build_edit(&messages[0], "edited"), 40), [&mut phone]);
+    let mut tablet = TestDevice::new(1, 3);
+    tablet.sync_from(&mut phone);
+    assert_texts(&mut tablet, id, &["edited", "b", "c"]);
+    assert_equal_digests(&mut tablet, &mut phone, id);
+}
+
+#[test]
 fn pruning_of_any_supplier_is_a_gap_until_the_contents_arrive_or_are_pruned() {
     let ([mut phone, mut laptop, mut friend], id, _) = create_conversation();
     prune(&mut friend, id, 30);

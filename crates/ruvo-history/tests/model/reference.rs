@@ -165,6 +165,17 @@ impl<'a> Model<'a> {
         header.payload.content_hash.is_some()
             && !self.is_erased(&get_subject(header))
             && self.find_content(header).is_none()
+            && !(header.payload.action == Action::Message
+                && self.has_candidate_edit(&get_subject(header))
+                && !self.is_loser(header)
+                && self.is_authorized(header))
+    }
+
+    fn has_candidate_edit(&self, subject: &Subject) -> bool {
+        let is_edit = |header: &Header| matches!(header.payload.action, Action::Edit { .. });
+        self.headers
+            .iter()
+            .any(|header| is_edit(header) && get_subject(header) == *subject && self.is_candidate(header))
     }
 
     fn is_competing(&self, header: &Header) -> bool {
@@ -172,9 +183,11 @@ impl<'a> Model<'a> {
     }
 
     fn is_candidate(&self, header: &Header) -> bool {
-        self.is_competing(header)
-            && self.membership.contains_all(&header.payload.authorization)
-            && self.membership.is_authorized(header)
+        self.is_competing(header) && self.is_authorized(header)
+    }
+
+    fn is_authorized(&self, header: &Header) -> bool {
+        self.membership.contains_all(&header.payload.authorization) && self.membership.is_authorized(header)
     }
 
     /// Returns the first candidate copy of each operation with `subject`, by ascending timestamp and dot.

@@ -266,6 +266,31 @@ fn expired_leaving_of_the_own_account_holds_a_message() {
 }
 
 #[test]
+fn recovered_author_that_cannot_serve_its_message_does_not_close_the_gap() {
+    let cluster = TestCluster::start();
+    let [admin, former_member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (lost, key) = SdkDevice::create_recoverable_account(&cluster);
+    let id = admin.upload(admin.create_group(&[former_member.account_id(), lost.account_id()])).conversation_id;
+    admin.set_blocked(lost.account_id(), true, TIMEOUT).unwrap();
+    lost.sync_once();
+    lost.send(id, "withheld");
+    former_member.sync_once();
+    former_member.publish(id, Change::RemoveMembers(vec![former_member.account_id()]));
+    let recovered = SdkDevice::recover_account(&cluster, &key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    // The former member returns the message, but not the group's creation.
+    run_sync_rounds(&[&recovered, &former_member]);
+
+    admin.set_blocked(recovered.account_id(), false, TIMEOUT).unwrap();
+    for device in [&admin, &recovered, &admin] {
+        device.sync_once();
+    }
+    assert!(admin.has_gap(id) || admin.read_texts(id) == ["withheld"]);
+    run_sync_rounds(&[&recovered, &admin]);
+    assert_converged(&[&admin], id, &["withheld"]);
+}
+
+#[test]
 fn link_whose_approval_the_relay_lost_completes_after_another_approval() {
     let cluster = TestCluster::start();
     let (laptop, directory) = (SdkDevice::create_account(&cluster), create_directory_path(&cluster));

@@ -107,6 +107,10 @@ fn report_to_correspondent(
             report.is_restored |= is_own && own_gap.is_restored;
         }
     }
+    if context.history.run(&context.store, |history| history.has_own_operation_without_view())? {
+        report.account_ids.push(own_account_id.to_bytes());
+    }
+    report.account_ids.sort();
     report.account_ids.dedup();
 
     let (view, is_verified) = (GapView::load(context)?, context.store.unverified().is_empty()?);
