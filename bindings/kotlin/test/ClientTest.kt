@@ -69,6 +69,14 @@ class ClientTest {
         }
 
     @Test
+    fun notificationShowsTheFirstMessageOfANewContact() =
+        runWithClients { laptop, _, conversationId ->
+            laptop.flush()
+            laptop.waitForAcknowledgement(laptop.sendText(conversationId, "Hello"))
+            assertEquals("Hello", (fetchNotification(getPath("friend"), 2uL) as Notification.NewMessage).text)
+        }
+
+    @Test
     fun deleteOnLinkedDeviceWinsOverConcurrentEdit() =
         runWithClients { laptop, friend, conversationId ->
             laptop.approveLink(requestLink(getPath("phone"), config))

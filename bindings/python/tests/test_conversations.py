@@ -168,7 +168,6 @@ async def test_encrypted_store_is_read_by_a_notification_and_pruned(
 ) -> None:
     directory, store_key = tmp_path / "encrypted", os.urandom(32)
     with (await ruvo.create_account(directory, config, store_key=store_key)).client as client:
-        await client.verify_accounts([laptop.account_id()])
         conversation_id = laptop.open_direct_conversation(client.account_id()).conversation_id
         await laptop.wait_for_acknowledgement(receipt := laptop.send_text(conversation_id, "Hello"))
         reference = ruvo.MessageReference(laptop.account_id(), receipt.message_id)
@@ -182,6 +181,7 @@ async def test_encrypted_store_is_read_by_a_notification_and_pruned(
         await ruvo.open_device(directory, store_key=b"short")
     with await ruvo.open_device(directory, store_key=store_key) as client:
         client.update_relay_config(config)
+        await client.verify_accounts([laptop.account_id()])
         await client.sync()
         now, hour = datetime.datetime.now(datetime.UTC), datetime.timedelta(hours=1)
         assert [await client.prune_history(conversation_id, time) for time in [now - hour, now + hour]] == [0, 1]

@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use prost::Message;
 use ruvo_history::{
-    Action, AuthenticOperation, Content, ConversationId, Identity, LocalDevice, MembershipCache, Operation, Status,
+    Action, AuthenticOperation, Content, ConversationId, History, Identity, LocalDevice, MembershipCache, Operation,
+    Payload, Status,
 };
 use ruvo_protocol::wire::Envelope;
-use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceIndex};
+use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceIndex, DeviceList};
 use vodozemac::megolm::MegolmMessage;
 
 use crate::crypto::identity::PublicKeys;
@@ -40,22 +41,41 @@ pub enum Notification {
     },
     /// Nothing to show: a silent message, any other operation, an invalid one, or one that the device has already received.
     Silent,
-    /// The store lacks the key, the sender's device list or the group's membership, or the app has not opened it since
+    /// The key, the sender's device list or the group's membership is missing, or the app has not opened the store since
     /// an upgrade. The next sync obtains them.
     Unavailable,
 }
 
-/// Decrypts the last of `envelopes`. Any others are earlier ones of the mailbox, whose headers may hold its key.
+/// Decrypts the last of `envelopes`. Any others are earlier ones of the mailbox. Their headers may hold its key, and their
+/// bodies changes of its group's members.
 ///
 /// It only reads the store, so it works while another process has the device open, and that process later receives the
 /// same envelopes as usual.
 pub fn decrypt_notification(options: impl Into<StoreOptions>, envelopes: &[Envelope]) -> Result<Notification> {
-    let (store, _, membership) = open_device_snapshot(&options.into())?;
+    Ok(read_notification(&options.into(), envelopes, None)?.unwrap_or(Notification::Unavailable))
+}
+
+/// What the store lacks for a notification, and the relay may have.
+#[derive(Clone, Copy)]
+pub(crate) enum Missing {
+    /// The device list of this sender.
+    DeviceList(AccountId),
+    /// A membership operation of the message's group.
+    Membership,
+}
+
+/// Like [`decrypt_notification`]. `fetched_list` supplies the keys of a device that the store does not have.
+pub(crate) fn read_notification(
+    options: &StoreOptions,
+    envelopes: &[Envelope],
+    fetched_list: Option<&DeviceList>,
+) -> Result<Result<Notification, Missing>> {
+    let (store, _, membership) = open_device_snapshot(options)?;
     if store.has_earlier_format()? {
-        return Ok(Notification::Unavailable);
+        return Ok(Ok(Notification::Unavailable));
     }
     let local_device = LocalDevice { address: membership.address, incarnation: Progress::load(&store)?.incarnation.id };
-    Reader { store, local_device }.read_notification(envelopes)
+    Reader { store, local_device, fetched_list }.read_notification(envelopes)
 }
 
 /// Opens the last commit of a device that belongs to an account.
@@ -67,28 +87,66 @@ pub(crate) fn open_device_snapshot(options: &StoreOptions) -> Result<(Store, Cli
     }
 }
 
-struct Reader {
+struct Reader<'a> {
     store: Store,
     local_device: LocalDevice,
+    fetched_list: Option<&'a DeviceList>,
 }
 
-impl Reader {
-    fn read_notification(&self, envelopes: &[Envelope]) -> Result<Notification> {
+impl Reader<'_> {
+    fn read_notification(&self, envelopes: &[Envelope]) -> Result<Result<Notification, Missing>> {
+        let Some(operations) = self.decrypt_operations(envelopes)? else {
+            return Ok(match envelopes.last().and_then(parse_sender) {
+                Some(sender) if self.find_sender_keys(sender)?.is_none() => Err(Missing::DeviceList(sender.account_id)),
+                _ => Ok(Notification::Unavailable),
+            });
+        };
+        let Some(message) = operations.last() else { return Ok(Ok(Notification::Silent)) };
+        let Operation { header, content } = message.operation();
+        let Payload { conversation_id, identity, is_silent, ref action, .. } = header.payload;
+        match *action {
+            Action::Message if !is_silent && identity.author != self.local_device.address.account_id => {}
+            Action::Delete { target } if target.author == identity.author => {
+                return Ok(Ok(Notification::Deletion { conversation_id, identity: target }));
+            }
+            _ => return Ok(Ok(Notification::Silent)),
+        }
+        let mut unapplied = operations.clone();
+        for length in 1..envelopes.len() {
+            unapplied.extend(self.decrypt_operations(&envelopes[..length])?.unwrap_or_default());
+        }
+        let (mut store, mut cache) = (SqliteHistoryStore::new(&self.store), MembershipCache::default());
+        let status = History::new(&mut store, &mut cache, self.local_device).preview(message, &unapplied)?;
+        Ok(match (status, content.clone().and_then(|content| Content::decode(content).ok())) {
+            (Status::Original, Some(content)) => Ok(Notification::Message { conversation_id, identity, content }),
+            (Status::Buffered, _) => Err(Missing::Membership),
+            _ => Ok(Notification::Silent),
+        })
+    }
+
+    /// Returns the sender's own valid operations in the last of `envelopes`, or `None` if its key is missing.
+    fn decrypt_operations(&self, envelopes: &[Envelope]) -> Result<Option<Vec<AuthenticOperation>>> {
         let own_account_id = self.local_device.address.account_id;
-        let Some((id, message)) = envelopes.last().and_then(parse_megolm_body) else { return Ok(Notification::Silent) };
+        let Some((id, message)) = envelopes.last().and_then(parse_megolm_body) else { return Ok(Some(Vec::new())) };
         let stored_session = id.load(&self.store)?.filter(|session| session.first_index <= message.message_index());
         let session = match stored_session {
             Some(session) => Some(session),
             None => self.find_key(id, message.message_index(), envelopes)?,
         };
-        let Some(mut session) = session else { return Ok(Notification::Unavailable) };
+        let Some(mut session) = session else { return Ok(None) };
         // The stored ratchet is past the messages that the device has received.
-        let Ok(decrypted) = session.ratchet.decrypt(&message) else { return Ok(Notification::Silent) };
+        let Ok(decrypted) = session.ratchet.decrypt(&message) else { return Ok(Some(Vec::new())) };
         let batch = OperationBatch::decode(Bytes::from(decrypted.plaintext)).unwrap_or_default();
-        let operation = batch.operations.into_iter().next_back().and_then(|bytes| {
-            Operation::decode(bytes).ok()?.authenticate(own_account_id, id.sender.account_id, |_| None).ok()
-        });
-        operation.map_or(Ok(Notification::Silent), |operation| self.describe_operation(&operation))
+        let authenticate =
+            |bytes| Operation::decode(bytes).ok()?.authenticate(own_account_id, id.sender.account_id, |_| None).ok();
+        Ok(Some(batch.operations.into_iter().filter_map(authenticate).collect()))
+    }
+
+    fn find_sender_keys(&self, sender: DeviceAddress) -> Result<Option<PublicKeys>> {
+        let stored_list = Directory::default().load_list(&self.store, sender.account_id)?;
+        let fetched_list = self.fetched_list.filter(|list| list.account_id() == sender.account_id);
+        let device = stored_list.find_device(sender.device_index);
+        Ok(device.or_else(|| fetched_list?.find_device(sender.device_index)).map(PublicKeys::from))
     }
 
     /// Returns the session `id` from a header of `envelopes`, if one has its key at or before `message_index`.
@@ -98,8 +156,7 @@ impl Reader {
         message_index: u32,
         envelopes: &[Envelope],
     ) -> Result<Option<InboundSession>> {
-        let list = Directory::default().load_list(&self.store, id.sender.account_id)?;
-        let Some(sender_keys) = list.find_device(id.sender.device_index).map(PublicKeys::from) else { return Ok(None) };
+        let Some(sender_keys) = self.find_sender_keys(id.sender)? else { return Ok(None) };
         let channel = OlmChannel { store: &self.store, own_address: self.local_device.address, peer: id.sender };
         for envelope in envelopes.iter().rev().filter(|envelope| parse_sender(envelope) == Some(id.sender)) {
             if !envelope.header.is_empty()
@@ -113,27 +170,6 @@ impl Reader {
             }
         }
         Ok(None)
-    }
-
-    fn describe_operation(&self, authentic: &AuthenticOperation) -> Result<Notification> {
-        let Operation { header, content, .. } = authentic.operation();
-        let (conversation_id, identity) = (header.payload.conversation_id, header.payload.identity);
-        Ok(match header.payload.action {
-            Action::Delete { target } if target.author == identity.author => {
-                Notification::Deletion { conversation_id, identity: target }
-            }
-            Action::Message if !header.payload.is_silent && identity.author != self.local_device.address.account_id => {
-                let (mut store, mut cache) = (SqliteHistoryStore::new(&self.store), MembershipCache::default());
-                let status =
-                    ruvo_history::History::new(&mut store, &mut cache, self.local_device).preview(authentic)?;
-                match (status, content.clone().and_then(|content| Content::decode(content).ok())) {
-                    (Status::Original, Some(content)) => Notification::Message { conversation_id, identity, content },
-                    (Status::Buffered, _) => Notification::Unavailable,
-                    _ => Notification::Silent,
-                }
-            }
-            _ => Notification::Silent,
-        })
     }
 }
 

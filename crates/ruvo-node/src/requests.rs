@@ -81,10 +81,13 @@ impl Requests {
 impl Node {
     pub(crate) fn handle_request(&mut self, connection_id: ConnectionId, request: Request) -> Result<(), MessageError> {
         let session = self.connections.get_session(connection_id);
-        // A revocation does not close such a connection, and only a peek checks that its device is still active.
+        // A revocation does not close such a connection, and only a peek checks that its device is still active. Any
+        // account may read a device list.
         let is_peek = matches!(request.kind, Some(request::Kind::PeekEnvelope(_)));
-        if session.as_ref().is_some_and(|session| session.is_peek_only) && !is_peek {
-            return Err(Error::new(ErrorCode::PermissionDenied, "this login only sends PeekEnvelope").into());
+        let reads_list = matches!(request.kind, Some(request::Kind::GetDeviceList(_)));
+        if session.as_ref().is_some_and(|session| session.is_peek_only) && !is_peek && !reads_list {
+            let message = "this login only sends PeekEnvelope and GetDeviceList";
+            return Err(Error::new(ErrorCode::PermissionDenied, message).into());
         }
         let (account_id, origin) = session.map(|session| (session.device.account_id, session.build_origin())).unzip();
         if origin.is_none() && !matches!(request.kind, Some(request::Kind::GetLinkRecord(_))) {

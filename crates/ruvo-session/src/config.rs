@@ -111,7 +111,7 @@ pub struct Credentials {
     pub cursor: Option<Cursor>,
     /// False for a session that only sends and makes requests, until [`crate::Session::subscribe`].
     pub subscribe: bool,
-    /// True for a session that only sends `PeekEnvelope`, beside the device's main session.
+    /// True for a session that only sends `PeekEnvelope` and `GetDeviceList`, beside the device's main session.
     pub is_peek_only: bool,
 }
 

@@ -23,7 +23,7 @@ use lists::{ConversationRow, DeviceRow, MemberRow, OperationRow, Row};
 use progress::{print_notice, show_progress};
 use ruvo_client::{
     AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, FailureReason, Gap, Receipt,
-    StoreOptions,
+    StoreOptions, fetch_notification,
 };
 use ruvo_protocol::{Now, format_time};
 use serde_json::{Value, json};
@@ -139,6 +139,9 @@ impl Invocation {
                 let client = self.open_client()?;
                 client.set_push_token(token.as_deref(), self.compute_remaining_time())?;
                 json!({"device_id": client.device_id()})
+            }
+            DeviceCommand::FetchNotification { sequence } => {
+                views::describe_notification(fetch_notification(&self.store, sequence, self.timeout)?)
             }
             DeviceCommand::DeleteAccount { account_id } => {
                 let client = self.open_client()?;

@@ -55,7 +55,9 @@ fn notification_shows_only_what_the_history_would() {
     let (id, creation) = sender.history.publish_draft(Draft::CreateGroup { members: vec![account_id] }, 1);
     let message = sender.history.send_text(id, "text", 10);
     let envelopes = [&creation[0], &message].map(|operation| sender.encrypt(operation));
-    assert_eq!(decrypt(&envelopes), Notification::Unavailable);
+    let header_only = Envelope { body: Bytes::new(), ..envelopes[0].clone() };
+    assert_eq!(decrypt(&[header_only, envelopes[1].clone()]), Notification::Unavailable);
+    assert_eq!(decrypt(&envelopes), build_expected_message(&message, "text"));
     deliver(&mut recipient, 1, &envelopes[..1]);
     assert_eq!(decrypt(&envelopes[1..]), build_expected_message(&message, "text"));
 

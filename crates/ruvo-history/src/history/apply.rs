@@ -39,13 +39,21 @@ impl History<'_> {
     }
 
     /// Returns the status that an operation of the message lane would have if it were applied now, which for a known one
-    /// is [`Status::Inactive`]. It changes nothing.
-    pub fn preview(&mut self, AuthenticOperation(operation): &AuthenticOperation) -> Result<Status, HistoryError> {
+    /// is [`Status::Inactive`]. The membership operations among `unapplied` count as stored. It changes nothing.
+    pub fn preview(
+        &mut self,
+        AuthenticOperation(operation): &AuthenticOperation,
+        unapplied: &[AuthenticOperation],
+    ) -> Result<Status, HistoryError> {
         let (payload, dot) = (&operation.header.payload, operation.header.dot());
         if self.load_stream(payload.conversation_id, dot.stream)?.known.contains(&dot.counter) {
             return Ok(Status::Inactive);
         }
-        let (subject, membership) = (Subject::from_payload(payload), self.load_membership(payload.conversation_id)?);
+        let (subject, members) = (Subject::from_payload(payload), Subject::Members(payload.conversation_id));
+        let stored_changes = self.load_subject(&members)?;
+        let unapplied_headers = unapplied.iter().map(|operation| &operation.0.header);
+        let new_changes = unapplied_headers.filter(|header| Subject::from_payload(&header.payload) == members);
+        let membership = Membership::build(stored_changes.iter().map(|record| &record.header).chain(new_changes));
         let mut records = self.load_subject(&subject)?;
         records.push(build_new_record(operation));
         let winners = Winners::select(&records);

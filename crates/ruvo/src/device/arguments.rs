@@ -82,6 +82,11 @@ pub enum DeviceCommand {
     ListBlocked,
     /// Register the token by which the push gateway wakes this device, or without one remove it.
     SetPushToken { token: Option<String> },
+    /// Print what a push wake-up means for the user. It changes nothing, and does not wait for other commands.
+    FetchNotification {
+        /// The wake-up's sequence.
+        sequence: u64,
+    },
     /// Delete the account from the relay for good. The directory stays.
     DeleteAccount {
         /// The account's ID, as a confirmation.

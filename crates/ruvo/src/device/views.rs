@@ -4,10 +4,11 @@ use std::fmt;
 
 use ruvo_client::{
     AccountId, Client, Content, Conversation, ConversationId, Direction, FailureReason, HoldReason, Message,
-    MessageState, OperationId, Position,
+    MessageState, Notification, OperationId, Position,
 };
 use ruvo_protocol::format_time;
 use serde::Serialize;
+use serde_json::{Value, json};
 
 use super::text::{Quoted, shorten_text};
 
@@ -94,6 +95,28 @@ pub fn read_pages(
         }
         Some(page)
     })
+}
+
+/// Returns the result of `ruvo device fetch-notification`.
+pub fn describe_notification(notification: Notification) -> Value {
+    match notification {
+        Notification::Message { conversation_id, identity, content } => json!({
+            "kind": "message",
+            "conversation_id": conversation_id,
+            "author": identity.author,
+            "message_id": identity.id,
+            "content_type": content.content_type,
+            "text": String::from_utf8_lossy(&content.body),
+        }),
+        Notification::Deletion { conversation_id, identity } => json!({
+            "kind": "deletion",
+            "conversation_id": conversation_id,
+            "author": identity.author,
+            "message_id": identity.id,
+        }),
+        Notification::Silent => json!({"kind": "silent"}),
+        Notification::Unavailable => json!({"kind": "unavailable"}),
+    }
 }
 
 impl MessageView {

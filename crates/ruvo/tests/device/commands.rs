@@ -352,13 +352,15 @@ fn store_key_comes_from_a_file_or_the_environment() {
 }
 
 #[test]
-fn silent_message_is_neither_unread_nor_last() {
+fn silent_message_is_not_notified_unread_or_last() {
     let cluster = TestCluster::start();
     let [(laptop, _), (friend, friend_account)] = [(); 2].map(|()| CommandDevice::create_account(&cluster));
     let created = laptop.run(&["create-conversation", &get_text(&friend_account, "account_id")]);
     let id = &get_text(&created, "conversation_id");
     laptop.run(&["send", id, "question"]);
     laptop.run(&["send", "--silent", id, "+1"]);
+    assert_eq!(friend.run(&["fetch-notification", "2"])["text"], "question");
+    assert_eq!(friend.run(&["fetch-notification", "3"]), json!({"kind": "silent"}));
     friend.run(&["sync"]);
     let row = &friend.run(&["list-conversations"])["conversations"][0];
     assert_eq!((&row["unread_count"], &row["last_message"]["text"]), (&json!(1), &json!("question")));

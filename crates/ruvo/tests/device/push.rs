@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ruvo_client::{Change, Content, Direction, Event, Identity, Notification, fetch_notification};
+use ruvo_client::{Change, Content, Direction, Event, Identity, Notification, StateScope, fetch_notification};
 use ruvo_protocol::limits::MAX_PUSH_TOKEN_BYTES;
 use ruvo_relay::PushConfig;
 use serde_json::{Value, json};
@@ -105,7 +105,6 @@ fn wake_up_is_decrypted_beside_the_connected_app_which_still_receives_it() {
     let conversation_id = laptop.open_conversation(&friend);
     // The key of the second message is in the header of the first, which the app has not received.
     laptop.send(conversation_id, "First");
-    friend.verify_accounts(&[laptop.account_id()], TIMEOUT).unwrap();
     friend.set_push_token(Some("friend"), TIMEOUT).unwrap();
     let events = friend.subscribe();
     laptop.send(conversation_id, "Second");
@@ -161,4 +160,44 @@ fn long_token_needs_a_finalized_upgrade() {
     assert!(set_token(513).unwrap_err().to_string().contains("until the upgrade is finalized"));
     wait_until("the reports of all nodes", || cluster.administrator().finalize_upgrade().is_ok());
     wait_until("the new limit", || set_token(513).is_ok());
+}
+
+/// Returns the text of the notification for the last envelope of the account's only device.
+fn fetch_last_text(cluster: &TestCluster, device: &SdkDevice) -> String {
+    match fetch_notification(&device.directory, count_envelopes(cluster, device), TIMEOUT).unwrap() {
+        Notification::Message { content, .. } => content.as_text().unwrap().to_owned(),
+        notification => format!("{notification:?}"),
+    }
+}
+
+#[test]
+fn notification_shows_the_first_message_of_a_new_contact_device_or_group() {
+    let cluster = TestCluster::start();
+    let [phone, friend, stranger] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let id = friend.open_conversation(&phone);
+    friend.send(id, "new contact");
+    assert_eq!(fetch_last_text(&cluster, &phone), "new contact");
+    phone.sync_once();
+
+    let friend_tablet = friend.link_device(&cluster);
+    run_sync_rounds(&[&friend_tablet, &friend]);
+    friend_tablet.send(id, "new device");
+    assert_eq!(fetch_last_text(&cluster, &phone), "new device");
+
+    let old_group_id = friend.upload(friend.create_group(&[stranger.account_id()])).conversation_id;
+    friend.publish(old_group_id, Change::AddMembers(vec![phone.account_id()]));
+    stranger.sync_once();
+    stranger.send(old_group_id, "existing group");
+    assert_eq!(fetch_last_text(&cluster, &phone), "existing group");
+
+    let group_id = stranger.upload(stranger.create_group(&[phone.account_id()])).conversation_id;
+    let title = Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: "River".into() };
+    stranger.publish(group_id, title);
+    for (text, expected_text) in [("1", "1"), ("2", "2"), ("3", "3"), ("4", "Unavailable")] {
+        stranger.send(group_id, text);
+        assert_eq!(fetch_last_text(&cluster, &phone), expected_text);
+    }
+    phone.sync_once();
+    assert_eq!(phone.read_texts(id), ["new contact", "new device"]);
+    assert_eq!(phone.read_texts(group_id), ["1", "2", "3", "4"]);
 }
