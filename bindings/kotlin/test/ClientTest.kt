@@ -77,6 +77,14 @@ class ClientTest {
         }
 
     @Test
+    fun onlyTheLatestRecoveryKeyAddsADevice() =
+        runWithClients { laptop, _, _ ->
+            val (oldKey, newKey) = List(2) { laptop.replaceRecoveryKey() }
+            assertFailsWith<RuvoException.RecoveryKeyReplaced> { recoverAccount(getPath("phone"), config, oldKey) }
+            recoverAccount(getPath("phone"), config, newKey).use { assertEquals(laptop.accountId(), it.accountId()) }
+        }
+
+    @Test
     fun deleteOnLinkedDeviceWinsOverConcurrentEdit() =
         runWithClients { laptop, friend, conversationId ->
             laptop.approveLink(requestLink(getPath("phone"), config))

@@ -130,6 +130,12 @@ async def test_recovery_key_adds_a_device(config: str, tmp_path: Path, cleanup: 
     assert client.account_id() == account.client.account_id()
     assert client.device_id() != account.client.device_id()
 
+    new_key = await client.replace_recovery_key()
+    with pytest.raises(RuvoError.RecoveryKeyReplaced):
+        await ruvo.recover_account(tmp_path / "third", config, account.recovery_key)
+    with await ruvo.recover_account(tmp_path / "third", config, new_key) as third:
+        assert third.account_id() == client.account_id()
+
 
 async def test_delivery_receipt_changes_the_state(laptop: Client, friend: Client, conversation_id: str) -> None:
     friend.set_delivery_receipts(True)

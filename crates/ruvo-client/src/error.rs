@@ -52,6 +52,8 @@ pub enum Error {
     InvalidLinkCode,
     #[error("the recovery key is incomplete or mistyped")]
     InvalidRecoveryKey,
+    #[error("this is not the account's current recovery key; use the latest one, or link the device instead")]
+    RecoveryKeyReplaced,
     #[error("no sign-up token was given, and the relay configuration has no sign_up_token")]
     MissingToken,
     #[error(transparent)]
@@ -141,6 +143,7 @@ impl Error {
             Self::LinkExpired => "link_expired",
             Self::InvalidLinkCode => "invalid_link_code",
             Self::InvalidRecoveryKey => "invalid_recovery_key",
+            Self::RecoveryKeyReplaced => "recovery_key_replaced",
             Self::MissingToken | Self::InvalidToken(_) => "invalid_token",
             Self::InvalidConfig(_) => "invalid_config",
             Self::UnknownAccount { .. } => "unknown_account",

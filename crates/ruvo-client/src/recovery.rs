@@ -17,6 +17,8 @@ const TEXT_PREFIX: &str = "ruvo-recovery-";
 pub struct RecoveryKey {
     pub(crate) account_id: AccountId,
     pub(crate) secret: RecoverySecret,
+    /// In a replacement, the key of the recovery record. That stays the first secret's, because every device has it.
+    pub(crate) inherited_record_key: Option<[u8; 32]>,
 }
 
 /// The secret part of a [`RecoveryKey`]. It exists before the account ID, which depends on its public key.
@@ -43,13 +45,20 @@ impl RecoveryKey {
         self.account_id
     }
 
+    pub(crate) fn derive_record_key(&self) -> [u8; 32] {
+        self.inherited_record_key.unwrap_or_else(|| self.secret.derive_record_key())
+    }
+
     fn encode(&self) -> Vec<u8> {
-        append_checksum(&[&self.account_id.0[..], &self.secret.0].concat())
+        let record_key = self.inherited_record_key.as_slice().as_flattened();
+        append_checksum(&[&self.account_id.0[..], &self.secret.0, record_key].concat())
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let (account_id, secret) = strip_checksum(bytes)?.split_first_chunk()?;
-        Some(Self { account_id: AccountId(*account_id), secret: RecoverySecret(secret.try_into().ok()?) })
+        let (account_id, bytes) = strip_checksum(bytes)?.split_first_chunk()?;
+        let (secret, record_key) = bytes.split_first_chunk()?;
+        let inherited_record_key = if record_key.is_empty() { None } else { Some(record_key.try_into().ok()?) };
+        Some(Self { account_id: AccountId(*account_id), secret: RecoverySecret(*secret), inherited_record_key })
     }
 }
 
@@ -80,8 +89,11 @@ mod tests {
 
     #[test]
     fn checksum_detects_a_mistyped_key() {
-        let text = RecoveryKey { account_id: AccountId([0x11; 16]), secret: RecoverySecret::generate() }.to_string();
-        assert_eq!(text.parse::<RecoveryKey>().unwrap().to_string(), text);
-        assert!(text.replacen("11", "12", 1).parse::<RecoveryKey>().is_err());
+        for inherited_record_key in [None, Some([7; 32])] {
+            let (account_id, secret) = (AccountId([0x11; 16]), RecoverySecret::generate());
+            let text = RecoveryKey { account_id, secret, inherited_record_key }.to_string();
+            assert_eq!(text.parse::<RecoveryKey>().unwrap().to_string(), text);
+            assert!(text.replacen("11", "12", 1).parse::<RecoveryKey>().is_err());
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ruvo_client::{self as sdk, AccountId, Deadline, DeviceId, LinkCode};
+use ruvo_client::{self as sdk, AccountId, Deadline, DeviceId, LinkCode, RecoveryKey};
 use tokio::sync::broadcast;
 
 use crate::blocking_call::run_on_thread;
@@ -123,6 +123,13 @@ impl Client {
     #[uniffi::method(default(timeout = None))]
     pub async fn revoke_device(&self, device_id: DeviceId, timeout: Option<Timeout>) -> Result<()> {
         self.call_on_thread(timeout, move |client, timeout| client.revoke_device(device_id, timeout)).await
+    }
+
+    /// Replaces the account's recovery key, and returns the new one only this once. Devices that the old key has added
+    /// stay. After a failure or a cancellation, the old key may have stopped working, so repeat the call.
+    #[uniffi::method(default(timeout = None))]
+    pub async fn replace_recovery_key(&self, timeout: Option<Timeout>) -> Result<RecoveryKey> {
+        self.call_on_thread(timeout, sdk::Client::replace_recovery_key).await
     }
 
     /// Returns the digits that both users see if their account IDs are genuine and the relay hides no device.

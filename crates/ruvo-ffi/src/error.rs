@@ -63,6 +63,8 @@ define_errors! {
     InvalidLinkCode = "invalid_link_code",
     /// The recovery key is incomplete or mistyped.
     InvalidRecoveryKey = "invalid_recovery_key",
+    /// The recovery key is not the account's current one.
+    RecoveryKeyReplaced = "recovery_key_replaced",
     /// The sign-up token is missing, malformed or refused.
     InvalidToken = "invalid_token",
     /// The text of `client.toml` is invalid.

@@ -107,6 +107,10 @@ impl Invocation {
                 let client = Client::recover_account(&self.store, &read_config(&relay)?, &key, self.timeout)?;
                 json!({"account_id": client.account_id(), "device_id": client.device_id()})
             }
+            DeviceCommand::ReplaceRecoveryKey => {
+                let key = self.open_client()?.replace_recovery_key(self.compute_remaining_time())?;
+                json!({"account_id": key.account_id(), "recovery_key": key.to_string()})
+            }
             DeviceCommand::RequestLink { relay } => {
                 let code = Client::request_link(&self.store, &read_config(&relay)?, self.timeout)?;
                 json!({"link_code": code.to_string(), "device_id": code.device_id(), "expires_at": format_time(code.expires_at_ms())})

@@ -1,4 +1,4 @@
-//! Lists, adds and revokes the account's devices.
+//! Lists, adds and revokes the account's devices, and replaces its recovery key.
 
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
@@ -13,7 +13,8 @@ use crate::crypto::identity::PublicKeys;
 use crate::device::extend_record;
 use crate::directory::verify_list;
 use crate::profile::Membership;
-use crate::{DeviceInfo, Error, LinkCode, Result, SafetyNumber};
+use crate::recovery::RecoverySecret;
+use crate::{DeviceInfo, Error, LinkCode, RecoveryKey, Result, SafetyNumber};
 
 /// The requests that [`Client::verify_accounts`] has in flight.
 const CONCURRENT_REQUEST_COUNT: usize = 32;
@@ -64,6 +65,17 @@ impl Client {
             }
             result => result,
         }
+    }
+
+    /// Replaces the account's recovery key, and returns the new one. Show it to the user: it is returned only once. The
+    /// old key adds no more devices. Those that it has added stay, so revoke any unknown one in [`Self::list_devices`].
+    ///
+    /// After a failure or a timeout, the old key may have stopped working. Repeat the call until it returns a key.
+    pub fn replace_recovery_key(&self, timeout: impl Into<Deadline>) -> Result<RecoveryKey> {
+        let deadline = &timeout.into();
+        let secret = self.edit_own_list(deadline, |editor| editor.replace_recovery_key())?;
+        let inherited_record_key = Some(self.membership.recovery_record_key);
+        Ok(RecoveryKey { account_id: self.account_id(), secret, inherited_record_key })
     }
 
     /// Fetches the device lists of this account and of `account_id`, and returns the number that both users see if
@@ -167,6 +179,24 @@ impl ListEditor<'_> {
             let change =
                 DeviceListChange { revoke_device_index: device.index.0, ..list.prepare_change(self.signer_index) };
             self.append_change(&list, &change, None)?;
+        }
+    }
+
+    /// Returns once a fetched list has the new key. The device has then stored it, and can restore it on the relay.
+    fn replace_recovery_key(&self) -> Result<RecoverySecret> {
+        let secret = RecoverySecret::generate();
+        let public_key = *secret.derive_signing_key().public_key().as_bytes();
+        loop {
+            let list = (self.fetch_list)()?;
+            if list.recovery_key() == Some(&public_key) {
+                return Ok(secret);
+            }
+            let recovery_key = public_key.to_vec().into();
+            self.append_change(
+                &list,
+                &DeviceListChange { recovery_key, ..list.prepare_change(self.signer_index) },
+                None,
+            )?;
         }
     }
 

@@ -51,7 +51,7 @@ impl PendingAccount {
         let client = device.complete(Membership { address, recovery_record_key }, |store, _| {
             Directory::default().append_entries(store, account_id, 0, &[first_entry])
         })?;
-        Ok((client, RecoveryKey { account_id, secret }))
+        Ok((client, RecoveryKey { account_id, secret, inherited_record_key: None }))
     }
 }
 
@@ -228,15 +228,19 @@ impl Client {
         };
         let editor = ListEditor {
             signer_index: None,
-            recovery_record_key: recovery_key.secret.derive_record_key(),
+            recovery_record_key: recovery_key.derive_record_key(),
             sign_text: &*signer,
             fetch_list: &|| Ok(verify_list(account_id, &fetch_list_entries(account_id, send_request)?)?),
             send_request: &send_request,
         };
-        let device_index = editor.add_device(device.identity.public_keys(), &device.identity.sign_fallback_key())?;
+        let device_index = match editor.add_device(device.identity.public_keys(), &device.identity.sign_fallback_key())
+        {
+            Err(Error::Refused(error)) if error.code() == ErrorCode::Unauthenticated => Err(Error::RecoveryKeyReplaced),
+            result => result,
+        }?;
         device.progress.incarnation.epoch = epoch.get();
         let address = DeviceAddress { account_id, device_index };
-        let membership = Membership { address, recovery_record_key: recovery_key.secret.derive_record_key() };
+        let membership = Membership { address, recovery_record_key: recovery_key.derive_record_key() };
         Ok(PendingRecovery { device, membership })
     }
 

@@ -24,13 +24,18 @@ pub struct Registration {
 }
 
 impl Registration {
-    /// Returns the request that repeats a revocation which the relay lost in a fork of the list, once for each version.
+    /// Returns the request that repeats a revocation, or a replacement of the recovery key, which the relay lost in a fork
+    /// of the list, once for each version.
     pub fn poll_lost_revocation(&mut self, context: &mut Context) -> Result<Option<AppendDeviceList>> {
         let account_id = context.account_id();
-        let Some(index) = context.directory.find_lost_revocation(&context.store, account_id)? else { return Ok(None) };
+        let Some(lost) = context.directory.find_lost_revocations(&context.store, account_id)? else { return Ok(None) };
         let list = context.directory.load_list(&context.store, account_id)?;
         let signer_index = Some(context.address().device_index);
-        let change = DeviceListChange { revoke_device_index: index.0, ..list.prepare_change(signer_index) };
+        let change = DeviceListChange {
+            revoke_device_index: lost.device_indexes.first().map_or(0, |index| index.0),
+            recovery_key: lost.recovery_key.map(|key| key.to_vec().into()).unwrap_or_default(),
+            ..list.prepare_change(signer_index)
+        };
         if self.revocation.replace(change.clone()).as_ref() == Some(&change) {
             return Ok(None);
         }

@@ -2,7 +2,8 @@
 //!
 //! A restored relay forgets entries. If the account changes its list before a device gives them back, the list forks,
 //! and a device index can name two devices. The relay's branch is then the current one, because it has the mailboxes.
-//! The abandoned branch still verifies what its devices signed, and its revocations still hold.
+//! The abandoned branch still verifies what its devices signed, and its revocations and its replacement of
+//! the recovery key still hold.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,16 @@ use crate::store::tables::device_lists::AbandonedList;
 
 /// The abandoned lists of one account from the relay, and as many from other devices. Later ones are refused.
 const MAX_ABANDONED_LIST_COUNT: usize = 16;
+
+/// What the abandoned lists of an account revoke, and its current list does not.
+#[derive(Clone, Default, PartialEq)]
+pub struct LostRevocations {
+    /// The active devices that an abandoned list revokes, and those that a key which it revokes or replaces has added since
+    /// the fork, directly or not.
+    pub device_indexes: Vec<DeviceIndex>,
+    /// An abandoned list's recovery key, if the current one is the key that it replaces, or was set by such a lost key.
+    pub recovery_key: Option<[u8; 32]>,
+}
 
 /// Returns the number of entries with which both lists start.
 pub fn count_common_entries(first: &[DeviceListEntry], second: &[DeviceListEntry]) -> usize {
@@ -61,33 +72,38 @@ pub fn list_abandoned_keys(store: &Store, device: DeviceAddress) -> Result<Vec<[
     Ok(keys)
 }
 
-/// Returns the active devices of `list`, which has `entries`, that an abandoned list revokes, and those that a key
-/// which it revokes or replaces has added since the fork, directly or not.
-pub fn list_lost_revocations(
-    store: &Store,
-    list: &DeviceList,
-    entries: &[DeviceListEntry],
-) -> Result<Vec<DeviceIndex>> {
-    let (account_id, mut lost_keys) = (list.account_id(), BTreeSet::new());
+/// Compares `list`, which has `entries`, with the account's abandoned lists.
+pub fn find_lost_revocations(store: &Store, list: &DeviceList, entries: &[DeviceListEntry]) -> Result<LostRevocations> {
+    let (account_id, mut lost_keys, mut expected_recovery_key) = (list.account_id(), BTreeSet::new(), None);
     for abandoned in store.device_lists().load_abandoned(account_id)?.iter().filter(|list| list.is_from_relay) {
         let common_count = count_common_entries(&abandoned.entries, entries);
         let abandoned_list = build_list(account_id, &abandoned.entries)?;
         let revoked_devices = abandoned_list.devices().iter().filter(|device| device.revoked);
         let mut keys: BTreeSet<[u8; 32]> = revoked_devices.map(|device| device.signing_key).collect();
         let mut recovery_key = build_list(account_id, &entries[..common_count])?.recovery_key().copied();
-        keys.extend(recovery_key.filter(|key| Some(key) != abandoned_list.recovery_key()));
+        let mut is_recovery_key_lost = recovery_key.as_ref() != abandoned_list.recovery_key();
+        keys.extend(recovery_key.filter(|_| is_recovery_key_lost));
 
         for change in entries[common_count..].iter().flat_map(|entry| DeviceListChange::decode(entry.change.clone())) {
             let find_key = |index| list.find_device(DeviceIndex(index)).map(|device| device.signing_key);
             let signer_key = find_key(change.signer_device_index).or(recovery_key);
             let new_recovery_key = change.recovery_key[..].try_into().ok();
-            if signer_key.is_some_and(|key| keys.contains(&key)) {
+            let is_signer_lost = signer_key.is_some_and(|key| keys.contains(&key));
+            if is_signer_lost {
                 keys.extend(find_key(change.version).into_iter().chain(new_recovery_key));
             }
-            recovery_key = new_recovery_key.or(recovery_key);
+            if new_recovery_key.is_some() {
+                (recovery_key, is_recovery_key_lost) = (new_recovery_key, is_signer_lost);
+            }
+        }
+        if is_recovery_key_lost {
+            expected_recovery_key = abandoned_list.recovery_key().copied();
         }
         lost_keys.append(&mut keys);
     }
     let lost_devices = list.active_devices().filter(|device| lost_keys.contains(&device.signing_key));
-    Ok(lost_devices.map(|device| device.index).collect())
+    Ok(LostRevocations {
+        device_indexes: lost_devices.map(|device| device.index).collect(),
+        recovery_key: expected_recovery_key.filter(|key| Some(key) != list.recovery_key()),
+    })
 }

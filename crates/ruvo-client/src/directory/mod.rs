@@ -6,6 +6,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use forks::LostRevocations;
 use ruvo_protocol::wire::{DeviceListEntry, GetDeviceList};
 use ruvo_protocol::{AccountId, Device, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
 
@@ -37,8 +38,8 @@ pub struct Directory {
     suspected_accounts: BTreeSet<AccountId>,
     /// When [`Self::compare_list`] last took effect, on the relay's clock.
     comparison_times_ms: BTreeMap<AccountId, u64>,
-    /// For each cached list that has one, a device that only an abandoned list revokes.
-    lost_revocations: BTreeMap<AccountId, DeviceIndex>,
+    /// For each cached list that has any.
+    lost_revocations: BTreeMap<AccountId, LostRevocations>,
 }
 
 /// A request in flight.
@@ -65,9 +66,9 @@ impl Directory {
         self.cache_list(store, build_list(account_id, &entries)?, &entries)
     }
 
-    /// Returns a device of the account that is revoked, but not in the relay's list.
-    pub fn find_lost_revocation(&mut self, store: &Store, account_id: AccountId) -> Result<Option<DeviceIndex>> {
-        self.load_list(store, account_id).map(|_| self.lost_revocations.get(&account_id).copied())
+    /// Returns what is revoked, but not in the relay's list of the account.
+    pub fn find_lost_revocations(&mut self, store: &Store, account_id: AccountId) -> Result<Option<LostRevocations>> {
+        self.load_list(store, account_id).map(|_| self.lost_revocations.get(&account_id).cloned())
     }
 
     /// Takes evidence that the relay's list differs from the stored one. Lookups wait until it has been fetched whole.
@@ -214,10 +215,12 @@ impl Directory {
         mut list: DeviceList,
         entries: &[DeviceListEntry],
     ) -> Result<Arc<DeviceList>> {
-        let (account_id, lost_revocations) = (list.account_id(), forks::list_lost_revocations(store, &list, entries)?);
-        lost_revocations.iter().for_each(|index| list.mark_revoked(*index));
+        let (account_id, lost_revocations) = (list.account_id(), forks::find_lost_revocations(store, &list, entries)?);
+        lost_revocations.device_indexes.iter().for_each(|index| list.mark_revoked(*index));
         self.lost_revocations.remove(&account_id);
-        self.lost_revocations.extend(lost_revocations.first().map(|index| (account_id, *index)));
+        if lost_revocations != LostRevocations::default() {
+            self.lost_revocations.insert(account_id, lost_revocations);
+        }
         if self.cache.len() >= MAX_CACHED_LIST_COUNT {
             self.cache.clear();
         }

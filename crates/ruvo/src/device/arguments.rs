@@ -57,6 +57,8 @@ pub enum DeviceCommand {
         /// The key, or - to read it from standard input.
         recovery_key: String,
     },
+    /// Replace the account's recovery key, and print the new one once. After a failure, repeat the command.
+    ReplaceRecoveryKey,
     /// Create the account again on a relay that lost it in a restore. Then run `sync`.
     RegisterAgain {
         /// The cluster's client.toml, for its sign-up token.

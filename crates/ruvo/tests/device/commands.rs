@@ -212,7 +212,9 @@ fn devices_are_linked_recovered_and_revoked() {
     for _ in 0..2 {
         assert_eq!(laptop.run(&["approve-link", &get_text(&link, "link_code")])["device_id"], link["device_id"]);
     }
-    let recovery_key = get_text(&account, "recovery_key");
+    let recovery_key = get_text(&laptop.run(&["replace-recovery-key"]), "recovery_key");
+    let old_key = get_text(&account, "recovery_key");
+    tablet.expect_failure(&["recover-account", "--relay", config_path, &old_key], "recovery_key_replaced");
     let recovered =
         tablet.expect_exit_code(&["recover-account", "--relay", config_path, "-"], recovery_key.as_bytes(), 0);
     assert_eq!(recovered["account_id"], account["account_id"]);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ruvo_client::{Client, Deadline, DeviceId, Error};
+use ruvo_client::{Client, Deadline, DeviceId, Error, RecoveryKey};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
@@ -66,6 +66,58 @@ fn revocation_in_a_lost_branch_holds_also_for_the_devices_that_the_revoked_one_l
         assert!(matches!(device.sync(TIMEOUT), Err(Error::DeviceRevoked)));
     }
     assert_eq!(phone.read_texts(conversation_id), ["reveals the revocation", "secret"]);
+}
+
+#[track_caller]
+fn assert_key_is_replaced(cluster: &TestCluster, key: &RecoveryKey) {
+    let result = Client::recover_account(create_directory_path(cluster), cluster.client_config(), key, TIMEOUT);
+    assert_eq!(result.err().map(|error| error.code()), Some("recovery_key_replaced"));
+}
+
+#[test]
+fn only_the_latest_recovery_key_adds_a_device_which_finds_the_correspondents_of_every_device() {
+    let cluster = TestCluster::start();
+    let (phone, first_key) = SdkDevice::create_recoverable_account(&cluster);
+    let laptop = phone.link_device(&cluster);
+    let [friend, colleague] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let old_id = phone.open_conversation(&friend);
+    phone.send(old_id, "before");
+    run_sync_rounds(&[&laptop, &phone, &friend]);
+    let second_key = laptop.replace_recovery_key(TIMEOUT).unwrap();
+    let third_key = laptop.replace_recovery_key(TIMEOUT).unwrap().to_string().parse().unwrap();
+    [first_key, second_key].iter().for_each(|key| assert_key_is_replaced(&cluster, key));
+    let new_id = phone.open_conversation(&colleague);
+    phone.send(new_id, "after");
+    run_sync_rounds(&[&laptop, &phone, &colleague]);
+
+    let tablet = SdkDevice::recover_account(&cluster, &third_key);
+    [&phone, &laptop].iter().for_each(|lost| tablet.revoke_device(lost.device_id(), TIMEOUT).unwrap());
+    run_sync_rounds(&[&tablet, &friend, &colleague]);
+    assert_eq!([old_id, new_id].map(|id| tablet.read_texts(id)), [["before"], ["after"]]);
+    assert!(matches!(phone.replace_recovery_key(TIMEOUT), Err(Error::DeviceRevoked)));
+}
+
+#[test]
+fn device_restores_a_replacement_of_the_recovery_key_even_after_the_old_key_has_forked_the_list() {
+    for is_forked in [false, true] {
+        let cluster = TestCluster::start();
+        let (phone, old_key) = SdkDevice::create_recoverable_account(&cluster);
+        phone.sync_once();
+        back_up_relay(&cluster);
+        let new_key = phone.replace_recovery_key(TIMEOUT).unwrap();
+        phone.disconnect();
+        restore_relay(&cluster);
+        let mut invalid_keys = vec![old_key.clone()];
+        if is_forked {
+            invalid_keys.push(SdkDevice::recover_account(&cluster, &old_key).replace_recovery_key(TIMEOUT).unwrap());
+        }
+
+        run_sync_rounds(&[&phone]);
+        invalid_keys.iter().for_each(|key| assert_key_is_replaced(&cluster, key));
+        let tablet = SdkDevice::recover_account(&cluster, &new_key);
+        run_sync_rounds(&[&tablet, &phone]);
+        assert_eq!(list_active_devices(&tablet), [phone.device_id(), tablet.device_id()]);
+    }
 }
 
 #[test]
