@@ -48,7 +48,8 @@ impl Client {
         self.call(sdk::Client::connect)
     }
 
-    /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox.
+    /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox. On iOS, call it before the
+    /// app is suspended.
     pub fn disconnect(&self) {
         if let Ok(client) = self.get_sdk_client() {
             client.disconnect();

@@ -110,11 +110,13 @@ impl Client {
         self.open_connection(true).map(|connection| connection.subscribe())
     }
 
-    /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox.
+    /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox. Until the next call, the
+    /// client then has no transaction and writes nothing, so that iOS can suspend the app.
     pub fn disconnect(&self) {
         if self.shared.process_id.is_current() {
             let connection = self.connection.lock().take();
             drop(connection);
+            self.shared.device.lock().wait_for_checkpoint();
         }
     }
 

@@ -40,6 +40,10 @@ impl Device {
         Ok(())
     }
 
+    pub fn wait_for_checkpoint(&self) {
+        self.context.store.wait_for_checkpoint();
+    }
+
     /// Discards the keys of the messages that an interrupted catch-up has stored.
     pub(super) fn discard_used_keys(&mut self) -> Result<()> {
         if self.context.progress.pending_advances.is_empty() {

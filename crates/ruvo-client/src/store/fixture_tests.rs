@@ -83,10 +83,11 @@ fn read_schema(store: &Store) -> Vec<String> {
     store.query_all(sql, (), |row| row.get(0).map(remove_comments)).unwrap()
 }
 
-fn check_fixture(directory: &Path, key: Option<StoreKey>) {
+fn check_fixture(directory: &Path, key: Option<StoreKey>, is_suspendable: bool) {
     let copy = tempfile::tempdir().unwrap();
     copy_files(directory, copy.path());
-    let store = Store::open(StoreOptions::new(&copy).with_key(key), Duration::ZERO).unwrap();
+    let store =
+        Store::open(StoreOptions::new(&copy).with_key(key).with_suspendable(is_suspendable), Duration::ZERO).unwrap();
     assert_eq!(read_schema(&store), read_schema(&create_store().0), "migrate the store, or run: {WRITE_COMMAND}");
     let mut device = ScriptedDevice::open(store, copy);
     let own_id = device.conversation_id;
@@ -124,7 +125,11 @@ fn every_fixture_reads_sends_and_receives() {
     }
     for entry in fs::read_dir(root).unwrap().map(Result::unwrap) {
         println!("opening {}; until its format is released, replace it with: {WRITE_COMMAND}", entry.path().display());
-        list_variants().into_iter().for_each(|(name, key)| check_fixture(&entry.path().join(name), key));
+        for is_suspendable in [false, true] {
+            list_variants()
+                .into_iter()
+                .for_each(|(name, key)| check_fixture(&entry.path().join(name), key, is_suspendable));
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod migration;
 mod open;
 mod options;
 mod payload_file;
+mod salt;
 pub(crate) mod tables;
 #[cfg(test)]
 pub mod tests;
@@ -45,7 +46,7 @@ pub struct Store {
     /// The operations' contents. They have a file of their own, so that erasing many frees whole blocks.
     pub(crate) contents: RefCell<PayloadFile>,
     // Declared last, so that the database closes before the lock is released.
-    _lock: Option<lock::DirectoryLock>,
+    lock: Option<lock::DirectoryLock>,
 }
 
 impl Store {

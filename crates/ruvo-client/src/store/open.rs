@@ -9,6 +9,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::lock::DirectoryLock;
 use super::migration::OLDEST_FORMAT_VERSION;
+use super::salt::{prepare_salt, read_salt};
 use super::{
     CONTENT_FILE_NAME, DATABASE_FILE_NAME, FORMAT_VERSION, HEADER_FILE_NAME, PayloadFile, Store, StoreOptions,
 };
@@ -17,6 +18,8 @@ use crate::{Error, Result};
 
 /// How long the owner of a store and a process that only reads it wait for each other.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The part of the database's header that shows its format, its journal mode and its size.
+const PLAINTEXT_HEADER_BYTES: u32 = 32;
 const STATEMENT_CACHE_CAPACITY: usize = 256;
 
 /// [`Store::begin`] lowers `synchronous` for a deferred transaction, and [`Store::commit`] schedules the checkpoints.
@@ -68,23 +71,24 @@ impl Store {
         reseed_after_fork();
         let lock = DirectoryLock::acquire(&options.directory, lock_timeout)?;
         // SQLite gives the log the database's permissions, and syncs the directory when it creates the log.
-        for path in [DATABASE_FILE_NAME, HEADER_FILE_NAME, CONTENT_FILE_NAME].map(|name| options.directory.join(name)) {
-            // Closing a file would release the locks of this process's other connections to it.
-            if !path.exists() {
-                open_private_file(&path)?;
-            }
+        for name in [DATABASE_FILE_NAME, HEADER_FILE_NAME, CONTENT_FILE_NAME] {
+            create_private_file(&options.directory.join(name))?;
         }
+        prepare_salt(&options)?;
         let mut connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
         connection.execute_batch(PRAGMAS)?;
         let version = read_format_version(&connection)?;
         if version.is_none() {
             create_schema(&mut connection, options.key.is_some())?;
         }
-        let store = Self::open_payload_files(options, connection, Some(lock))?;
+        let mut store = Self::open_payload_files(options, connection, Some(lock))?;
         store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION))?;
         // A process that was killed may have left erased text, and commits that have not reached the disk.
         store.log.borrow_mut().is_unsynced = !store.is_log_empty()?;
         store.complete_erasures()?;
+        if let Some(lock) = store.lock.as_mut().filter(|_| store.options.is_suspendable) {
+            lock.allow_suspension()?;
+        }
         Ok(store)
     }
 
@@ -95,7 +99,7 @@ impl Store {
             PayloadFile::open(options.directory.join(name), lock.is_some(), length, key).map(RefCell::new)
         };
         let (headers, contents) = (open_file(HEADER_FILE_NAME)?, open_file(CONTENT_FILE_NAME)?);
-        Ok(Self { log: RefCell::default(), connection, options, headers, contents, _lock: lock })
+        Ok(Self { log: RefCell::default(), connection, options, headers, contents, lock })
     }
 }
 
@@ -119,10 +123,29 @@ fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option
     let connection = Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     connection.busy_timeout(BUSY_TIMEOUT)?;
+    let salt = read_salt(&options.directory)?;
     if let Some(key) = &options.key {
         // SQLCipher would also report a wrong key on standard error.
         connection.execute_batch("PRAGMA cipher_log_level = NONE")?;
         connection.key(None::<&str>, &key.to_blob_literal()[..], false)?;
+        if let Some(salt) = &salt {
+            connection.pragma_update(None, "cipher_plaintext_header_size", PLAINTEXT_HEADER_BYTES)?;
+            connection.pragma_update(None, "cipher_salt", format!("x'{}'", hex::encode(salt)))?;
+            // With a wrong key, the header is still valid, and only the schema after it is unreadable.
+            match connection.execute_batch("SELECT 1 FROM sqlite_schema WHERE false") {
+                Err(error)
+                    if matches!(
+                        error.sqlite_error_code(),
+                        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
+                    ) =>
+                {
+                    return Ok(None);
+                }
+                result => result?,
+            }
+        }
+    } else if salt.is_some() {
+        return Ok(None);
     }
     // On Apple's systems, SQLite's default fsync leaves the data in the disk's cache. Elsewhere this has no effect.
     match connection.execute_batch("PRAGMA user_version; PRAGMA fullfsync = ON") {
@@ -155,6 +178,11 @@ fn create_schema(connection: &mut Connection, is_encrypted: bool) -> Result<()> 
     }
     transaction.pragma_update(None, "user_version", OLDEST_FORMAT_VERSION)?;
     Ok(transaction.commit()?)
+}
+
+/// Does not open a file that exists, because closing it would release the locks of this process's connections to it.
+pub(super) fn create_private_file(path: &Path) -> Result<()> {
+    if path.exists() { Ok(()) } else { open_private_file(path).map(drop) }
 }
 
 pub(super) fn open_private_file(path: &Path) -> Result<File> {

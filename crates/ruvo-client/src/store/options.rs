@@ -22,18 +22,31 @@ pub struct StoreOptions {
     pub directory: PathBuf,
     /// Encrypts a new store. An existing one must be opened with the key of its creation, or without one if it had none.
     pub key: Option<StoreKey>,
+    /// Whether an idle client holds only the locks that iOS allows a suspended app in a shared container, and a new
+    /// encrypted store gets the plaintext header by which iOS recognizes them. Any client opens a store of either kind.
+    ///
+    /// It is true by default only on iOS and its relatives. Elsewhere it gains nothing, and its lock is lost when the
+    /// process closes any handle of `lock.sqlite`. See `journal/phones.md`.
+    pub is_suspendable: bool,
 }
 
 impl StoreOptions {
     /// Returns the options of a store that is not encrypted.
     pub fn new(directory: impl AsRef<Path>) -> Self {
-        Self { directory: directory.as_ref().to_owned(), key: None }
+        let is_suspendable = cfg!(all(target_vendor = "apple", not(target_os = "macos")));
+        Self { directory: directory.as_ref().to_owned(), key: None, is_suspendable }
     }
 
     /// Sets the key.
     #[must_use]
     pub fn with_key(self, key: impl Into<Option<StoreKey>>) -> Self {
         Self { key: key.into(), ..self }
+    }
+
+    /// Sets [`Self::is_suspendable`].
+    #[must_use]
+    pub fn with_suspendable(self, is_suspendable: bool) -> Self {
+        Self { is_suspendable, ..self }
     }
 }
 

@@ -194,7 +194,7 @@ impl PayloadFile {
     }
 
     /// Returns the disk space of the blocks of zeros among `bytes`, which are at `offset`, where the system can.
-    #[allow(unused_variables)]
+    #[allow(unused_variables, unused_assignments)]
     fn free_empty_blocks(&self, mut offset: u64, bytes: &[u8]) {
         let (blocks, _) = bytes.as_chunks::<{ BLOCK_BYTES as usize }>();
         let are_empty: Vec<bool> = blocks.iter().map(|block| *block == [0; _]).collect();

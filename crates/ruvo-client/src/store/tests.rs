@@ -41,6 +41,20 @@ fn open_refuses_a_locked_store_and_a_newer_format() {
 }
 
 #[test]
+fn either_kind_of_lock_excludes_both_until_it_is_dropped() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = |is_suspendable| {
+        Store::create_or_open(StoreOptions::new(&directory).with_suspendable(is_suspendable), Duration::ZERO)
+    };
+    for is_suspendable in [true, true, false, true] {
+        let _store = open_store(is_suspendable).unwrap();
+        for result in [false, true].map(open_store) {
+            assert!(matches!(result, Err(Error::StoreLocked { .. })));
+        }
+    }
+}
+
+#[test]
 fn open_refuses_a_truncated_payload_file() {
     let (store, directory) = create_store();
     store.run_transaction(|| Ok(append_content(&store, b"text"))).unwrap();
@@ -123,15 +137,24 @@ fn log_stays_bounded_under_continuous_commits() {
 
 #[test]
 fn encrypted_store_opens_only_with_its_key() {
+    [false, true].into_iter().for_each(check_store_keys);
+}
+
+fn check_store_keys(is_suspendable: bool) {
     let (directory, key) = (tempfile::tempdir().unwrap(), StoreKey::generate());
-    let open_store = |key: Option<StoreKey>| Store::open(StoreOptions::new(&directory).with_key(key), Duration::ZERO);
-    let store = Store::create_or_open(StoreOptions::new(&directory).with_key(key.clone()), Duration::ZERO).unwrap();
+    let options = StoreOptions::new(&directory).with_key(key.clone());
+    let open_store = |key| Store::open(options.clone().with_key(key).with_suspendable(!is_suspendable), Duration::ZERO);
+    let store = Store::create_or_open(options.clone().with_suspendable(is_suspendable), Duration::ZERO).unwrap();
     let location = store.run_transaction(|| Ok(append_content(&store, b"text"))).unwrap();
     // The commit stays in the log, as after a kill.
     store.connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).unwrap();
     drop(store);
     assert!(matches!(open_store(None), Err(Error::MissingStoreKey { .. })));
-    assert!(matches!(open_store(Some(StoreKey::generate())), Err(Error::WrongStoreKey { .. })));
+    for _state in ["with a log", "after a checkpoint"] {
+        let error = open_store(Some(StoreKey::generate())).err().unwrap();
+        assert!(matches!(error, Error::WrongStoreKey { .. }), "{error:?}");
+        open_store(Some(key.clone())).unwrap();
+    }
     let store = open_store(Some(key.clone())).unwrap();
     assert_eq!(store.contents.borrow().read(location).unwrap(), "text");
 

@@ -97,6 +97,11 @@ impl Store {
         if is_unsynced { self.run_transaction(|| Ok(())) } else { Ok(()) }
     }
 
+    /// Waits until no other thread holds a lock of the database.
+    pub(crate) fn wait_for_checkpoint(&self) {
+        self.log.borrow_mut().checkpoint = None;
+    }
+
     /// Schedules a content for [`Self::complete_erasures`]. Until the commit, a rollback may need it.
     pub(crate) fn erase_content(&self, location: Location) -> Result<()> {
         self.execute("INSERT INTO erased_contents VALUES (?)", [location.0]).map(drop)
@@ -118,7 +123,7 @@ impl Store {
                 self.execute(&format!("DELETE FROM erased_{name} WHERE location <= ?"), [last.0])?;
             }
         }
-        self.log.borrow_mut().checkpoint = None;
+        self.wait_for_checkpoint();
         let is_busy: bool = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", (), |row| row.get(0))?;
         Ok(!is_busy)
     }

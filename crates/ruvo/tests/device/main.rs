@@ -33,6 +33,7 @@ mod relay_rollbacks;
 mod removals;
 mod restores;
 mod sdk_device;
+mod suspension;
 mod sync;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/two_devices.rs"]

@@ -194,7 +194,7 @@ pub fn wait_for_trim(cluster: &TestCluster, device: &SdkDevice) {
 }
 
 /// Returns the number of envelopes that the mailboxes of the account of `device` have ever received.
-pub fn count_envelopes(cluster: &TestCluster, device: &SdkDevice) -> u64 {
+pub fn count_envelopes(cluster: &TestCluster, device: &Client) -> u64 {
     let administrator = Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap();
     let status = wait_for_value("the account's status", || administrator.inspect_account(device.account_id()).ok());
     status.mailboxes.iter().map(|mailbox| mailbox.last_sequence).sum()
