@@ -28,6 +28,10 @@ The clock starts at the least of the two last logged times and the cluster's tim
 the old time says so. A token's record never expires: only a wall clock could say that the token is no longer valid, and it
 is smaller than the account that the token created.
 
+In 1 of 32,000 seeds, envelopes with a retention of 4 s expired after 2 s. After a pause, a new leader observed the last reading
+and repeated it in the same tick. Another replica saw no change, kept its origin from before the pause, and jumped by 6 s when it
+led next. A reading now always advances the clock.
+
 ## The time for devices
 
 Replication's readings were not enough: two followers exchange no messages, and a reading lapses after 1 s. Nodes now
@@ -37,6 +41,8 @@ one peer known, that peer's median decides, and otherwise the earlier clock.
 A session that logs in ignores the time in `Challenge`, which a node may send before it has heard a peer. My first version
 took the time only from a successful `Welcome`. Two tests of restored devices failed, because the SDK dates the detection of
 a clone, and that `Welcome` stops the session.
+
+A node with an old map ignored the reading of a newer node, which sends only one, and then took the earlier of its two clocks.
 
 ## Retention
 

@@ -49,6 +49,13 @@ impl LogWriter {
             self.clock_origin = clock_ms.map(|clock_ms| (clock_ms, now));
         }
     }
+
+    /// Returns the next reading, which differs from the observed one. Otherwise a replica that observed that one earlier
+    /// would keep its origin, and its own first reading would jump ahead and expire recent envelopes.
+    fn read_clock(&mut self, compute_first_clock_ms: impl FnOnce() -> u64, now: Instant) -> u64 {
+        let (origin_ms, origin) = *self.clock_origin.get_or_insert_with(|| (compute_first_clock_ms(), now));
+        origin_ms.saturating_add(convert_to_ms(now - origin).max(1))
+    }
 }
 
 impl Node {
@@ -108,10 +115,8 @@ impl Node {
             return Ok(());
         }
         writer.clock_branch_id = branch_id;
-        let (origin_ms, origin) =
-            *writer.clock_origin.get_or_insert_with(|| (shard.compute_first_clock_ms(cluster_time_ms), now));
         let reading = AdvanceClock {
-            clock_ms: origin_ms.saturating_add(convert_to_ms(now - origin)),
+            clock_ms: writer.read_clock(|| shard.compute_first_clock_ms(cluster_time_ms), now),
             retention_ms: convert_to_ms(retention),
             map_version: self.cluster_map.version,
         };
@@ -127,4 +132,22 @@ impl Node {
 
 pub fn encode_entry(kinds: impl IntoIterator<Item = command::Kind>) -> Bytes {
     LogEntry { commands: kinds.into_iter().map(|kind| Command { kind: Some(kind) }).collect() }.encode_to_vec().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clock_does_not_jump_after_a_leader_that_observed_it_late() {
+        let (start, first_ms) = (Instant::now(), 1_000);
+        let (mut early_writer, mut late_writer) = (LogWriter::new(start), LogWriter::new(start));
+        early_writer.observe_clock(Some(1), Some(first_ms), start);
+        let now = start + Duration::from_secs(6);
+        late_writer.observe_clock(Some(2), Some(first_ms), now);
+        let second_ms = late_writer.read_clock(|| unreachable!(), now);
+
+        early_writer.observe_clock(Some(2), Some(second_ms), now);
+        assert_eq!(early_writer.read_clock(|| unreachable!(), now + Duration::from_millis(300)), second_ms + 300);
+    }
 }

@@ -58,7 +58,7 @@ impl Node {
             match kind {
                 // The sender joined after this node's map, so it has a newer one.
                 Kind::Control(message) if !is_member => self.handle_gossip_of_unlisted_node(node_id, &message),
-                Kind::Removal(_) => self.handle_peer_message(node_id, kind),
+                Kind::Removal(_) | Kind::ClockReading(_) => self.handle_peer_message(node_id, kind),
                 _ if !is_member => {}
                 _ if is_routed(&kind) => self.handle_routed_message(node_id, node_id, kind),
                 _ => self.handle_peer_message(node_id, kind),
