@@ -248,3 +248,13 @@ had also restarted nodes 3 and 6.
 
 Both failed on their first run. The test of a forgotten child assumed its ID, and now reads it from `split-shard`. The
 test of an earlier bootstrap removed two nodes with common shards, which then had no majority; it now uses one zone.
+
+## When the simulator's range has one history again
+
+The oracle ended a range's risk once all replicas had one epoch and term. Six of 32,000 seeds showed that to be too early:
+
+- Two groups had the same term by chance. They must now have the same leader too.
+- A map or an old disk still had a later configuration from the lost history, which then removed a replica of the surviving one.
+  The risk now lasts while a member's map may have such a configuration, and returns with an old disk that may have one.
+
+Ranges that never lost a majority are checked as before.

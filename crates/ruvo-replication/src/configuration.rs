@@ -42,6 +42,9 @@ pub struct Configuration {
     /// The index of the entry that introduced this version, or 0 if there is none or its leader did not record it.
     #[prost(uint64, tag = "10")]
     entry_index: u64,
+    /// The term of that entry, or 0.
+    #[prost(uint64, tag = "11")]
+    entry_term: u64,
 }
 
 /// A [`HashRange`] in Protobuf.
@@ -161,8 +164,13 @@ impl Configuration {
         (self.entry_index > 0).then_some(self.entry_index)
     }
 
-    pub(crate) fn set_entry_index(&mut self, index: u64) {
-        self.entry_index = index;
+    /// Whether a log of the same history that is committed through `position` must have the entry of this version.
+    pub(crate) fn precedes(&self, position: LogPosition) -> bool {
+        (1..=position.index).contains(&self.entry_index) || (1..position.term).contains(&self.entry_term)
+    }
+
+    pub(crate) fn set_entry_position(&mut self, position: LogPosition) {
+        (self.entry_index, self.entry_term) = (position.index, position.term);
     }
 
     pub(crate) fn is_joint(&self) -> bool {

@@ -193,7 +193,8 @@ impl Cluster {
     pub fn update_risks(&mut self, now: Time) {
         let has_one_bootstrap = self.is_connected() && self.find_newest_map().is_some_and(|map| self.is_trusted(map));
         let members = self.hosts.iter().filter(|host| host.membership == Membership::Member);
-        self.oracle.update_risks(&members.map(Host::node_id).collect::<Vec<_>>(), has_one_bootstrap, now);
+        let maps = Vec::from_iter(members.clone().flat_map(|host| &host.process).map(|it| it.node.cluster_map()));
+        self.oracle.update_risks(&members.map(Host::node_id).collect::<Vec<_>>(), &maps, has_one_bootstrap, now);
     }
 
     /// Describes a node that is not ready or has operations to forward, or a change in progress, if there is one.

@@ -348,7 +348,7 @@ impl Replica {
     pub(super) fn append_control_entry(&mut self, mut control: Control, context: &mut Context) {
         let last_index = self.log().last_index();
         if control.configuration.version() > self.find_configuration(last_index).version() {
-            control.configuration.set_entry_index(last_index + 1);
+            control.configuration.set_entry_position(LogPosition { term: self.raft.term(), index: last_index + 1 });
         }
         self.append_entry(LogEntry { control: Some(Box::new(control)), ..LogEntry::default() }, context);
     }

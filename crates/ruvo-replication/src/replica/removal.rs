@@ -3,7 +3,7 @@
 //! | Evidence | Result |
 //! |---|---|
 //! | The configuration follows a recovery that the replica missed | It is superseded: it preserves its state, and goes |
-//! | The replica has committed another entry at that index, or completes a read that starts afterwards | A conflict |
+//! | The replica has committed another entry at that index or one in a later term, or completes a read that starts afterwards | A conflict |
 //! | Its leader sent the configuration | The change is in its own history: it goes |
 //! | It loses its leader instead, or has resumed with a majority of rebooted disks | It preserves its state, and goes |
 //! | Otherwise: it has no leader, and its group cannot have continued without the one that changed | It goes |
@@ -136,7 +136,7 @@ impl Replica {
     pub(super) fn check_removal(&mut self, context: &mut Context) {
         let Some(Removal { configuration, .. }) = self.find_removal() else { return };
         // In one history, the replica would have found the configuration in its log by now.
-        let has_passed_entry = configuration.entry_index().is_some_and(|index| index <= self.commit_index());
+        let has_passed_entry = configuration.precedes(self.committed_position());
         if (has_passed_entry || self.reads.is_state_verified) && !self.is_superseded_by(configuration.version()) {
             self.stop_for_conflict(context);
         }

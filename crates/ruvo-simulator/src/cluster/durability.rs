@@ -60,6 +60,8 @@ struct RangeModel {
     /// The shard's range, which may be wider than this one.
     shard_range: HashRange,
     version: u64,
+    /// The highest version that a replica has reported. Above `version`, it is from a history that was lost.
+    max_version: u64,
     epoch: u64,
     /// The term of the latest leader, and its commit index.
     term: u64,
@@ -86,6 +88,7 @@ impl DurabilityOracle {
                 shard_id: shard.shard_id,
                 shard_range: map.find_range(shard.first_hash),
                 version: shard.configuration_version,
+                max_version: shard.configuration_version,
                 epoch: 0,
                 term: 0,
                 commit_index: 0,
@@ -132,7 +135,10 @@ impl DurabilityOracle {
             // A voter that has forgotten its acknowledgements elects a leader that lacks them.
             let is_lost = model.has_majority(|id| model.damages.contains_key(&id))
                 || (damage == Damage::OldSnapshot && model.has_voter(node_id));
-            if is_lost && self.may_lose_data {
+            // The image may be from a lost history, whose later configuration then applies.
+            let is_old_image = matches!(damage, Damage::OldImage | Damage::OldSnapshot);
+            let revives_history = is_old_image && model.risk.loss_time.is_some() && model.max_version > model.version;
+            if (is_lost || revives_history) && self.may_lose_data {
                 model.risk.loss_time = Some(Time::MAX);
             }
         }
@@ -165,6 +171,7 @@ impl DurabilityOracle {
         for view in &views {
             self.split_ranges(view.range);
             for model in self.ranges.range_mut(view.range.first..=view.range.last).map(|(_, model)| model) {
+                model.max_version = model.max_version.max(view.status.configuration_version);
                 if !model.is_at_risk() {
                     model.record_view(node_id, view)?;
                 }
@@ -195,8 +202,9 @@ impl DurabilityOracle {
         Ok(())
     }
 
-    /// Ends the risk of each range whose replicas on `member_ids` all follow one leader again.
-    pub fn update_risks(&mut self, member_ids: &[NodeId], has_one_bootstrap: bool, now: Time) {
+    /// Ends the risk of each range whose replicas on `member_ids` all follow one leader again, unless one of their `maps`
+    /// has, or a stopped node's map may have, a later configuration from the lost history.
+    pub fn update_risks(&mut self, member_ids: &[NodeId], maps: &[&ClusterMap], has_one_bootstrap: bool, now: Time) {
         for (&hash, model) in self.ranges.iter_mut().filter(|(_, model)| model.is_at_risk()) {
             if model.risk.has_second_bootstrap && !has_one_bootstrap {
                 continue;
@@ -206,7 +214,14 @@ impl DurabilityOracle {
                 .flat_map(|&node_id| Some((node_id, find_view(&self.views, node_id, hash)?)))
                 .collect();
             let Some(&(_, leader)) = views.iter().find(|(_, view)| view.status.replica.is_leader) else { continue };
-            let identify = |view: &ReplicaView| (view.status.shard_id, view.status.epoch, view.status.replica.term);
+            let version = leader.status.configuration_version;
+            let has_later_row = maps.iter().any(|map| map.find_shard(hash).configuration_version > version);
+            if version < model.max_version && (has_later_row || maps.len() < member_ids.len()) {
+                continue;
+            }
+            let identify = |ReplicaView { status, .. }: &ReplicaView| {
+                (status.shard_id, status.epoch, status.replica.term, status.replica.leader)
+            };
             let is_following = |(_, view): &(NodeId, &ReplicaView)| {
                 view.is_caught_up(leader.status.replica.commit_index) && identify(view) == identify(leader)
             };
