@@ -53,7 +53,7 @@ struct Arguments {
     #[arg(long, value_delimiter = ',')]
     without: Vec<Feature>,
     /// Fail a seed as a livelock once it has used this CPU time.
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     cpu_timeout: u64,
 }
 

@@ -91,6 +91,12 @@ impl Membership {
         membership
     }
 
+    /// Evaluates only the published operations. Returns `None` if there are no others.
+    pub fn exclude_pending_operations(&self) -> Option<Self> {
+        let published_copies = self.nodes.iter().flat_map(|node| &node.copies).filter(|copy| copy.is_published());
+        (!self.nodes.iter().all(Node::is_published)).then(|| Self::build(published_copies))
+    }
+
     /// The view that has the same members as the whole set of operations.
     pub fn heads(&self) -> &View {
         &self.heads

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use ruvo_protocol::AccountId;
 
-use super::History;
 use super::create::{MAX_MERGED_HEAD_COUNT, PLACEMENT_BYTES};
+use super::{History, Member};
 use crate::error::check_limit;
 use crate::membership::{Author, MemberChange, Membership};
 use crate::merge::Subject;
@@ -107,6 +107,15 @@ impl History<'_> {
         let records = self.list_pending_records(header.payload.conversation_id)?;
         // A pending confirmation changes no role, so no other operation fails with it.
         self.update_records(header.payload.conversation_id, &records, &[handle]).map(|_| true)
+    }
+
+    /// Returns the members of a group without the effects of pending operations.
+    pub fn list_published_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>, HistoryError> {
+        let membership = self.load_membership(conversation_id)?;
+        let published = membership.exclude_pending_operations();
+        let membership = published.as_ref().unwrap_or(&membership);
+        let build_member = |&account_id| Member { account_id, is_admin: membership.is_admin(account_id) };
+        Ok(membership.members().iter().map(build_member).collect())
     }
 
     /// Returns the shared operations that follow the last sealed one of their stream, in the order of their creation.

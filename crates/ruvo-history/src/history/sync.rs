@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ruvo_protocol::{AccountId, DeviceIndex};
 
 use super::{History, Member};
-use crate::membership::Membership;
+use crate::membership::{Membership, list_new_roles};
 use crate::{
     ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position, Record,
     Role, Status, StoreError, Stream, VersionVector,
@@ -41,8 +41,8 @@ pub enum SyncFilter {
     Control,
     /// The operations of one account.
     Author(AccountId),
-    /// The operations of one account, and those of the requester's.
-    AuthorAndRequester(AccountId),
+    /// The operations of one account and of the requester's, and all membership operations, on which those depend.
+    FormerMember(AccountId),
 }
 
 /// A part of the answer to a [`SyncRequest`].
@@ -92,7 +92,8 @@ impl History<'_> {
     }
 
     /// Whether the local account is a former member whose holes and buffered operations are all in the control lane.
-    /// It may not read what was created after its removal, so nobody would supply them.
+    /// It may not read what was created after its removal, so nobody would supply them. It may read the ancestors of
+    /// a buffered add of itself.
     pub(super) fn lacks_only_unreadable_operations(&mut self, id: ConversationId) -> Result<bool, StoreError> {
         let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
         if !membership.was_added(account_id) || membership.has_role(account_id, Role::Member) {
@@ -100,11 +101,15 @@ impl History<'_> {
         }
         let mut lanes = BTreeSet::new();
         lanes.extend(self.list_streams(id, None)?.iter().filter(|entry| entry.1.has_hole()).map(|entry| entry.0.lane));
-        self.scan_waiting(id, |_, record| {
-            lanes.extend(record.resolution.status.is_buffered().then_some(record.header.payload.lane));
+        let mut has_buffered_add = false;
+        self.scan_waiting(id, |_, Record { header, resolution, .. }| {
+            if resolution.status.is_buffered() {
+                lanes.insert(header.payload.lane);
+                has_buffered_add |= list_new_roles(&header.payload).any(|grant| grant == (account_id, Role::Member));
+            }
             Ok(())
         })?;
-        Ok(lanes.iter().all(|&lane| lane == Lane::Control))
+        Ok(!has_buffered_add && lanes.iter().all(|&lane| lane == Lane::Control))
     }
 
     /// If the local account is an admin, returns the accounts whose add to a group is voided, each with the relay's time
@@ -207,7 +212,10 @@ impl History<'_> {
                     let is_range_exhausted = records.len() < LOAD_COUNT;
                     for record in records {
                         let position = SyncCursor { dot: record.header.dot(), handle: record.handle };
-                        if !record.header.is_pending() && self.may_read(&record.header, account_id, &membership) {
+                        if !record.header.is_pending()
+                            && request.selects(&record.header)
+                            && self.may_read(&record.header, account_id, &membership)
+                        {
                             let has_content = record.has_content && !membership.is_withheld(&record.header, account_id);
                             let operation = self.build_operation(Record { has_content, ..record })?;
                             page_bytes += operation.encoded_size() + FIELD_OVERHEAD_BYTES;
@@ -245,7 +253,9 @@ impl History<'_> {
                 let is_selected = match filter {
                     SyncFilter::All | SyncFilter::Author(_) => true,
                     SyncFilter::Control => stream.lane == Lane::Control,
-                    SyncFilter::AuthorAndRequester(author) => [author, account_id].contains(&stream.device.account_id),
+                    SyncFilter::FormerMember(author) => {
+                        stream.lane == Lane::Control || [author, account_id].contains(&stream.device.account_id)
+                    }
                 };
                 if is_selected && (stream.lane != Lane::Private || account_id == self.local_account_id()) {
                     vector.insert(stream, state.known);
@@ -280,6 +290,14 @@ impl History<'_> {
         } else {
             membership.is_in_audience(&payload.audience, account_id) == Some(true)
         }
+    }
+}
+
+impl SyncRequest<'_> {
+    /// Whether the filter selects an operation of one of its streams.
+    fn selects(&self, Header { payload, .. }: &Header) -> bool {
+        let SyncFilter::FormerMember(author) = self.filter else { return true };
+        payload.is_membership_operation() || [author, self.account_id].contains(&payload.identity.author)
     }
 }
 

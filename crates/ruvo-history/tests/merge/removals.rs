@@ -319,3 +319,15 @@ fn device_confirms_its_postponed_removal_without_a_timeout() {
     admin.receive([&removed.send_text(id, "voided", 40)]);
     assert_texts(&mut admin, id, &["supplied"]);
 }
+
+#[test]
+fn former_member_with_a_buffered_add_shows_a_gap() {
+    let ([mut admin, mut former, mut member], id) = create_group(3);
+    former.receive(&admin.publish(id, build_removal(1), 10));
+    admin.receive(&member.publish(id, build_removal(2), 20));
+    former.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([1])), 30));
+    assert!(get_summary(&mut former, id).has_gap);
+
+    former.sync_from(&mut admin);
+    assert_eq!((get_summary(&mut former, id).has_gap, list_members(&mut former, id)), (false, vec![0, 1]));
+}

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ruvo_history::{Action, Content, Dot, Header, Identity, Lane, Member, Operation, Role};
 use ruvo_protocol::AccountId;
 
-use crate::membership::{Membership, is_membership_operation, list_parents};
+use crate::membership::{Membership, gives_role, is_membership_operation, list_parents};
 
 /// What a device shows of one conversation.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -83,8 +83,10 @@ impl<'a> Model<'a> {
         let buffered_count = self.select(|header| self.is_waiting(header)).count();
         let mut known_dots: BTreeSet<_> =
             self.headers.iter().flat_map(|header| self.list_covered_dots(header)).collect();
-        let is_former_member =
-            self.membership.was_added(self.account_id) && !self.membership.has_role(self.account_id, Role::Member);
+        let is_own_add = |header: &Header| gives_role(&header.payload, self.account_id, Role::Member);
+        let is_former_member = self.membership.was_added(self.account_id)
+            && !self.membership.has_role(self.account_id, Role::Member)
+            && !self.select(is_own_add).any(|header| self.is_waiting(header));
         let is_expected = |dot: Dot| !is_former_member || dot.stream.lane != Lane::Control;
         let has_hole = known_dots.iter().any(|&dot| {
             let mut earlier_dots = (1..dot.counter).map(|counter| Dot { counter, ..dot });

@@ -124,3 +124,53 @@ fn restored_outbox_repeats_neither_its_removal_nor_its_write() {
         assert_eq!(device.get_state(group_id, scope, "title").unwrap().unwrap(), "new");
     }
 }
+
+#[test]
+fn pending_removal_of_an_admin_does_not_end_the_hold_of_an_earlier_message() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, removed], group_id) = create_group(&cluster);
+    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    creator.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    creator.disconnect();
+    admin.sync_once();
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    creator.send_text(group_id, "confidential").unwrap();
+    creator.submit(group_id, Change::RemoveMembers(vec![admin.account_id()])).unwrap();
+
+    run_sync_rounds(&[&creator, &removed]);
+    assert!(!stores_text(&removed, "confidential"));
+}
+
+#[test]
+fn restored_creator_that_leaves_keeps_the_member_that_its_backup_lacks() {
+    let cluster = TestCluster::start();
+    let [creator, added] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = creator.upload(creator.create_group(&[])).conversation_id;
+    let restored = creator.copy(&cluster);
+    creator.publish(group_id, Change::AddMembers(vec![added.account_id()]));
+    run_sync_rounds(&[&creator, &added]);
+    restored.submit(group_id, Change::RemoveMembers(vec![restored.account_id()])).unwrap();
+
+    run_sync_rounds(&[&restored, &added]);
+    assert_members(&added, group_id, &[&added]);
+    assert_members(&restored, group_id, &[&added]);
+}
+
+#[test]
+fn former_admin_supplies_the_leaving_of_another_former_member() {
+    let cluster = TestCluster::start();
+    let ([admin, first, second], group_id) = create_group(&cluster);
+    let leave_group = |device: &SdkDevice| device.publish(group_id, Change::RemoveMembers(vec![device.account_id()]));
+    leave_group(&second);
+    run_sync_rounds(&[&admin, &second]);
+    second.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    second.disconnect();
+    leave_group(&first);
+    admin.sync_once();
+    admin.publish(group_id, Change::AddMembers(vec![second.account_id()]));
+    leave_group(&admin);
+
+    second.set_blocked(admin.account_id(), false, TIMEOUT).unwrap();
+    run_sync_rounds(&[&second, &admin]);
+    assert_members(&second, group_id, &[&second]);
+}

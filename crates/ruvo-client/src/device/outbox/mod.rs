@@ -182,6 +182,6 @@ fn select_prerequisite(draft: &Draft) -> Prerequisite {
     }
 }
 
-fn load_header(context: &mut Context, handle: OperationHandle) -> Result<Arc<Header>> {
+pub fn load_header(context: &mut Context, handle: OperationHandle) -> Result<Arc<Header>> {
     context.history.run(&context.store, |history| Ok(history.get_operation(handle)?.header))
 }

@@ -147,8 +147,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         let are_blocks_checked = self.sync.is_ready() && self.sync.check_blocks(self.context, self.uplink, entry)?;
         if self.outbox.mailbox_checks.covers(position) && are_blocks_checked {
             if prerequisite == Prerequisite::Membership
-                && let is_leave = (self.sync.has_blocked_accounts() && self.is_leave(entry)?)
-                && self.sync.may_hide_member_change(self.context, conversation_id, is_leave)?
+                && self.sync.may_hide_member_change(self.context, conversation_id, entry.handle)?
             {
                 return holds::start_hold(self.context, conversation_id, position).map(|()| Membership::Held);
             }
@@ -174,17 +173,6 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             context.history.run(&context.store, |history| history.discard_reissued_views(id))?;
         }
         failures::update_pending_operations(context, id)
-    }
-
-    /// Whether the operation only ends roles of the own account.
-    fn is_leave(&mut self, entry: &OutboxEntry) -> Result<bool> {
-        let header = super::load_header(self.context, entry.handle)?;
-        Ok(
-            matches!(&header.payload.action, ruvo_history::Action::ChangeMembers { add_members, add_admins, removals, .. }
-            if add_members.is_empty()
-                && add_admins.is_empty()
-                && removals.iter().all(|removal| removal.account_id == self.context.account_id())),
-        )
     }
 
     fn wait_for_mailbox(&mut self, position: i64) -> Result<()> {

@@ -46,10 +46,6 @@ impl HistorySync {
         self.blocked_accounts.is_requested && !self.blocked_accounts.is_awaited
     }
 
-    pub(in crate::device) fn has_blocked_accounts(&self) -> bool {
-        !self.blocked_accounts.account_ids.is_empty()
-    }
-
     pub(in crate::device) fn invalidate_blocked_accounts(&mut self) {
         self.blocked_accounts.is_requested = false;
     }

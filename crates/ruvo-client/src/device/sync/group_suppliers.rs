@@ -129,8 +129,9 @@ pub(super) fn select_filter(
     Ok(if is_named || list_suppliers(&members).any(|account_id| account_id == responder) {
         SyncFilter::All
     } else if is_small_group(&members) {
-        // A former member may have the only copy of what the requester's account wrote on a lost or restored device.
-        SyncFilter::AuthorAndRequester(responder)
+        // A former member may have the only copy of what the requester's account wrote on a lost or restored device,
+        // or of a change of members by an account that has left too.
+        SyncFilter::FormerMember(responder)
     } else {
         SyncFilter::Author(responder)
     })

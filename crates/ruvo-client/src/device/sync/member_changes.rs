@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{ConversationId, Member};
+use ruvo_history::{Action, ConversationId, Member, OperationHandle};
 use ruvo_protocol::AccountId;
 
 use super::group_suppliers::{is_small_group, list_suppliers};
 use super::holes::update_holes;
 use super::{HistorySync, RETRY_INTERVAL_MS, advance_sync_clock, compute_past_time, resolve_peers};
 use crate::device::context::Context;
+use crate::device::outbox::load_header;
 use crate::store::tables::conversation_gaps::GroupCheck;
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
@@ -26,20 +27,29 @@ struct Suspect {
 }
 
 impl HistorySync {
-    /// Whether an own operation must wait for an answer about the members of the group `id`.
-    /// It then asks the devices that can know. A block does not hold an operation that `is_leave`, which has no content.
+    /// Whether the own operation `handle` must wait for an answer about the members of the group `id`. It then asks the
+    /// devices that can know. A block does not hold leaving, and no gap of an account holds its removal by another.
     pub(in crate::device) fn may_hide_member_change(
         &mut self,
         context: &mut Context,
         id: ConversationId,
-        is_leave: bool,
+        handle: OperationHandle,
     ) -> Result<bool> {
         let mut gaps = context.store.gaps().load_all()?;
-        gaps.retain(|gap| !is_leave || gap.cause != GapCause::Block);
         if gaps.is_empty() && !context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap {
             return Ok(false);
         }
-        let members = context.history.run(&context.store, |history| history.list_members(id))?;
+        // A later removal in the outbox does not undo what its account has changed before.
+        let mut members = context.history.run(&context.store, |history| history.list_published_members(id))?;
+        if let Action::ChangeMembers { removals, is_provisional: true, .. } =
+            &load_header(context, handle)?.payload.action
+        {
+            let own_account_id = context.account_id();
+            let removed_ids: BTreeSet<_> =
+                removals.iter().map(|it| it.account_id).filter(|&it| it != own_account_id).collect();
+            gaps.retain(|gap| gap.cause != GapCause::Block || !removed_ids.is_empty());
+            members.retain(|member| !removed_ids.contains(&member.account_id));
+        }
         let check = context.store.group_checks().load(id)?;
         let mut suspects = list_suspects(context, id, &members, &gaps, check)?;
         suspects.retain(|suspect| suspect.gap.opened_at > check.confirmed_at);
@@ -73,14 +83,15 @@ impl HistorySync {
             }
         }
         let suspects = list_suspects(context, id, &authors, &gaps, check)?.into_iter();
-        let gaps = suspects.filter(|suspect| suspect.may_concern_others).map(|suspect| suspect.gap);
-        let Some(gap) = gaps.max_by_key(|gap| gap.opened_at) else { return Ok(false) };
+        let gaps: Vec<_> = suspects.filter(|suspect| suspect.may_concern_others).map(|suspect| suspect.gap).collect();
+        let Some(&gap) = gaps.iter().max_by_key(|gap| gap.opened_at) else { return Ok(false) };
 
         let (mut peers, own_account_id) = (context.store.sync_peers().load_all()?, context.account_id());
         let is_answered = members.iter().any(|member| is_witness(id, &peers, gap, member.account_id))
             || list_suppliers(&members).all(|account_id| {
                 account_id == own_account_id || gap.list_answers(&peers, account_id).next().is_some()
-            });
+            }) && !(gaps.iter().any(|gap| gap.account_id == own_account_id)
+                && awaits_correspondents(context, &peers)?);
         if is_answered && context.store.unverified().is_empty()? {
             return Ok(false);
         }
