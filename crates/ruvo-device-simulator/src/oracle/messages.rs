@@ -133,20 +133,37 @@ impl Oracle<'_> {
             other.device != message.device
                 && !other.shows_gap(message.conversation)
                 && other.find_message(message).is_some()
+                && !self.may_miss_voiding(message, other)
         };
         observation.stage == Stage::Final
             && self.final_observations.iter().any(displays_message)
             && self.find_addressee_status(message, self.get_account(observation)) == Status::Member
     }
 
+    /// Whether a removal of its author voided `operation` when the account of `observation` may have been removed too.
+    /// A former member gets no later change of members.
+    fn may_miss_voiding(&self, operation: &Operation, observation: &Observation) -> bool {
+        let (account, conversation) = (self.get_account(observation), operation.conversation);
+        let precedes_failure = |account| {
+            let mut operations = self.record.list_operations(conversation);
+            operations.any(|it| it.action == Action::Remove(account) && it.created_at < operation.failed_at)
+        };
+        operation.failed_at != NEVER
+            && !operation.is_cancelled
+            && precedes_failure(operation.account)
+            && precedes_failure(account)
+            && self.find_status(conversation, account, &Window::cover_observation(observation)) != Status::Member
+    }
+
     fn check_order(&self, view: &View, findings: &mut Findings) {
         let mut numbers = BTreeSet::new();
         for message in view.messages.iter().map(|displayed| &self.record.operations[displayed.number]) {
             let mut later_messages = numbers.range(message.number..).map(|&number| &self.record.operations[number]);
-            // If the relay lost the first copy, a restored outbox dates the second without knowing the later message.
+            // If the relay lost the first copy, a restored outbox dates the second without knowing the later message's time.
             let is_dated_again = |later: &Operation| {
                 message.is_restored
-                    && later.discarded_at < message.settled_at
+                    && (later.discarded_at < message.settled_at
+                        || later.is_restored && later.acknowledged_at < message.settled_at)
                     && self.record.last_loss_at > message.created_at
             };
             if let Some(later) = later_messages.find(|it| is_earlier_in_store(message, it) && !is_dated_again(it)) {
@@ -170,7 +187,11 @@ impl Oracle<'_> {
         if displayed.revision.is_some() && self.find_addressee_status(operation, account) == Status::NonMember {
             findings.report("leak", format_args!("displays {operation}"));
         }
-        if account != operation.account && !view.has_gap && observation.stage == Stage::Final {
+        if account != operation.account
+            && !view.has_gap
+            && observation.stage == Stage::Final
+            && !self.may_miss_voiding(operation, observation)
+        {
             if operation.failed_at != NEVER {
                 findings.report("failed_but_shown", format_args!("displays {operation}, which was reported as failed"));
             } else if self.find_author_status(operation) == Status::NonMember {
