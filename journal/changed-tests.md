@@ -260,3 +260,9 @@ The oracle ended a range's risk once all replicas had one epoch and term. Six of
   The risk now lasts while a member's map may have such a configuration, and returns with an old disk that may have one.
 
 Ranges that never lost a majority are checked as before.
+## A held operation is no supply
+
+The device simulator's `not_supplied` counted a device as a supplier of a message that was held in its own restored outbox, or whose
+text its held delete had erased. Sending either would break the hold. `endless_hold` still judges whether that hold may last.
+
+The history's reference model no longer awaits the content of a message with a candidate edit, which is the changed rule.

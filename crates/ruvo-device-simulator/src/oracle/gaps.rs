@@ -75,7 +75,14 @@ impl Oracle<'_> {
         let is_member = |account| self.find_status(message.conversation, account, &window) == Status::Member;
         self.final_observations.iter().copied().find(|supplier| {
             let supplier_account = self.get_account(supplier);
+            // A held message is not sent yet, and a held delete has erased the text.
+            let is_held = |it: &Operation| {
+                it.device == supplier.device
+                    && it.settled_at == NEVER
+                    && (it.number == message.number || it.action == Action::Delete(message.number))
+            };
             supplier.find_message(message).is_some()
+                && !self.record.list_operations(message.conversation).any(is_held)
                 && (supplier_account == account
                     || is_member(account) && (supplier_account == message.account || is_member(supplier_account)))
         })

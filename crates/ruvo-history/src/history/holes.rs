@@ -1,19 +1,19 @@
 //! What the stored operations show to be missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_protocol::AccountId;
 
 use super::History;
 use crate::version_vector::subtract;
-use crate::{ConversationId, HistoryError, Lane, Status, VersionVector};
+use crate::{ConversationId, HistoryError, Lane, Record, Status, VersionVector};
 
 /// What is missing of, or for, one account's operations in a conversation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hole {
     /// The account, which had what is missing.
     pub account_id: AccountId,
-    /// The missing counters and contents. Missing dependencies do not count.
+    /// The missing counters and contents, and the membership operations that are buffered or that are named but missing.
     pub missing_count: u64,
     /// Whether a membership operation may be missing.
     pub is_control: bool,
@@ -36,9 +36,14 @@ impl History<'_> {
             let missing_count = missing.iter().map(|range| range.end() - range.start() + 1).sum();
             add_hole(stream.device.account_id, missing_count, stream.lane == Lane::Control);
         }
-        self.scan_waiting(conversation_id, |_, record| {
-            let awaits_content = record.resolution.status == Status::AwaitsContent;
-            add_hole(record.header.payload.identity.author, awaits_content.into(), record.resolution.lacks_membership);
+        let (membership, mut unusable_ids) = (self.load_membership(conversation_id)?, BTreeSet::new());
+        self.scan_waiting(conversation_id, |_, Record { header, resolution, .. }| {
+            let (payload, author) = (&header.payload, header.payload.identity.author);
+            let own_id = payload.is_membership_operation().then(|| header.compute_membership_id());
+            let ids = payload.list_membership_references().copied().chain(own_id);
+            let id_count = ids.filter(|id| !membership.contains(id) && unusable_ids.insert((author, *id))).count();
+            let awaits_content = resolution.status == Status::AwaitsContent;
+            add_hole(author, id_count as u64 + u64::from(awaits_content), resolution.lacks_membership);
             Ok(())
         })?;
         Ok(holes.into_values().collect())

@@ -184,11 +184,22 @@ fn concurrently_added_members_learn_of_each_other_through_a_gap() {
     assert_texts(&mut first_added, id, &["to all"]);
     assert_eq!(
         first_added.open_history().list_holes(id).unwrap(),
-        [ruvo_history::Hole { account_id: first.account_id(), missing_count: 0, is_control: true }]
+        [ruvo_history::Hole { account_id: first.account_id(), missing_count: 1, is_control: true }]
     );
     first_added.sync_from(&mut first);
     assert_eq!(list_members(&mut first_added, id), [0, 1, 2, 3]);
     assert!(!get_summary(&mut first_added, id).has_gap);
+}
+
+#[test]
+fn buffered_removal_enlarges_an_existing_hole() {
+    let ([mut first, mut second, mut member, removed], id) = create_group(4);
+    second.receive(&first.publish(id, Change::AddAdmins(vec![second.account_id()]), 10));
+    member.receive([&second.send_text(id, "lacks its view", 20)]);
+    let count_missing = |device: &mut TestDevice| device.open_history().list_holes(id).unwrap()[0].missing_count;
+    let old_count = count_missing(&mut member);
+    member.receive(&second.publish(id, Change::RemoveMembers(vec![removed.account_id()]), 30));
+    assert!(count_missing(&mut member) > old_count);
 }
 
 #[test]

@@ -291,6 +291,22 @@ fn recovered_author_that_cannot_serve_its_message_does_not_close_the_gap() {
 }
 
 #[test]
+fn correspondent_closes_the_gap_of_a_revoked_devices_undecryptable_message() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let id = laptop.open_conversation(&friend);
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    let phone = phone.corrupt_store("DELETE FROM inbound_megolm_sessions");
+    laptop.send(id, "undecryptable");
+    laptop.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+
+    run_sync_rounds(&[&phone, &friend]);
+    assert_converged(&[&phone], id, &["undecryptable"]);
+    assert_eq!(list_causes(&phone), []);
+}
+
+#[test]
 fn link_whose_approval_the_relay_lost_completes_after_another_approval() {
     let cluster = TestCluster::start();
     let (laptop, directory) = (SdkDevice::create_account(&cluster), create_directory_path(&cluster));

@@ -7,13 +7,14 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
+use super::gaps::start_gap;
 use super::{ANSWER_TIMEOUT_MS, HistorySync, compute_past_time, resolve_peers};
-use crate::Result;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::uplink::Uplink;
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
+use crate::{GapCause, Result};
 
 impl HistorySync {
     /// Returns the `opened_at` of the own gap if it waits for the correspondents that the relay knows.
@@ -44,6 +45,23 @@ impl HistorySync {
                 self.inherit_unknown_senders(context, opened_at);
             }
             self.extend_unbounded_gap(context, account_ids.iter().copied())?;
+        }
+        Ok(())
+    }
+
+    /// Moves the undecryptable messages of the account's revoked devices, whose keys cannot arrive any more, to the own
+    /// gap. The correspondents and the relay's counts can then close it.
+    pub(super) fn merge_gaps_of_revoked_devices(&mut self, context: &mut Context) -> Result<()> {
+        let account_id = context.account_id();
+        let list = context.directory.load_list(&context.store, account_id)?;
+        for gap in context.store.gaps().load_all()? {
+            if (gap.account_id, gap.cause) == (account_id, GapCause::Undecryptable)
+                && gap.device_index.and_then(|index| list.find_device(index)).is_some_and(|device| device.revoked)
+            {
+                let own_gap = GapRow::new(account_id, GapCause::Expiry, start_gap(context, GapCause::Expiry)?);
+                self.open_gap(context, GapRow { caught_up_version: 0, ..own_gap })?;
+                self.close_gap(context, gap)?;
+            }
         }
         Ok(())
     }
