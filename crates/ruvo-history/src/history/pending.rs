@@ -279,7 +279,11 @@ impl Pass {
                 return Ok(action.is_confirmation().then(|| Payload { action, audience, ..removal.clone() }));
             }
             Action::ChangeMembers { .. } if !keeps_views => {
-                let Some(action) = self.plan_again(&payload, next)? else { return Ok(None) };
+                let Some(action) = self.plan_again(&payload, next)? else {
+                    // A no-op would tell a restored backup that the change has failed.
+                    let action = Action::from_removals(Vec::new(), payload.action.is_provisional());
+                    return Ok(Some(Payload { action, ..self.build_no_op(header) }));
+                };
                 payload.action = action;
                 None
             }

@@ -331,3 +331,19 @@ fn former_member_with_a_buffered_add_shows_a_gap() {
     former.sync_from(&mut admin);
     assert_eq!((get_summary(&mut former, id).has_gap, list_members(&mut former, id)), (false, vec![0, 1]));
 }
+
+#[test]
+fn restored_change_of_members_that_was_redundant_does_not_fail() {
+    let ([mut admin, _, _], id) = create_group(3);
+    let mut phone = link_device(&admin, 0);
+    let changes = [Change::AddAdmins(derive_account_ids([1])), build_removal(2)];
+    let create_change = |change| admin.create(Draft::Change { conversation_id: id, change }, 0).unwrap().handles;
+    let handles = changes.clone().map(create_change).concat();
+    let mut restored = restore_backup(&admin, 0, &handles);
+    admin.receive(&changes.map(|change| phone.publish(id, change, 10)).concat());
+    handles.iter().for_each(|&handle| drop(admin.seal(handle, 20)));
+
+    restored.sync_from(&mut admin);
+    assert!(restored.open_history().update_pending_operations(id).unwrap().is_empty());
+    assert_eq!(list_members(&mut restored, id), [0, 1]);
+}
