@@ -119,6 +119,11 @@ pub enum TimeoutCause {
     /// The relay refused a request for now, as for a rate limit.
     #[error("the relay deferred a request: {0}")]
     RequestDeferred(wire::Error),
+    /// The relay has neither refused nor completed a send. It does not tell the sender what that waits for.
+    #[error(
+        "it has yet to store a send for all of its recipients; if that lasts, a recipient's shard is unavailable or has a full disk"
+    )]
+    SendIncomplete,
     /// The operation is held. The app may release or cancel it.
     #[error("the operation is held: {0}")]
     Held(HoldReason),

@@ -1,12 +1,17 @@
 //! What a shard refuses as the disk of any of its replicas fills. Trims, progress and time entries always pass.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use prost::Message;
+use ruvo_protocol::wire::{Error, ErrorCode, Response, response};
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_shard::format::{Command, LogEntry, command, shard_request};
+use ruvo_shard::format::{Command, LogEntry, ShardRequest, command, shard_request};
 
 use crate::node::Node;
 use crate::peer_wire::{DiskLevel, peer_message};
+
+const DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl Node {
     /// Reports the space of the data directory's file system. Call it about once per second.
@@ -48,21 +53,34 @@ impl Node {
         levels.map(|(_, &level)| level).max().unwrap_or(DiskLevel::Normal)
     }
 
-    /// Returns what remains of an entry if the shard's disks are full. The senders of the rest repeat it.
-    pub(crate) fn remove_unstorable_commands(&self, shard_id: ShardId, commands: Bytes) -> Option<Bytes> {
+    /// Returns what remains of an entry if the shard's disks are full. A request is refused, and the senders of the other
+    /// removed commands repeat them.
+    pub(crate) fn remove_unstorable_commands(&mut self, shard_id: ShardId, commands: Bytes) -> Option<Bytes> {
         if self.get_shard_disk_level(shard_id) != DiskLevel::Full {
             return Some(commands);
         }
         let mut entry = LogEntry::decode(commands).ok()?;
         entry.commands.retain(|command| match &command.kind {
             Some(command::Kind::AcceptSend(_) | command::Kind::ApplyForward(_)) => false,
-            Some(command::Kind::Request(request)) => !matches!(
-                request.kind,
-                Some(shard_request::Kind::CreateAccount(_) | shard_request::Kind::PutRecoveryRecord(_))
-            ),
+            &Some(command::Kind::Request(ShardRequest {
+                kind: Some(shard_request::Kind::CreateAccount(_) | shard_request::Kind::PutRecoveryRecord(_)),
+                reply_node_id,
+                request_id,
+                ..
+            })) => {
+                let response = Response { request_id, kind: Some(response::Kind::Error(build_disk_error(shard_id))) };
+                self.send_to_node(NodeId(reply_node_id), peer_message::Kind::Response(response));
+                false
+            }
             _ => true,
         });
         let has_effect = |command: &Command| !matches!(command.kind, Some(command::Kind::RequireFeatureVersion(_)));
         entry.commands.iter().any(has_effect).then(|| entry.encode_to_vec().into())
     }
+}
+
+/// The refusal of a send or a request for lack of disk space.
+pub fn build_disk_error(shard_id: ShardId) -> Error {
+    let message = format!("shard {shard_id} has a full disk, on which an operator must free space");
+    Error::new(ErrorCode::DiskFull, message).with_retry_delay(DISK_RETRY_DELAY)
 }

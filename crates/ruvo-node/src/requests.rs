@@ -18,7 +18,6 @@ use ruvo_storage::StorageError;
 use crate::connection::MessageError;
 use crate::effect::ConnectionId;
 use crate::node::Node;
-use crate::peer_wire::DiskLevel;
 use crate::peer_wire::peer_message;
 use crate::rate_limits::Usage;
 use crate::router::RouteKey;
@@ -190,16 +189,8 @@ impl Node {
             let hash = pending.request.shard_hash();
             stalled_keys.push((self.find_route_key(hash), now - pending.started_at));
             if now >= pending.started_at + REQUEST_TIMEOUT {
-                let disk_level = self.find_local_shard(hash).map(|shard_id| self.get_shard_disk_level(shard_id));
-                let cause = match disk_level {
-                    Some(DiskLevel::Full) => "has a full disk, on which an operator must free space",
-                    _ => "did not answer",
-                };
-                let error = Error::new(
-                    ErrorCode::Unavailable,
-                    format!("shard {} {cause}", self.cluster_map.find_shard(hash).shard_id),
-                );
-                timed_out.push((request_id, error));
+                let message = format!("shard {} did not answer", self.cluster_map.find_shard(hash).shard_id);
+                timed_out.push((request_id, Error::new(ErrorCode::Unavailable, message)));
             }
         }
         stalled_keys.into_iter().for_each(|(key, silence)| self.search_silent_leader(key, silence));

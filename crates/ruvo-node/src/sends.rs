@@ -12,6 +12,7 @@ use ruvo_shard::{Recipients, prepare_send};
 use ruvo_storage::StorageError;
 
 use crate::admission::{MIN_RETRY_DELAY, SendLoad};
+use crate::disk::build_disk_error;
 use crate::effect::ConnectionId;
 use crate::node::Node;
 use crate::peer_wire::DiskLevel;
@@ -24,7 +25,6 @@ const RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
 /// A send is refused while this much waits in the outbox for one of its destinations.
 const MAX_DESTINATION_BYTES: u64 = 8 << 20;
-const DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// One connection's sends.
 pub struct SendTracker {
@@ -222,8 +222,7 @@ impl Node {
         let replica = self.replicas.get_mut(&shard_id).expect("a session's shard is local");
         let (load, outbox) = (&mut replica.send_load, replica.shard.outbox());
         if disk_level != DiskLevel::Normal {
-            let error = Error::new(ErrorCode::DiskFull, format!("a disk of shard {shard_id} is almost full"));
-            Err(error.with_retry_delay(DISK_RETRY_DELAY))
+            Err(build_disk_error(shard_id))
         } else if !load.has_capacity(unaccepted_count, outbox.operation_count()) {
             let error = build_overload_error("too many sends of the shard are in flight");
             Err(error.with_retry_delay(load.schedule_retry(self.now.instant)))

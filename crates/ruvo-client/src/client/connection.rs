@@ -71,6 +71,8 @@ struct Status {
     /// The session's temporary refusals, as of the last step.
     send_refusal: Option<wire::Error>,
     request_refusal: Option<wire::Error>,
+    /// As of the last step.
+    has_incomplete_send: bool,
     /// Why the thread has ended.
     failure: Option<Error>,
 }
@@ -80,7 +82,8 @@ impl Status {
     fn find_timeout_cause(&self, is_request: bool) -> Option<TimeoutCause> {
         let send_cause = self.send_refusal.clone().filter(|_| !is_request).map(TimeoutCause::SendDeferred);
         let request_cause = self.request_refusal.clone().map(TimeoutCause::RequestDeferred);
-        self.disconnect_reason.clone().map(TimeoutCause::Disconnected).or(send_cause).or(request_cause)
+        let last_cause = (self.has_incomplete_send && !is_request).then_some(TimeoutCause::SendIncomplete);
+        self.disconnect_reason.clone().map(TimeoutCause::Disconnected).or(send_cause).or(request_cause).or(last_cause)
     }
 }
 
@@ -300,6 +303,8 @@ impl Worker {
             let handle = self.handle.clone();
             runtime::spawn_job(move || handle.send_command(Command::Decrypted(job.run())));
         }
+        self.handle.status.lock().has_incomplete_send =
+            self.session.last_sequence() > self.session.completed_sequence();
         let replies = if result.is_ok() { self.take_completed_calls(&device) } else { Vec::new() };
         let events = device.take_events();
         parking_lot::MutexGuard::unlock_fair(device);

@@ -169,9 +169,9 @@ impl Client {
         timeout: impl Into<Deadline>,
     ) -> Result<()> {
         match self.wait_for_call(call, timeout) {
-            Err(Error::Timeout { timeout, source: None }) => {
+            Err(Error::Timeout { timeout, source: source @ (None | Some(TimeoutCause::SendIncomplete)) }) => {
                 let reason = self.shared.lock_device()?.find_hold_reason(conversation_id)?;
-                Err(Error::Timeout { timeout, source: reason.map(TimeoutCause::Held) })
+                Err(Error::Timeout { timeout, source: reason.map(TimeoutCause::Held).or(source) })
             }
             result => result,
         }

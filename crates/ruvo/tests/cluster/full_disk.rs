@@ -86,7 +86,7 @@ async fn disk_that_another_program_fills_delivers_and_then_recovers() {
         "--relay",
         config,
     ]);
-    assert!(result.to_string().contains("has a full disk"), "{result}");
+    assert!(result.to_string().contains("disk_full: shard"), "{result}");
 
     std::fs::remove_file(filler_path).unwrap();
     conversation.sender.complete_sends().await;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ruvo_client::{
     Change, Content, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt, StateScope,
+    TimeoutCause,
 };
 use serde_json::json;
 
@@ -265,18 +266,23 @@ fn direct_message_does_not_overtake_a_group_message_that_waits_for_the_mailbox_a
     assert!(first < second, "the mailbox sequences are {first} and {second}");
 }
 
+/// Creates an account whose shard has all of `failed_nodes` if it `is_unavailable`, and otherwise does not.
+fn create_account_by_availability(cluster: &TestCluster, failed_nodes: &[usize], is_unavailable: bool) -> SdkDevice {
+    loop {
+        let device = SdkDevice::create_account(cluster);
+        let replicas =
+            cluster.list_replicas(cluster.cluster_map().find_shard(device.account_id().shard_hash()).shard_id);
+        if failed_nodes.iter().all(|node| replicas.contains(node)) == is_unavailable {
+            return device;
+        }
+    }
+}
+
 #[test]
 fn recipient_on_an_unavailable_shard_delays_no_other_and_gets_its_keys_later() {
     let cluster = TestCluster::start_with(|options| options.node_count = 5);
     let failed_nodes = &cluster.list_replicas(cluster.list_shard_ids()[0])[..2];
-    let create_account = |is_unavailable| loop {
-        let device = SdkDevice::create_account(&cluster);
-        let replicas =
-            cluster.list_replicas(cluster.cluster_map().find_shard(device.account_id().shard_hash()).shard_id);
-        if failed_nodes.iter().all(|node| replicas.contains(node)) == is_unavailable {
-            break device;
-        }
-    };
+    let create_account = |is_unavailable| create_account_by_availability(&cluster, failed_nodes, is_unavailable);
     let [sender, friend, removed, absent] = [false, false, false, true].map(create_account);
     failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
 
@@ -300,6 +306,22 @@ fn recipient_on_an_unavailable_shard_delays_no_other_and_gets_its_keys_later() {
     absent.sync_once();
     assert_converged(&[&absent], absent_id, &["first"]);
     assert_converged(&[&absent], group_id, &["second"]);
+}
+
+#[test]
+fn timeout_names_the_sends_that_wait_for_another_shard() {
+    let cluster = TestCluster::start_with(|options| options.node_count = 5);
+    let failed_nodes = &cluster.list_replicas(cluster.list_shard_ids()[0])[..2];
+    let [sender, absent] =
+        [false, true].map(|is_unavailable| create_account_by_availability(&cluster, failed_nodes, is_unavailable));
+    let conversation_id = sender.open_conversation(&absent);
+    run_sync_rounds(&[&sender, &absent]);
+    failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
+    sender.send_text(conversation_id, "waiting").unwrap();
+    wait_until("the cause", || {
+        let result = sender.sync(SHORT_TIMEOUT);
+        matches!(result, Err(Error::Timeout { source: Some(TimeoutCause::SendIncomplete), .. }))
+    });
 }
 
 #[test]
