@@ -4,11 +4,12 @@
 //! are excluded by a registry: one symbolic link per port, which is valid while the directory that it names exists.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
 use rand::seq::SliceRandom;
+use tokio::net::TcpSocket;
 
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, lock_directory};
@@ -17,7 +18,8 @@ use crate::files::{create_directory, lock_directory};
 const CANDIDATE_PORTS: RangeInclusive<u16> = 12_000..=u16::MAX;
 const EPHEMERAL_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
-/// Reserves `port_count` free ports for as long as `owner_directory`, an absolute path, exists.
+/// Reserves `port_count` free ports for as long as `owner_directory`, an absolute path, exists. It must
+/// exist in every mount namespace that shares the registry.
 pub(crate) fn reserve_ports(registry_directory: &Path, owner_directory: &Path, port_count: usize) -> Result<Vec<u16>> {
     create_directory(registry_directory)?;
     let _lock = lock_directory(registry_directory)?;
@@ -33,7 +35,7 @@ pub(crate) fn reserve_ports(registry_directory: &Path, owner_directory: &Path, p
     candidates.shuffle(&mut rand::rng());
     candidates.sort_by_key(|port| ephemeral_ports.contains(port));
     let try_reserve = |port: &u16| {
-        TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok()
+        probe_port(*port).is_ok()
             && std::os::unix::fs::symlink(owner_directory, registry_directory.join(port.to_string())).is_ok()
     };
     let ports: Vec<u16> = candidates.into_iter().filter(try_reserve).take(port_count).collect();
@@ -41,6 +43,14 @@ pub(crate) fn reserve_ports(registry_directory: &Path, owner_directory: &Path, p
         return Err(ClusterError::NoFreePorts { found_count: ports.len(), port_count });
     }
     Ok(ports)
+}
+
+/// Fails if a node could not listen on `port`. The socket does not listen, or a node's `bind` would fail while it is open: the
+/// port may be another cluster's, and a process that another thread has just forked keeps the socket until its `exec`.
+fn probe_port(port: u16) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
 }
 
 fn read_ephemeral_ports() -> Result<RangeInclusive<u16>> {

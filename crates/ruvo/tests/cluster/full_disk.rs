@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ruvo_cluster::LocalCluster;
 use ruvo_protocol::wire::ErrorCode;
+use ruvo_relay::RelayConfig;
 
 use crate::device::Device;
 use crate::fixture::{TestCluster, create_options, wait_until};
@@ -21,8 +22,9 @@ fn start_cluster_on_tmpfs(size: &str) -> Option<TestCluster> {
         let mut options = create_options();
         options.spec.node.checkpoint_bytes = 4 << 20;
         options.spec.node.max_checkpoint_interval = Duration::from_secs(1);
+        // Other processes see no subdirectory of the tmpfs, and would end the port reservations of a cluster in one.
         return Some(TestCluster::start_cluster(
-            LocalCluster::create_temporary_in(Path::new(&mount_path), options).unwrap(),
+            LocalCluster::create_or_open(Path::new(&mount_path), options).unwrap(),
         ));
     }
     let directory = tempfile::tempdir().unwrap();
@@ -42,6 +44,13 @@ fn start_cluster_on_tmpfs(size: &str) -> Option<TestCluster> {
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && report.contains("1 passed"), "{report}");
     None
+}
+
+/// Asserts that no node has exited, and removes the sync counters, which are not on the tmpfs.
+fn check_and_remove_nodes(cluster: &TestCluster) {
+    cluster.apply_to_nodes(|node| node.check_running().and_then(|()| node.kill())).unwrap();
+    let runtime_directory = RelayConfig::read(&cluster.nodes()[0].config_path()).unwrap().runtime_directory;
+    std::fs::remove_dir_all(runtime_directory.parent().unwrap()).unwrap();
 }
 
 fn is_refused_for_disk_space(device: &Device) -> bool {
@@ -91,7 +100,7 @@ async fn disk_that_another_program_fills_delivers_and_then_recovers() {
     std::fs::remove_file(filler_path).unwrap();
     conversation.sender.complete_sends().await;
     conversation.assert_delivered().await;
-    cluster.nodes().iter().for_each(|node| node.check_running().unwrap());
+    check_and_remove_nodes(&cluster);
 }
 
 #[tokio::test]
@@ -116,5 +125,5 @@ async fn disk_that_a_backlog_fills_recovers_when_the_backlog_is_trimmed() {
     recipient.disconnect().await;
     sender.send_messages(&[recipient.account_id()], message_count..message_count + 10).await;
     recipient.assert_received(sender.account_id(), 0..message_count + 10).await;
-    cluster.nodes().iter().for_each(|node| node.check_running().unwrap());
+    check_and_remove_nodes(&cluster);
 }
