@@ -56,6 +56,8 @@ ones that an earlier process created after the restore, and a restore is the usu
 I also blamed a `dead_end` on a hold, and let another own device's complete answer end holds. The seed still failed: its operation had
 been sent, and the simulator had missed the acknowledgement.
 
+The faults of membership and the livelock are in [membership-faults.md](membership-faults.md).
+
 ## Open failures
 
 Seeds 0 to 7,499 are not clean. These failed when this was written, and a seed replays only with the same build:
@@ -63,12 +65,10 @@ Seeds 0 to 7,499 are not clean. These failed when this was written, and a seed r
 | Seeds | Violation | What is known |
 |---|---|---|
 | 1202, 4368 and 11 others | `silent_conversation` | In 1202, a recovered account shows no gap for a group without other members |
-| 16, 432, 1608, 4977, 5085, 6464 | The seed never ends | Not diagnosed. It also happened in 4 of 300 seeds with `--all-features`. The counts above omit such seeds |
 | 5323 | `leak` | A block hides that a member without the admin role has left, and causes no hold |
 | 1834, 3043, 5418, 5745 | `leak` | In the first two, a restored or recovered device writes to a group that all members have left |
-| 6242 | `failed_but_shown` | A removal races with the admin's own leaving |
 | 1070 | `wrong_failure` | An admin that blocks another removes it, and voids an acknowledged promotion |
 | 1362 | `deleted_text` | Both accounts were restored twice, and the gap closed |
-| 6938, 6219, 6755, 4066 | `hidden_message`, `wrong_members`, `delivery_order`, `delayed_by_outage` | Not diagnosed |
+| 6755, 4066 | `delivery_order`, `delayed_by_outage` | Not diagnosed |
 | 2784, 4818, 5901 | `false_gap` | Not diagnosed |
 | 136 with `--all-features` | `not_supplied` | A device that pruned a message shows its later edit, and cannot supply the original |

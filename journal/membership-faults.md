@@ -1,0 +1,41 @@
+# Membership faults from the device simulator
+
+## Problem
+
+After the two-step removal, about 1 seed in 1,000 never ended, and others lost a message, a member or the truth of a result.
+
+## Ending a seed that makes no progress
+
+The limit of 20 million tasks never fired: each round of the livelock added a membership operation, so its steps got slower. The limit is
+now CPU time. My first version only panicked, which aborts a release build and lost the whole scan. A panic hook now reports the seed
+and blocks its thread. A limit of 30 s was too low: two large groups with a relay restore passed in 25 and 35 s.
+
+## Causes
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Livelock | Planning a confirmation ignored the history's own holes, and sealing did not. The cutoff stayed incomplete, so it was due again | The engine applies that condition in both |
+| `hidden_message` | A backup from before the first connection knew no epoch. After a relay restore it kept its incarnation and reused a dot, so one message lost the equivocation | Sign-up, link record and recovery supply the epoch |
+| `wrong_failure` of an add; a leak that no seed showed | Holds used the members after all pending changes. A pending removal, even a later one or the own leaving, hid its account's gap | Holds use the published members |
+| `wrong_members`, `wrong_failure` of a message | An add of a former member depended on another's leaving. Its author had left too, and supplied only its own operations | A former member of a small group supplies all membership operations |
+| The same, without a gap | A former member ignored its control lane, even a buffered add of itself | That add is a gap |
+| `wrong_failure` of a promotion | A redundant change was sealed as a no-op, which a restored backup took for a cancellation | It is sealed as an empty change |
+
+I first read the reused dot as a fault of the removal in the same trace. The `conflict` event at the time of sealing showed the cause.
+
+| Option for the reused dot | Assessment |
+|---|---|
+| A new incarnation after the first login | One more login for each device |
+| A new incarnation on `ResyncRequired` | Too late: uploads start with `Welcome`, and a sender need not subscribe |
+| **Store the epoch at enrollment** | Chosen. It costs one optional field. A device that version 0.1.0 linked still lacks it |
+
+A former member is not told which dots the requester has of third accounts, so it repeats their membership operations in each answer.
+Supplying their messages too would repeat the whole history.
+
+## What stays
+
+- **A former member keeps a message that is voided later.** Sending it the confirmation would reveal the changes of members among its
+  ancestors. Sending it only while its own removal is provisional would fix the seed that showed this, but not the class.
+- **Version 0.1.0 ignores a successor.** Its rules accept a change only with an admin grant, and only an effective operation of an admin
+  gives one. A group without an admin has neither, so no encoding can help. Refusing the successor's changes would be worse: the removed
+  member would then read everybody's messages, instead of only those of old devices. The changelog has the upgrade step.
