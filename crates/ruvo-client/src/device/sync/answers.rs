@@ -77,7 +77,7 @@ impl GapRow {
         devices.map(|(_, peer)| peer).filter(move |peer| peer.answered_at > self.opened_at)
     }
 
-    fn find_answer(self, peers: &Peers, device: DeviceAddress) -> Option<&Peer> {
+    pub(super) fn find_answer(self, peers: &Peers, device: DeviceAddress) -> Option<&Peer> {
         peers.get(&device).filter(|peer| peer.answered_at > self.opened_at)
     }
 }

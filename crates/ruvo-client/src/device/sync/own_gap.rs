@@ -49,14 +49,19 @@ impl HistorySync {
         Ok(())
     }
 
-    /// Moves the undecryptable messages of the account's revoked devices, whose keys cannot arrive any more, to the own
+    /// Moves the undecryptable messages of the account's revoked and restored devices, whose keys are lost, to the own
     /// gap. The correspondents and the relay's counts can then close it.
-    pub(super) fn merge_gaps_of_revoked_devices(&mut self, context: &mut Context) -> Result<()> {
+    pub(super) fn merge_gaps_of_lost_keys(&mut self, context: &mut Context, peers: &Peers) -> Result<()> {
         let account_id = context.account_id();
         let list = context.directory.load_list(&context.store, account_id)?;
         for gap in context.store.gaps().load_all()? {
+            let has_lost_key = |device_index| {
+                let answer = gap.find_answer(peers, DeviceAddress { account_id, device_index });
+                answer.is_some_and(|peer| peer.reported_gaps.is_restored)
+                    || list.find_device(device_index).is_some_and(|device| device.revoked)
+            };
             if (gap.account_id, gap.cause) == (account_id, GapCause::Undecryptable)
-                && gap.device_index.and_then(|index| list.find_device(index)).is_some_and(|device| device.revoked)
+                && gap.device_index.is_some_and(has_lost_key)
             {
                 let own_gap = GapRow::new(account_id, GapCause::Expiry, start_gap(context, GapCause::Expiry)?);
                 self.open_gap(context, GapRow { caught_up_version: 0, ..own_gap })?;

@@ -39,8 +39,8 @@ impl HistorySync {
     pub(super) fn review_gaps(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
         let own_account_id = context.account_id();
         let Some(own_devices) = resolve_peers(context, own_account_id)? else { return Ok(()) };
-        self.merge_gaps_of_revoked_devices(context)?;
         let mut peers = context.store.sync_peers().load_all()?;
+        self.merge_gaps_of_lost_keys(context, &peers)?;
         if let Some(gap) = context.store.gaps().find(own_account_id)? {
             self.review_own_gap(context, uplink, gap, &mut peers, &own_devices)?;
         }
