@@ -30,10 +30,12 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
             // The row is missing only if the controller has lost data.
             let missing_row = ShardInfo::new(*child_id, configuration.first_hash, configuration.voters.clone());
             let row = if row.first_hash == configuration.first_hash { row } else { &missing_row };
-            if row.shard_id == *child_id
+            // A fork of the map has given a pending row another ID. If it has retired this one, the row stays empty.
+            let shard_id = if row.retired_ids.contains(child_id) { row.shard_id } else { *child_id };
+            if (row.shard_id == *child_id || row.parent_version.is_some())
                 && let Some(child) = update_row(map, row, configuration)
             {
-                delta.add_group(child);
+                delta.add_group(ShardInfo { shard_id, ..child });
             }
         }
         // The shard has changed and still owns these rows, so it will never create them under their present IDs: their

@@ -109,3 +109,10 @@ fn parent_that_covers_the_child_of_a_fork_gets_a_new_target() {
     map.apply_delta(delta);
     assert_eq!(map.shards[0].target_version, map.version);
 }
+
+#[test]
+fn pending_row_takes_the_id_under_which_a_fork_of_the_map_has_split_the_shard() {
+    let (mut map, last_hash) = plan_split();
+    report_parent(&mut map, 2, MIDDLE - 1, vec![(ShardId(77), build_configuration(2, MIDDLE, last_hash))]);
+    assert_eq!((map.shards[1].shard_id, map.shards[1].parent_version), (ShardId(77), None));
+}
