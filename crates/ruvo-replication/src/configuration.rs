@@ -44,6 +44,7 @@ pub struct Configuration {
     entry_index: u64,
     /// The term of that entry, or 0.
     #[prost(uint64, tag = "11")]
+    #[serde(default)]
     entry_term: u64,
 }
 
@@ -160,8 +161,8 @@ impl Configuration {
         self.version == 1
     }
 
-    pub(crate) fn entry_index(&self) -> Option<u64> {
-        (self.entry_index > 0).then_some(self.entry_index)
+    pub(crate) fn entry_position(&self) -> Option<LogPosition> {
+        (self.entry_term > 0).then_some(LogPosition { term: self.entry_term, index: self.entry_index })
     }
 
     /// Whether a log of the same history that is committed through `position` must have the entry of this version.
@@ -211,7 +212,7 @@ impl Configuration {
 
     /// Returns the configuration after this one, to be modified.
     fn build_successor(&self) -> Self {
-        Self { version: self.version + 1, ..self.clone() }
+        Self { version: self.version + 1, entry_index: 0, entry_term: 0, ..self.clone() }
     }
 
     /// Returns a successor with these members, and the range of the `logged` configuration, which describes the state.

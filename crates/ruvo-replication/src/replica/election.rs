@@ -108,6 +108,9 @@ impl Replica {
         if !self.recovery.permits_vote(last_position) || self.snapshot_receiver.is_installing() {
             return;
         }
+        // raft-rs compares the real ends of the logs.
+        let is_sufficient = last_position >= self.rank_log(self.log().last_index());
+        let last_position = if is_sufficient { last_position.max(self.log().last_position()) } else { last_position };
         if is_pre_vote && term > self.raft.term() && self.leader().is_none() {
             if last_position < self.log().last_position() {
                 // That candidate cannot get this vote, and this replica can get the candidate's.

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::message::{Body, Control};
 use crate::position::extract_generation;
 use crate::record::ReplicaRecord;
-use crate::{Configuration, Event, LogPosition, is_recovered_epoch};
+use crate::{Configuration, Event, LogPosition, ReplicaCondition, is_recovered_epoch};
 
 /// How long a leader stays in a joint configuration whose next voters are unhealthy, before it reverts the change.
 const JOINT_TIMEOUT_TICKS: u32 = 10;
@@ -100,8 +100,31 @@ impl Replica {
                 self.recovery.is_discard_requested = false;
                 self.require_write(context);
             }
-            self.restart_survey(context);
+            if self.find_missed_entry().is_some() {
+                tracing::error!(shard = %self.shard, "the log has forked before a committed configuration");
+                self.start_recovery(ReplicaCondition::Lost, context);
+            } else {
+                self.restart_survey(context);
+            }
         }
+    }
+
+    /// Returns how up-to-date the log is as of `index`. A forked log ranks below the committed entry that it lacks,
+    /// however high its terms are, so that it supersedes no log with that entry.
+    pub(super) fn rank_log(&self, index: u64) -> LogPosition {
+        let position = self.log().get_position(index);
+        self.find_missed_entry().map_or(position, |entry| position.min(LogPosition { index: entry.index - 1, ..entry }))
+    }
+
+    /// Returns the entry of a committed configuration that the log has passed without containing it. Only a quorum of
+    /// old disks, in an earlier configuration, creates such a log.
+    fn find_missed_entry(&self) -> Option<LogPosition> {
+        let (committed, last_position) = (self.newest_committed_configuration(), self.log().last_position());
+        committed.entry_position().filter(|&entry| {
+            self.find_configuration(last_position.index).version() < committed.version()
+                && entry <= last_position
+                && extract_generation(entry.term) == extract_generation(last_position.term)
+        })
     }
 
     /// Returns the configuration as of `index`, which must not precede the checkpoint.
@@ -142,7 +165,7 @@ impl Replica {
     pub(super) fn is_outdated_log(&self, position: LogPosition) -> bool {
         let committed = self.newest_committed_configuration();
         position < self.log().last_position()
-            || (committed.entry_index().is_some_and(|index| position.index < index)
+            || (committed.entry_position().is_some_and(|entry| position.index < entry.index)
                 && extract_generation(position.term) <= extract_generation(committed.version()))
     }
 

@@ -231,7 +231,7 @@ impl Replica {
 
     pub(super) fn finish_recovery_if_caught_up(&mut self, context: &mut Context) {
         let Some(target) = self.recovery.target else { return };
-        if self.log().get_position(self.raft.persisted_index()) >= target {
+        if self.rank_log(self.raft.persisted_index()) >= target {
             tracing::info!(shard = %self.shard, condition = ?self.recovery.condition, "the replica has recovered");
             self.recovery = Recovery::new(ReplicaCondition::Intact, self.recovery.fences);
             self.require_write(context);
@@ -354,7 +354,7 @@ impl Replica {
         Report {
             term: self.raft.term(),
             condition,
-            last_position: self.log().last_position(),
+            last_position: self.rank_log(self.log().last_index()),
             target,
             active_configuration,
         }

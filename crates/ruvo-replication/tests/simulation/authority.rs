@@ -247,3 +247,30 @@ fn a_reverted_majority_does_not_repeat_a_term() {
     });
     assert_ne!(terms[0], terms[1]);
 }
+
+#[test]
+fn a_voter_that_forked_with_former_voters_supersedes_no_current_one() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    cluster.run_for(1000);
+    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+    set_target(&mut cluster, SHARD, &[0, 3, 4]);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    run_load(&mut cluster, 5);
+    cluster.run_for(1000);
+    synchronize_maps(&mut cluster);
+    (0..5).for_each(|node| cluster.stop_node(node, true));
+    for (node, image) in images.iter().enumerate() {
+        cluster.machines[node].disk.restore_image(image);
+        cluster.machines[node].disk.reboot();
+    }
+    // Each election raises the term of the fork.
+    for _ in 0..10 {
+        (0..3).for_each(|node| cluster.start_node_without_map(node));
+        cluster.run_for(1000);
+        (0..3).for_each(|node| cluster.stop_node(node, true));
+    }
+    [0, 3, 4].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_until(10_000, |cluster| cluster.is_converged());
+    assert_eq!(cluster.find_converged_history(SHARD).unwrap().values.len(), 25);
+}
