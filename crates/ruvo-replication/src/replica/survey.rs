@@ -156,7 +156,10 @@ impl SurveyResult<'_> {
 
         let is_controller = configuration.range().is_none();
         let is_confirmed = confirmation.is_some() && self.survey.elapsed_ticks < CONFIRMATION_LIFETIME_TICKS;
-        if !is_controller && (starts_generation || has_lost_majority) && !is_confirmed {
+        // A bootstrapped disk may replace one that knew of a move, and the rest of its majority may be old.
+        let may_have_moved =
+            has_uncovered_majority && self.reports.values().any(|it| !is_covered(it) && !it.has_kept_disk());
+        if !is_controller && (starts_generation || may_have_moved) && !is_confirmed {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
         } else if is_controller && has_lost_majority && generation > extract_generation(best_position.term) {
             // An operator has started this generation on another replica, and it has no entry yet.
