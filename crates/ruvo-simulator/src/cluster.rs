@@ -234,6 +234,7 @@ impl Cluster {
         for risk in self.oracle.list_risks().filter(|_| self.scenario.severity.may_lose_data()) {
             let name = match risk.loss_time {
                 None => "ranges.kept_majority",
+                Some(_) if !risk.has_lost_majority => "ranges.kept_majority_beside_outdated_quorum",
                 Some(_) if risk.is_undetectable => "ranges.lost_majority_undetectably",
                 Some(_) => "ranges.lost_majority",
             };
@@ -280,7 +281,7 @@ impl Cluster {
         let is_rollback_undetected = host.has_unchecked_rollback && condition.is_some_and(|it| !it.is_data_lost());
         host.has_unchecked_rollback &= result.is_err();
         if is_rollback_undetected {
-            self.oracle.record_undetected_rollback();
+            self.oracle.record_undetected_rollback(node_id);
         } else if had_hidden_damage {
             self.oracle.record_damage(node_id, Damage::Empty, Vec::new());
         }

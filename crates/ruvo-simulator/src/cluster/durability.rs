@@ -3,7 +3,7 @@
 //! It learns of damage from the fault injector, and of moves and splits only from leaders that have every entry that
 //! was committed before them. So a second history cannot convince it, whatever that reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_controller::{ClusterMap, REPLICA_COUNT};
 use ruvo_node::ShardStatus;
@@ -38,7 +38,10 @@ pub struct ReplicaView {
 pub struct Risk {
     /// What was sent until this time may be lost. It is `Time::MAX` until the range has one history again.
     pub loss_time: Option<Time>,
-    /// Whether a disk went back in time unnoticed, so that the epoch may have stayed the same despite a loss.
+    /// Whether a majority of the current voters was damaged. Otherwise only a former quorum has run beside them, and what
+    /// was complete before that must survive.
+    pub has_lost_majority: bool,
+    /// Whether a quorum went back in time unnoticed, so that the epoch may have stayed the same despite a loss.
     pub is_undetectable: bool,
     /// Whether a majority of the first replicas was bootstrapped again, and may serve an empty shard.
     pub has_second_bootstrap: bool,
@@ -71,6 +74,8 @@ struct RangeModel {
     first_voters: Vec<NodeId>,
     /// The disks that have not caught up with this range since their damage, each with the commit index at that time.
     damages: BTreeMap<NodeId, (Damage, u64)>,
+    /// Those of `damages` that have started with an old disk, and found nothing wrong with it.
+    undetected_ids: BTreeSet<NodeId>,
     risk: Risk,
 }
 
@@ -95,6 +100,7 @@ impl DurabilityOracle {
                 voter_sets: vec![shard.replicas.clone()],
                 first_voters: shard.replicas.clone(),
                 damages: BTreeMap::new(),
+                undetected_ids: BTreeSet::new(),
                 risk: Risk::default(),
             };
             (shard.first_hash, model)
@@ -130,6 +136,7 @@ impl DurabilityOracle {
         self.record_stop(node_id);
         for model in self.ranges.values_mut() {
             model.damages.insert(node_id, (damage, model.commit_index));
+            model.undetected_ids.remove(&node_id);
             let is_bootstrapped = |id| model.find_damage(id) == Some(Damage::Bootstrapped);
             model.risk.has_second_bootstrap |= is_majority(&model.first_voters, is_bootstrapped);
             // A voter that has forgotten its acknowledgements elects a leader that lacks them.
@@ -139,7 +146,11 @@ impl DurabilityOracle {
             let is_old_image = matches!(damage, Damage::OldImage | Damage::OldSnapshot);
             let revives_history = is_old_image && model.risk.loss_time.is_some() && model.max_version > model.version;
             if (is_lost || revives_history) && self.may_lose_data {
-                model.risk.loss_time = Some(Time::MAX);
+                model.set_loss_time(
+                    Time::MAX,
+                    if is_lost { "a damaged majority" } else { "an image of a lost history" },
+                );
+                model.risk.has_lost_majority |= is_lost;
             }
         }
         self.find_outdated_quorums();
@@ -158,8 +169,9 @@ impl DurabilityOracle {
     }
 
     /// Records that the node has started with an old disk, and found nothing wrong with it.
-    pub fn record_undetected_rollback(&mut self) {
-        self.ranges.values_mut().for_each(|model| model.risk.is_undetectable = true);
+    pub fn record_undetected_rollback(&mut self, node_id: NodeId) {
+        self.ranges.values_mut().for_each(|model| _ = model.undetected_ids.insert(node_id));
+        self.find_outdated_quorums();
     }
 
     pub fn record_stop(&mut self, node_id: NodeId) {
@@ -233,7 +245,7 @@ impl DurabilityOracle {
                 model.commit_index = leader.status.replica.commit_index;
                 model.damages.retain(|node_id, _| !has_view(node_id));
                 model.damages.values_mut().for_each(|(_, commit_index)| *commit_index = 0);
-                model.risk.loss_time = Some(now);
+                model.set_loss_time(now, "one history");
             }
         }
         self.find_outdated_quorums();
@@ -258,9 +270,22 @@ impl DurabilityOracle {
                 voters.iter().filter(|&&id| is_outdated(id)).count() > REPLICA_COUNT / 2
                     && (damage == Damage::OldSnapshot || witness_count == 0)
             });
+            let is_undetected = |id| model.undetected_ids.contains(&id) && model.damages.contains_key(&id);
+            // A bootstrapped disk may as well be from the first bootstrap.
+            let looks_current = |id| match model.find_damage(id) {
+                Some(damage) => is_undetected(id) || damage == Damage::Bootstrapped,
+                None => is_outdated(id),
+            };
+            let is_undetectable = model.damages.iter().any(|(&node_id, &(damage, _))| {
+                find_view(&self.views, node_id, hash).filter(|_| is_undetected(node_id)).is_some_and(|view| {
+                    damage == Damage::OldSnapshot
+                        || view.status.voters.iter().filter(|&&id| looks_current(id)).count() > REPLICA_COUNT / 2
+                })
+            });
             if has_outdated_quorum {
-                model.risk.loss_time = Some(Time::MAX);
+                model.set_loss_time(Time::MAX, "an outdated quorum");
             }
+            model.risk.is_undetectable |= is_undetectable && model.is_at_risk();
         }
     }
 
@@ -285,6 +310,12 @@ impl ReplicaView {
 impl RangeModel {
     fn is_at_risk(&self) -> bool {
         self.risk.loss_time == Some(Time::MAX)
+    }
+
+    fn set_loss_time(&mut self, time: Time, cause: &str) {
+        if self.risk.loss_time.replace(time) != Some(time) {
+            tracing::debug!(shard_id = %self.shard_id, cause, is_at_risk = self.is_at_risk(), "the risk has changed");
+        }
     }
 
     fn find_damage(&self, node_id: NodeId) -> Option<Damage> {

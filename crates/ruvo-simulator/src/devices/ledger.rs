@@ -104,6 +104,8 @@ pub struct RecipientModel {
     pub is_excluded: bool,
     /// Neither had been requested when the operation completed.
     pub completed_before_exclusion: bool,
+    /// Neither its shard nor the sender's had been at risk when the operation completed.
+    pub completed_before_risk: bool,
 }
 
 /// One copy of a device, at the end of a seed.
@@ -210,6 +212,8 @@ impl Ledger {
             let account = &self.accounts[recipient.account_index];
             recipient.max_version = account.requested_version();
             recipient.completed_before_exclusion = account.find_exclusion(model.sender.account_index).is_none();
+            recipient.completed_before_risk =
+                account.risk.loss_time.or(self.accounts[model.sender.account_index].risk.loss_time).is_none();
         }
         for (key, obligation) in self.list_addressees(operation_id) {
             self.get_mailbox(key).acknowledged_count +=
@@ -260,8 +264,14 @@ impl Ledger {
             // A complete operation is in its mailboxes, unless its source reused an outbox position unknowingly.
             let depends_on_source = !model.is_complete || source.risk.is_undetectable;
             for (key, obligation) in &mut addressees {
-                let may_destination_lose = self.accounts[key.account_index].may_have_lost(sent_ms);
-                if may_destination_lose || (may_source_lose && depends_on_source) {
+                let destination = &self.accounts[key.account_index];
+                let may_destination_lose = destination.may_have_lost(sent_ms);
+                let is_on_surviving_majority = !destination.risk.has_lost_majority
+                    && model
+                        .recipients
+                        .iter()
+                        .any(|it| it.account_index == key.account_index && it.completed_before_risk);
+                if !is_on_surviving_majority && (may_destination_lose || (may_source_lose && depends_on_source)) {
                     *obligation = Obligation::Optional;
                 }
                 if may_destination_lose || may_source_lose {
