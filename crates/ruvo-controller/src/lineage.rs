@@ -26,8 +26,8 @@ pub struct ControllerRecovery {
 pub struct ControllerMembers {
     /// Its voters.
     pub voters: Vec<NodeId>,
-    /// The [`ShardInfo::target_version`] that it has adopted. Unlike its own version, a recovery does not raise that.
-    pub target_version: u64,
+    /// A lower bound of the version that made them the voters.
+    pub move_version: u64,
 }
 
 impl ClusterMap {
@@ -44,11 +44,11 @@ impl ClusterMap {
 
     /// Describes a recovery from this map, by a controller with `members`.
     pub(crate) fn describe_recovery(&self, recovery_id: u64, members: ControllerMembers) -> ControllerRecovery {
-        let (row, ControllerMembers { voters, target_version }) = (&self.controller, members);
-        // The row follows a move only after a report, and the entry of a later target may be lost.
-        let is_ahead_of_row = voters.iter().any(|id| !row.replicas.contains(id))
-            && (voters.iter().all(|&id| row.has_node(id)) || target_version > row.target_version);
-        let configuration_version = row.configuration_version + u64::from(is_ahead_of_row);
+        let (row, ControllerMembers { voters, move_version }) = (&self.controller, members);
+        // The row follows a move only after a report, and it may have been lost or be from a fork.
+        let is_ahead_of_row =
+            voters.iter().all(|&id| row.has_node(id)) && voters.iter().any(|id| !row.replicas.contains(id));
+        let configuration_version = move_version.max(row.configuration_version + u64::from(is_ahead_of_row));
         let last_node_id = self.nodes.last().expect("a map has a node").node_id;
         ControllerRecovery { recovery_id, voters, configuration_version, last_node_id }
     }

@@ -379,7 +379,7 @@ fn request_read(last_read_id: &mut u64, replication: &mut Replication) -> u64 {
 
 fn describe_members(replication: &Replication) -> ControllerMembers {
     let configuration = replication.configuration(CONTROLLER_SHARD_ID);
-    ControllerMembers { voters: configuration.list_voters().collect(), target_version: configuration.target_version() }
+    ControllerMembers { voters: configuration.list_voters().collect(), move_version: configuration.move_version() }
 }
 
 fn build_shard_report(

@@ -46,6 +46,10 @@ pub struct Configuration {
     #[prost(uint64, tag = "11")]
     #[serde(default)]
     entry_term: u64,
+    /// The version that completed the last move, or 0 if there is none or its leader did not record it.
+    #[prost(uint64, tag = "12")]
+    #[serde(default)]
+    move_version: u64,
 }
 
 /// A [`HashRange`] in Protobuf.
@@ -102,6 +106,11 @@ impl Configuration {
     /// The version of the latest target that a leader adopted, or 0.
     pub fn target_version(&self) -> u64 {
         self.target_version
+    }
+
+    /// A lower bound of the version that made these nodes the voters. Unlike `version`, a recovery does not raise it.
+    pub fn move_version(&self) -> u64 {
+        self.move_version
     }
 
     /// Whether the members are exactly the voters of the target, in its order.
@@ -292,7 +301,9 @@ impl Configuration {
     /// No voter becomes a learner: it could have the longest log without being able to campaign.
     pub(crate) fn leave_joint(&self, is_completed: bool) -> Self {
         let voters = if is_completed { &self.next_voters } else { &self.voters }.clone();
-        Self { voters, learners: Vec::new(), next_voters: Vec::new(), is_joint: false, ..self.build_successor() }
+        let successor = self.build_successor();
+        let move_version = if is_completed { successor.version } else { self.move_version };
+        Self { voters, learners: Vec::new(), next_voters: Vec::new(), is_joint: false, move_version, ..successor }
     }
 
     /// Whether `next_voters` tolerate as many more failures as the voters, or as many as their number permits.

@@ -273,7 +273,7 @@ fn controller_that_lost_entries_overrides_them() {
     let restored_map = model.map.clone();
     model.set_state(0, NodeState::Draining).unwrap();
     let now = Now { instant: model.now, wall_time_ms: 1_000_000 };
-    let members = ControllerMembers { voters: restored_map.controller.replicas.clone(), target_version: 0 };
+    let members = ControllerMembers { voters: restored_map.controller.replicas.clone(), move_version: 0 };
     let delta = Controller::new(NodeId(1), restored_map, u64::MAX, members, 0, now).poll_delta().unwrap();
     assert!(model.map.apply_delta(delta));
     assert_eq!(model.map.nodes[0].state, NodeState::Active);
@@ -293,9 +293,9 @@ fn shards_of_one_leader_use_all_of_its_peers_as_followers() {
 fn map_does_not_refute_a_recovery_by_voters_whose_move_it_lacks() {
     let map = build_map(6, 3, 1);
     let voters = Vec::from_iter((0..6).map(NodeId).filter(|&node_id| !map.controller.has_node(node_id)));
-    let is_refuted = |target_version| {
-        let recovery = map.describe_recovery(1, ControllerMembers { voters: voters.clone(), target_version });
+    let is_refuted = |move_version| {
+        let recovery = map.describe_recovery(1, ControllerMembers { voters: voters.clone(), move_version });
         map.find_stale_recovery(&[recovery]).is_some()
     };
-    assert_eq!([0, 1].map(is_refuted), [true, false]);
+    assert_eq!([0, 5].map(is_refuted), [true, false]);
 }
