@@ -124,7 +124,7 @@ impl<'a> RecoveryAdvisor<'a> {
         if has_only_empty_children { RecoveryScope::FormerRange } else { RecoveryScope::OwnRange }
     }
 
-    /// Selects the side that has stopped, or else the smallest one. The nodes without a status count as one empty side, so
+    /// Selects the side that has stopped, or else one without data, or else the smallest one. The nodes without a status count as one empty side, so
     /// that no serving node is discarded in their favor.
     fn select_discarded_side(&self) -> Option<Vec<NodeId>> {
         let mut sides = BTreeMap::<Option<u64>, (bool, BTreeSet<NodeId>)>::new();
@@ -137,11 +137,14 @@ impl<'a> RecoveryAdvisor<'a> {
                 sides.entry(None).or_default().1.insert(node_id);
             }
         }
-        let count_nodes =
-            |id: Option<u64>| self.statuses.values().filter(|it| id.is_some() && it.history_id == id).count();
+        let rank_side = |history_id: Option<u64>, is_stopped: bool| {
+            let statuses = || self.statuses.values().filter(|it| history_id.is_some() && it.history_id == history_id);
+            let has_data =
+                statuses().flat_map(|it| &it.shards).any(|it| it.range.is_some() && it.replica.last_index > 1);
+            (!is_stopped, has_data, statuses().count())
+        };
         let has_two_sides = sides.len() > 1;
-        let side =
-            sides.into_iter().min_by_key(|&(history_id, (is_stopped, _))| (!is_stopped, count_nodes(history_id)));
+        let side = sides.into_iter().min_by_key(|&(history_id, (is_stopped, _))| rank_side(history_id, is_stopped));
         side.filter(|_| has_two_sides).map(|(_, (_, node_ids))| Vec::from_iter(node_ids))
     }
 

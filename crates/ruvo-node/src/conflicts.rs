@@ -18,6 +18,8 @@ use crate::peer_wire::{self, PeerFrame, peer_message::Kind};
 use crate::stale_recoveries::StaleRecoveries;
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that serves reports a silent foreign node for this long, since an operator may have shut that down.
+const REPORT_LIFETIME: Duration = Duration::from_secs(5);
 /// The time in which the operator gets the answer, before the node exits.
 const DISCARD_DELAY: Duration = Duration::from_millis(300);
 
@@ -58,7 +60,9 @@ pub struct Conflicts {
 struct ForeignNode {
     /// Whether this node's map has it.
     is_listed: bool,
+    /// From its last notice.
     has_requested_stop: bool,
+    last_frame_at: Instant,
 }
 
 impl Conflicts {
@@ -117,7 +121,7 @@ impl Node {
     pub(crate) fn check_bootstrap_id(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
         let own_id = self.output.bootstrap_id.or(frame.bootstrap_id);
         self.output.bootstrap_id = own_id;
-        let conflicts = &mut self.conflicts;
+        let (conflicts, now) = (&mut self.conflicts, self.now.instant);
         if frame.bootstrap_id.is_none() || frame.bootstrap_id == own_id {
             conflicts.foreign_nodes.remove(&source);
             conflicts.peers.extend(frame.bootstrap_id.map(|_| source));
@@ -126,11 +130,17 @@ impl Node {
         conflicts.peers.remove(&source);
         let node = conflicts.foreign_nodes.entry(source).or_insert_with(|| {
             tracing::error!(%source, "that node is from another bootstrap of the cluster; see `ruvo admin status`");
-            ForeignNode { is_listed: self.cluster_map.has_member(source), has_requested_stop: false }
+            ForeignNode {
+                is_listed: self.cluster_map.has_member(source),
+                has_requested_stop: false,
+                last_frame_at: now,
+            }
         });
+        node.last_frame_at = now;
         for message in &frame.messages {
-            node.has_requested_stop |=
-                matches!(message.kind, Some(Kind::BootstrapConflict(notice)) if notice.must_stop);
+            if let Some(Kind::BootstrapConflict(notice)) = message.kind {
+                node.has_requested_stop = notice.must_stop;
+            }
         }
         false
     }
@@ -140,7 +150,10 @@ impl Node {
         let conflicts = &mut self.conflicts;
         let is_removed =
             |node_id| self.cluster_map.find_node(node_id).is_some() && !self.cluster_map.has_member(node_id);
-        conflicts.foreign_nodes.retain(|&node_id, _| !is_removed(node_id));
+        let is_stopped = conflicts.is_stopped();
+        conflicts.foreign_nodes.retain(|&node_id, node| {
+            !is_removed(node_id) && (is_stopped || self.now.instant < node.last_frame_at + REPORT_LIFETIME)
+        });
         conflicts.peers.retain(|&node_id| !is_removed(node_id));
         if conflicts.describe().is_none() || self.now.instant < conflicts.next_notice_at {
             return;
