@@ -9,12 +9,12 @@ use itertools::Itertools;
 use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
 use ruvo_node::{ShardStatus, TraceEntry};
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
-use ruvo_protocol::{NodeId, Now, ShardId, TokenError};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, Now, ShardId, TokenError};
 use ruvo_relay::admin::{
     AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, DiscardedHistory, RelayStatus,
 };
 use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml_file};
-use ruvo_replication::{RecoveryPlan, RecoveryScope};
+use ruvo_replication::RecoveryPlan;
 
 use crate::error::{ClusterError, Result};
 use crate::health::{ClusterSurvey, list_leader_conflicts};
@@ -150,10 +150,9 @@ impl Administrator {
     ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
         let nodes = if node_ids.is_empty() { self.select_replicas(shard_id)? } else { self.select_members(node_ids)? };
         let survey = self.survey_cluster(None)?;
-        let group = survey.cluster_map.find_group(shard_id);
-        let scope = group.map(|group| survey.create_advisor().select_recovery_scope(group));
+        let scope = Some(survey.create_advisor().select_recovery_scope(shard_id));
         // An earlier release has no scopes.
-        let scope = scope.filter(|&scope| scope != RecoveryScope::default());
+        let scope = scope.filter(|_| survey.cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
         let recover = |node: &AdminNode| {
             self.client.recover_shard(node, shard_id, scope, dry_run).map(|plan| (node.node_id, plan))
         };

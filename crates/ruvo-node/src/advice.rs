@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
-use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, HashRange, NodeId, ShardId};
 use ruvo_replication::{RecoveryScope, RecoveryWaitReason, ReplicaStatus};
 
 use crate::{NodeStatus, ShardStatus, build_configuration};
@@ -16,6 +16,8 @@ pub struct RecoveryAdvisor<'a> {
     statuses: BTreeMap<NodeId, &'a NodeStatus>,
     /// The ranges that have a current leader of a group in `map`, by first hash. That of the controller is under `None`.
     served_ranges: BTreeMap<Option<u64>, Option<HashRange>>,
+    /// The shards whose forced recovery takes back the hashes of their empty children, each with that range.
+    former_ranges: Vec<(ShardId, HashRange)>,
 }
 
 /// Two histories, of which `discard-history` on `node_ids` gives up the one that is likely to be wrong.
@@ -40,6 +42,8 @@ pub enum RecoveryWait {
     Conflict,
     /// Every log ends before the split of `child_id`.
     LostSplit { child_id: ShardId },
+    /// The recovery of `parent_id`, which takes the group's hashes back.
+    Parent { parent_id: ShardId },
     /// The answer of a node that may have a newer map.
     NewerMap { awaited_id: NodeId },
     /// The controller's confirmation.
@@ -66,7 +70,10 @@ impl<'a> RecoveryAdvisor<'a> {
         let replicas = statuses.values().flat_map(|status| &status.shards);
         let leaders = replicas.filter(|it| it.replica.is_leader && it.replica.is_current && !it.is_unlisted);
         let served_ranges = leaders.map(|leader| (leader.range.map(|range| range.first), leader.range)).collect();
-        Self { map, statuses, served_ranges }
+        let mut advisor = Self { map, statuses, served_ranges, former_ranges: Vec::new() };
+        let find_range = |row: &ShardInfo| Some((row.shard_id, advisor.find_former_range(row)?));
+        advisor.former_ranges = map.shards.iter().filter_map(find_range).collect();
+        advisor
     }
 
     /// Returns a conflict in which the node with `status` takes part.
@@ -88,9 +95,13 @@ impl<'a> RecoveryAdvisor<'a> {
 
     /// Returns what the recovery of `group` waits for, if it does.
     pub fn find_recovery_wait(&self, group: &ShardInfo) -> Option<RecoveryWait> {
+        let hash = (group.shard_id != CONTROLLER_SHARD_ID).then_some(group.first_hash);
+        let is_parent = |(_, range): &&(ShardId, HashRange)| hash > Some(range.first) && hash <= Some(range.last);
         // A row whose hashes another shard serves is about to be retired.
-        if self.is_served((group.shard_id != CONTROLLER_SHARD_ID).then_some(group.first_hash)) {
+        if self.is_served(hash) {
             return None;
+        } else if let Some(&(parent_id, _)) = self.former_ranges.iter().find(is_parent) {
+            return Some(RecoveryWait::Parent { parent_id });
         } else if group.replicas.iter().all(|&node_id| self.has_no_entry_after(0, group, node_id)) {
             return Some(RecoveryWait::EmptyReplicas);
         }
@@ -112,16 +123,10 @@ impl<'a> RecoveryAdvisor<'a> {
         })
     }
 
-    /// Returns the hashes that a forced recovery should give `group`. If it has lost a split, and every node has answered
-    /// that it has no data of the hashes that left then, the copy from before the split is the only one.
-    pub fn select_recovery_scope(&self, group: &ShardInfo) -> RecoveryScope {
-        // A bootstrapped log ends at index 1.
-        let is_empty = |row: &ShardInfo| row.list_nodes().all(|node_id| self.has_no_entry_after(1, row, node_id));
-        let has_only_empty_children = self.find_former_range(group).is_some_and(|range| {
-            let rows = self.map.shards.iter();
-            rows.filter(|row| row.shard_id != group.shard_id && range.contains(row.first_hash)).all(is_empty)
-        });
-        if has_only_empty_children { RecoveryScope::FormerRange } else { RecoveryScope::OwnRange }
+    /// Returns the hashes that a forced recovery should give the shard.
+    pub fn select_recovery_scope(&self, shard_id: ShardId) -> RecoveryScope {
+        let has_former_range = self.former_ranges.iter().any(|&(id, _)| id == shard_id);
+        if has_former_range { RecoveryScope::FormerRange } else { RecoveryScope::OwnRange }
     }
 
     /// Selects the side that has stopped, or else one without data, or else the smallest one. The nodes without a status count as one empty side, so
@@ -148,11 +153,17 @@ impl<'a> RecoveryAdvisor<'a> {
         side.filter(|_| has_two_sides).map(|(_, (_, node_ids))| Vec::from_iter(node_ids))
     }
 
-    /// Returns the hashes that `group` had before the first split that it has lost, if it has lost one.
+    /// Returns the hashes that `group` had before the first split that it has lost, if its forced recovery takes them back.
+    /// That is right if every node has answered that it has no data of them, and unavoidable before feature version 2.
     fn find_former_range(&self, group: &ShardInfo) -> Option<HashRange> {
         let RecoveryWait::LostSplit { child_id } = self.find_recovery_wait(group)? else { return None };
         let (_, child) = build_configuration(self.map, group)?.list_children().find(|&(id, _)| id == child_id)?;
-        Some(HashRange { first: group.first_hash, last: child.range()?.last })
+        let range = HashRange { first: group.first_hash, last: child.range()?.last };
+        // A bootstrapped log ends at index 1.
+        let is_empty = |row: &ShardInfo| row.list_nodes().all(|node_id| self.has_no_entry_after(1, row, node_id));
+        let mut children =
+            self.map.shards.iter().filter(|row| row.shard_id != group.shard_id && range.contains(row.first_hash));
+        (self.map.feature_version < BRANCH_FEATURE_VERSION || children.all(is_empty)).then_some(range)
     }
 
     /// Whether a group of the map has a current leader for `hash`. `None` stands for the controller.

@@ -23,16 +23,19 @@ impl ClusterSurvey {
             }
             RecoveryWait::Conflict => "its replicas have conflicting histories".to_owned(),
             RecoveryWait::LostSplit { child_id } => {
-                let result = match advisor.select_recovery_scope(shard) {
-                    RecoveryScope::OwnRange if self.cluster_map.feature_version >= 2 => {
+                let result = match advisor.select_recovery_scope(shard.shard_id) {
+                    RecoveryScope::OwnRange => {
                         "resumes only this shard from that copy"
                     }
-                    _ => "returns the whole former range to that copy",
+                    RecoveryScope::FormerRange => "returns the whole former range to that copy",
                 };
                 format!(
                     "every copy is from before shard {child_id} split off. Restore a later backup, or run {command}, \
                      which {result}"
                 )
+            }
+            RecoveryWait::Parent { parent_id } => {
+                format!("it split off from shard {parent_id}, whose recovery takes its range back")
             }
             RecoveryWait::NewerMap { awaited_id } => format!(
                 "it is new or may have lost data, and waits for node {awaited_id}, which may have a newer map. Start that \

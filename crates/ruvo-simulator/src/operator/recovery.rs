@@ -91,7 +91,7 @@ fn list_remedies(map: &ClusterMap, statuses: &[NodeStatus]) -> Vec<Remedy> {
     }
     let find_recovery = |group: &ShardInfo| {
         advisor.find_recovery_wait(group).filter(|wait| wait.needs_forced_recovery())?;
-        let (shard_id, scope) = (group.shard_id, advisor.select_recovery_scope(group));
+        let (shard_id, scope) = (group.shard_id, advisor.select_recovery_scope(group.shard_id));
         Some(Remedy::RecoverShard { shard_id, scope, node_ids: group.list_nodes().collect() })
     };
     match find_recovery(&map.controller) {
