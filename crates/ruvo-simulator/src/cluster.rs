@@ -206,6 +206,9 @@ impl Cluster {
             let busy_shard = status.shards.iter().find(|shard| {
                 !shard.replica.is_current || shard.replica.leader.is_none() || shard.outbox_operation_count > 0
             });
+            if let Some(conflict) = status.bootstrap_conflict {
+                return Some(format!("the end of {conflict:?} on node {}", host.node_id()));
+            }
             (!status.ready || busy_shard.is_some()).then(|| format!("node {}: {busy_shard:?}", host.node_id()))
         });
         busy_node.or_else(|| self.find_unfinished_change())

@@ -150,6 +150,15 @@ impl Devices {
         Ok(())
     }
 
+    /// Ends the backoff of the idle devices, which may be as long as the outage was.
+    pub fn reconnect_devices(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        for index in 0..self.devices.len() {
+            self.devices[index].process.iter_mut().for_each(|process| process.session.connect(scheduler.instant()));
+            self.drive_device(index, cluster, scheduler)?;
+        }
+        Ok(())
+    }
+
     /// Describes an account whose sign-up or change of devices is not confirmed, if there is one.
     pub fn find_unconfirmed_account(&self) -> Option<String> {
         let is_unconfirmed = |account: &AccountModel| {

@@ -113,6 +113,11 @@ impl Simulation {
         self.operator.is_stopped = true;
         self.faults.stop(&mut self.cluster, &mut self.scheduler);
         self.devices.stop_workload(&mut self.cluster, &mut self.scheduler)?;
+        if self.scenario.severity.may_lose_data() {
+            // The operator's commands prolong the outage.
+            self.wait_until_complete("recovery", |this| Ok(this.cluster.find_busy_node()))?;
+            self.devices.reconnect_devices(&mut self.cluster, &mut self.scheduler)?;
+        }
         // The outboxes must be empty too, because they hold the operations of senders that have vanished.
         self.wait_until_complete("recovery", |this| {
             Ok(this.cluster.find_busy_node().or_else(|| {

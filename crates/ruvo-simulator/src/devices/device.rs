@@ -244,6 +244,7 @@ impl Device {
         let revoked_version = context.ledger.get_mailbox(self.mailbox).revoked_version;
         ensure!(revoked_version.is_none_or(|version| version > min_version), "a revoked device logged in");
         let version = welcome.device_list_version;
+        let min_version = context.ledger.accounts[self.mailbox.account_index].limit_min_version(min_version);
         ensure!(version >= min_version, "Welcome has device_list_version {version}, expected at least {min_version}");
 
         let correct_time_ms = read_correct_wall_time_ms(context.scheduler);
@@ -287,6 +288,15 @@ impl Device {
             StopReason::CloneDetected { .. } if context.ledger.get_mailbox(self.mailbox).is_cloned => {
                 ("stops.CloneDetected", Some(own_incarnation))
             }
+            // With feature version 1, no position proves that the shard has lost the start of this incarnation.
+            StopReason::Refused(error)
+                if error.code() == ErrorCode::DeviceSuperseded
+                    && self.store.credentials.position.is_none()
+                    && self.store.credentials.epoch.is_some()
+                    && context.ledger.accounts[self.mailbox.account_index].risk.loss_time.is_some() =>
+            {
+                ("stops.SupersededByRollback", Some(error.current_incarnation))
+            }
             StopReason::Refused(error) if is_access_error_justified(error, self.mailbox, context.ledger) => match error
                 .code()
             {
@@ -323,6 +333,9 @@ fn is_access_error_justified(error: &wire::Error, key: MailboxKey, ledger: &mut 
     match error.code() {
         ErrorCode::DeviceRevoked => mailbox.revoked_version.is_some(),
         ErrorCode::DeviceSuperseded => mailbox.is_cloned,
+        ErrorCode::Unauthenticated => {
+            ledger.accounts[key.account_index].limit_min_version(key.device_index.0) < key.device_index.0
+        }
         ErrorCode::UnknownAccount => {
             let risk = ledger.accounts[key.account_index].risk;
             risk.loss_time.is_some() || risk.has_second_bootstrap

@@ -119,6 +119,12 @@ impl AccountModel {
         self.identity.device_list().version()
     }
 
+    /// Returns the least device list version that the shard has, if it once confirmed `version`. After the loss of a
+    /// majority, the best copy may be a snapshot from before any link.
+    pub fn limit_min_version(&self, version: u32) -> u32 {
+        if self.risk.has_lost_majority { version.min(1) } else { version }
+    }
+
     /// Returns the epoch of the home shard before any recovery started one, once a device has seen it.
     pub fn find_first_epoch(&self) -> Option<u64> {
         self.epochs.iter().map(|&(epoch, _)| epoch).find(|&epoch| !is_recovered_epoch(epoch))

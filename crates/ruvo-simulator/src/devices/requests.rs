@@ -130,7 +130,8 @@ impl Expectation {
                 }
             }
             (Self::DeviceList { account_index, min_version }, Ok(Some(response::Kind::DeviceList(list)))) => {
-                let versions = min_version..=ledger.accounts[account_index].requested_version();
+                let account = &ledger.accounts[account_index];
+                let versions = account.limit_min_version(min_version)..=account.requested_version();
                 let is_right = versions.contains(&list.version) && list.entries.len() == list.version as usize;
                 ensure!(
                     is_right,
