@@ -266,3 +266,8 @@ The device simulator's `not_supplied` counted a device as a supplier of a messag
 text its held delete had erased. Sending either would break the hold. `endless_hold` still judges whether that hold may last.
 
 The history's reference model no longer awaits the content of a message with a candidate edit, which is the changed rule.
+
+## An operation and a backup at the same virtual time
+
+The device simulator compared times, so it took an operation that directly preceded a backup as lost by the restore, and then
+reported `wrong_members` when the restored outbox uploaded it. It now compares operation numbers, which requires that operation too.

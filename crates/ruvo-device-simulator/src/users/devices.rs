@@ -45,8 +45,15 @@ pub struct App {
     client: Option<Rc<Client>>,
     /// Since when the app keeps its client connected.
     pub online_since: Option<Time>,
-    /// The time of the backup, and the device's `pruned_before` in it.
-    backup: Option<(Time, Time)>,
+    backup: Option<DeviceBackup>,
+}
+
+#[derive(Clone, Copy)]
+struct DeviceBackup {
+    time: Time,
+    pruned_before: Time,
+    /// The seed's operations until then. The last ones may have the backup's `time`.
+    operation_count: usize,
 }
 
 impl Users {
@@ -176,20 +183,23 @@ impl Users {
         self.log_action(device, "is lost");
         self.record_stored_texts(device);
         self.record.borrow_mut().devices[device].is_lost = true;
-        self.discard_operations(device, Time::ZERO);
+        self.discard_operations(device, 0);
     }
 
     pub(super) fn back_up_device(&mut self, device: DeviceNumber) {
         self.close_device(device);
         self.log_action(device, "is backed up");
         synchronize_directory(&self.get_directory(device), &self.get_directory(device).with_extension("backup"));
-        self.apps[device].backup = Some((system::get_time(), self.record.borrow().devices[device].pruned_before));
+        let record = self.record.borrow();
+        let (pruned_before, operation_count) = (record.devices[device].pruned_before, record.operations.len());
+        self.apps[device].backup = Some(DeviceBackup { time: system::get_time(), pruned_before, operation_count });
     }
 
     pub(super) fn restore_any_device(&mut self) {
         let backups: Vec<_> =
             self.list_devices().into_iter().filter_map(|it| Some((it, self.apps[it].backup?))).collect();
-        let Some(&(device, (backup_time, pruned_before))) = backups.choose(&mut self.random) else { return };
+        let Some(&(device, backup)) = backups.choose(&mut self.random) else { return };
+        let DeviceBackup { time: backup_time, pruned_before, operation_count } = backup;
         self.crash_device(device);
         let (directory, is_snapshot) = (self.get_directory(device), self.random.random_bool(0.3));
         let source_name = if is_snapshot { "snapshot" } else { "backup" };
@@ -200,7 +210,7 @@ impl Users {
             fs::rename(&directory, old_directory).expect("a store can be moved");
         }
         synchronize_directory(&directory.with_extension("backup"), &directory);
-        self.discard_operations(device, backup_time);
+        self.discard_operations(device, operation_count);
 
         let record = &mut *self.record.borrow_mut();
         for operation in record.operations.iter_mut().filter(|it| it.device == device && it.discarded_at == NEVER) {
@@ -247,10 +257,10 @@ impl Users {
         self.record.borrow_mut().devices[device].stored_texts = texts;
     }
 
-    /// Records that `device` no longer has the operations that it created from `start_time` on.
-    fn discard_operations(&self, device: DeviceNumber, start_time: Time) {
+    /// Records that `device` no longer has the operations that it created from `first_number` on.
+    fn discard_operations(&self, device: DeviceNumber, first_number: usize) {
         let (now, operations) = (system::get_time(), &mut self.record.borrow_mut().operations);
-        for operation in operations.iter_mut().filter(|it| it.device == device && it.created_at >= start_time) {
+        for operation in operations[first_number..].iter_mut().filter(|it| it.device == device) {
             operation.discarded_at = operation.discarded_at.min(now);
             operation.settled_at = operation.settled_at.min(now + MAX_TRANSMISSION_TIME);
         }
