@@ -370,6 +370,7 @@ impl Node {
                 (Some(Kind::Ping(_)), _) => {
                     let pong = Pong { relay_time_ms: self.estimate_cluster_time_ms() };
                     self.connections.queue_message(connection_id, server_message::Kind::Pong(pong));
+                    self.report_accepted_sends(connection_id);
                 }
                 (Some(Kind::Login(login)), _) => self.handle_login(connection_id, login)?,
                 (Some(Kind::Request(request)), _) => self.handle_request(connection_id, request)?,

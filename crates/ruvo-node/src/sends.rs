@@ -36,6 +36,8 @@ pub struct SendTracker {
     /// Sends beyond the next one were in flight when `Retransmit` went out, and are dropped silently.
     awaits_retransmission: bool,
     needs_ack: bool,
+    /// Whether a send was accepted since the last `SendAck`.
+    has_unreported_acceptance: bool,
     unreported_result_sequences: Vec<u64>,
 }
 
@@ -47,6 +49,7 @@ impl SendTracker {
             progressed_at: None,
             awaits_retransmission: false,
             needs_ack: false,
+            has_unreported_acceptance: false,
             unreported_result_sequences: Vec::new(),
         }
     }
@@ -145,6 +148,7 @@ impl Node {
         let tracker = &mut session.sends;
         tracker.release_through(send_sequence, &mut replica.send_load);
         tracker.accepted_sequence = send_sequence;
+        tracker.has_unreported_acceptance = true;
         tracker.progressed_at = tracker.progressed_at.map(|_| self.now.instant);
         self.counters.accepted_send_count += 1;
     }
@@ -165,11 +169,22 @@ impl Node {
         }
     }
 
+    /// Tells a device that pings of its sends that are accepted and wait for another shard. Only a completion causes a
+    /// `SendAck` otherwise, and the device would wait for that before it confirms a removal.
+    pub(crate) fn report_accepted_sends(&mut self, connection_id: ConnectionId) {
+        let Some(session) = self.connections.get_session(connection_id) else { return };
+        if session.sends.has_unreported_acceptance {
+            session.sends.schedule_ack(None);
+            self.connections.schedule_write(connection_id);
+        }
+    }
+
     pub(crate) fn write_send_ack(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
         let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
         if !std::mem::take(&mut session.sends.needs_ack) {
             return Ok(());
         }
+        session.sends.has_unreported_acceptance = false;
         let device = session.load_device(&mut self.replicas)?;
         let result_sequences = std::mem::take(&mut session.sends.unreported_result_sequences);
         let ack = device.sends.build_ack(|sequence| result_sequences.contains(&sequence));
