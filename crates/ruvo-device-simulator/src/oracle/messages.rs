@@ -233,10 +233,14 @@ impl Oracle<'_> {
         }
     }
 
-    /// A delete must reach whoever has the message.
+    /// A delete must reach whoever has the message. That of a failed message goes to no other account, so it is lost if
+    /// a restore discards it and sends the message from an earlier outbox.
     fn has_binding_delete(&self, message: &Operation, observation: &Observation) -> bool {
         let mut operations = self.record.list_operations(message.conversation);
-        operations.any(|it| it.action == Action::Delete(message.number) && self.is_binding(it, observation.synced_at))
+        let is_lost = |delete: &Operation| message.is_restored && delete.discarded_at < message.acknowledged_at;
+        operations.any(|it| {
+            it.action == Action::Delete(message.number) && self.is_binding(it, observation.synced_at) && !is_lost(it)
+        })
     }
 
     fn check_read_state(

@@ -279,6 +279,42 @@ fn create_account_by_availability(cluster: &TestCluster, failed_nodes: &[usize],
 }
 
 #[test]
+fn removal_in_a_group_with_an_unavailable_member_delays_no_direct_message() {
+    /// Below the session's `stall_timeout`, after which a new login reports the accepted sends.
+    const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+    let cluster = TestCluster::start_with(|options| options.node_count = 5);
+    let failed_nodes = &cluster.list_replicas(cluster.list_shard_ids()[0])[..2];
+    let create_account = |is_unavailable| create_account_by_availability(&cluster, failed_nodes, is_unavailable);
+    let [sender, friend, removed, absent] = [false, false, false, true].map(create_account);
+    let member_ids = [&friend, &absent, &removed].map(|device| device.account_id());
+    let group_id = sender.upload(sender.create_group(&member_ids)).conversation_id;
+    failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
+    let friend_id = sender.open_conversation(&friend);
+
+    sender.submit(group_id, Change::RemoveMembers(vec![removed.account_id()])).unwrap();
+    sender.wait_for_acknowledgement(&sender.send_text(friend_id, "direct").unwrap(), ACKNOWLEDGEMENT_TIMEOUT).unwrap();
+}
+
+#[test]
+fn direct_message_does_not_overtake_a_group_message_for_a_member_that_the_mailbox_adds() {
+    let cluster = TestCluster::start();
+    let [admin, sender, newcomer] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[sender.account_id()])).conversation_id;
+    let direct_id = sender.open_conversation(&newcomer);
+    sender.sync_once();
+    admin.publish(group_id, Change::AddMembers(vec![newcomer.account_id()]));
+    admin.send_all(group_id, &generate_texts("backlog", 500));
+
+    let receipts = [group_id, direct_id].map(|id| sender.send_text(id, "text").unwrap());
+    run_sync_rounds(&[&sender, &newcomer]);
+    let [group_time_ms, direct_time_ms] = receipts.map(|receipt| {
+        let identity = ruvo_client::Identity { author: sender.account_id(), id: receipt.operation_id };
+        newcomer.get_message(receipt.conversation_id, identity).unwrap().unwrap().time_ms.unwrap()
+    });
+    assert!(group_time_ms <= direct_time_ms, "uploaded at {group_time_ms} and {direct_time_ms}");
+}
+
+#[test]
 fn recipient_on_an_unavailable_shard_delays_no_other_and_gets_its_keys_later() {
     let cluster = TestCluster::start_with(|options| options.node_count = 5);
     let failed_nodes = &cluster.list_replicas(cluster.list_shard_ids()[0])[..2];

@@ -1,8 +1,8 @@
 //! One pass over the unsent operations. It decides which of them may be sealed now.
 //!
 //! Each recipient gets the operations in creation order, across conversations. An operation that waits therefore blocks
-//! the later ones that share a recipient with it, and no others. A held operation is not sent yet, and blocks only
-//! its group.
+//! the later ones that share a recipient with it, and no others. While the mailbox may add members to its group, it
+//! blocks all of them. A held operation is not sent yet, and blocks only its group.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -45,6 +45,8 @@ pub struct UploadPass<'a, 'session> {
     blocked_accounts: BTreeSet<AccountId>,
     /// Whether an operation waits only for overdue accounts, because it has no other recipient.
     has_postponed_operation: bool,
+    /// Whether an operation waits whose recipients are not known yet, because the mailbox may add some.
+    has_unknown_recipients: bool,
 }
 
 impl<'a, 'session> UploadPass<'a, 'session> {
@@ -66,6 +68,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             blocked_lanes,
             blocked_accounts,
             has_postponed_operation: false,
+            has_unknown_recipients: false,
         }
     }
 
@@ -80,13 +83,11 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             }
             position = entry.position;
             let lane = (entry.conversation_id, entry.prerequisite == Prerequisite::None);
-            if self.blocked_lanes.contains(&lane) {
-                continue;
-            }
-            if self.upload_entry(&entry)? {
+            if !self.blocked_lanes.contains(&lane) && self.upload_entry(&entry)? {
                 sent_count += 1;
             } else {
                 self.blocked_lanes.insert(lane);
+                self.check_recipients(&entry)?;
             }
         }
         self.outbox.must_bypass_overdue_accounts &= self.has_postponed_operation;
@@ -118,7 +119,9 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         let awaited_accounts = self.sealer.prepare(context, self.uplink, &mut self.outbox.key_waits, &recipients)?;
         let is_waiting_for_keys =
             self.outbox.key_waits.continue_wait(entry.conversation_id, &awaited_accounts, self.now);
-        let is_ready = membership == Membership::Current && !is_waiting_for_keys;
+        let is_ready = membership == Membership::Current
+            && !is_waiting_for_keys
+            && (entry.prerequisite == Prerequisite::None || !self.has_unknown_recipients);
         if !(is_ready && self.blocked_accounts.is_empty() && awaited_accounts.is_empty()) {
             let account_ids = self.list_addressed_accounts(&recipients)?;
             if !is_ready || !self.may_send(&account_ids, &awaited_accounts) {
@@ -130,6 +133,20 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             self.complete_cutoff(entry)?;
         }
         self.sealer.send(self.context, self.uplink, &mut self.outbox.key_waits, entry, recipients).map(|()| true)
+    }
+
+    /// Makes the operations after the waiting `entry` wait too, until the mailbox has shown who its recipients are.
+    fn check_recipients(&mut self, entry: &OutboxEntry) -> Result<()> {
+        if !self.has_unknown_recipients
+            && entry.conversation_id.is_group()
+            && entry.prerequisite == Prerequisite::Membership
+            && !self.outbox.mailbox_checks.covers(entry.position)
+            && self.context.store.holds().find_position(entry.conversation_id)?.is_none()
+        {
+            self.has_unknown_recipients = true;
+            self.wait_for_mailbox(entry.position)?;
+        }
+        Ok(())
     }
 
     fn check_membership(&mut self, entry: &OutboxEntry) -> Result<Membership> {
