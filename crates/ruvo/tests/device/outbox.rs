@@ -309,7 +309,7 @@ fn direct_message_does_not_overtake_a_group_message_for_a_member_that_the_mailbo
     run_sync_rounds(&[&sender, &newcomer]);
     let [group_time_ms, direct_time_ms] = receipts.map(|receipt| {
         let identity = ruvo_client::Identity { author: sender.account_id(), id: receipt.operation_id };
-        newcomer.get_message(receipt.conversation_id, identity).unwrap().unwrap().time_ms.unwrap()
+        newcomer.get_message(receipt.conversation_id, identity).unwrap().unwrap().time_ms().unwrap()
     });
     assert!(group_time_ms <= direct_time_ms, "uploaded at {group_time_ms} and {direct_time_ms}");
 }
