@@ -147,3 +147,15 @@ fn migration_restores_what_preceded_a_removal_and_adds_no_member() {
     assert_eq!(device.device.get_state(group.id, StateScope::Conversation, "title").unwrap().unwrap(), "Title");
     assert_eq!((device.device.list_members(group.id).unwrap().len(), group.has_gap), (2, false));
 }
+
+/// Version 0.1.0 wrote this store. It received "question" and the silent message "+1", and counted both as unread.
+#[test]
+fn migration_recognizes_silent_messages() {
+    let copy = tempfile::tempdir().unwrap();
+    copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-5/silent"), copy.path());
+    let mut device = ScriptedDevice::open(Store::open(&copy, Duration::ZERO).unwrap(), copy);
+    let conversation = device.device.list_conversations(1).unwrap().remove(0);
+    assert_eq!(read_texts(&mut device, conversation.id), ["question", "+1"]);
+    assert_eq!((conversation.unread_count, conversation.last_message.unwrap().text()), (1, Some("question")));
+    assert!(conversation.digest.to_string().starts_with("6303469a5d94b5ef"), "the digest is that of version 0.1.0");
+}

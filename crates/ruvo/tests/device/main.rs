@@ -5,6 +5,7 @@
 mod account_states;
 mod accounts;
 mod app_api;
+mod app_suspension;
 mod commands;
 mod damage;
 #[allow(dead_code)]
@@ -33,7 +34,6 @@ mod relay_rollbacks;
 mod removals;
 mod restores;
 mod sdk_device;
-mod suspension;
 mod sync;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/two_devices.rs"]
