@@ -174,10 +174,10 @@ impl Users {
     /// Whether the held operation `id` is a delete, or may have been uploaded before a restore.
     fn may_be_irrevocable(&self, id: OperationId) -> bool {
         let record = self.record.borrow();
-        record.operations.iter().filter(|it| it.id == id).any(|operation| match operation.action {
-            Action::Delete(_) => true,
-            Action::Send | Action::Edit { .. } | Action::SetState(_) => operation.is_restored,
-            _ => operation.is_restored || record.relay_restored_at.is_some(),
+        record.operations.iter().filter(|it| it.id == id).any(|operation| {
+            matches!(operation.action, Action::Delete(_))
+                || operation.is_restored
+                || record.relay_restored_at > Some(operation.created_at)
         })
     }
 

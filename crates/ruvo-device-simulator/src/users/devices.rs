@@ -216,7 +216,7 @@ impl Users {
         for operation in record.operations.iter_mut().filter(|it| it.device == device && it.discarded_at == NEVER) {
             // It is in the restored outbox, and may succeed this time.
             if operation.settled_at > backup_time {
-                (operation.settled_at, operation.is_restored, operation.is_cancelled) = (NEVER, true, false);
+                (operation.settled_at, operation.is_restored) = (NEVER, true);
                 if operation.failed_at != NEVER {
                     (operation.failed_at, operation.acknowledged_at) = (NEVER, NEVER);
                 }

@@ -62,11 +62,12 @@ pub struct SyncCursor {
 }
 
 impl History<'_> {
-    /// Returns the other accounts that are members of a conversation, ascending.
+    /// Returns the other accounts that are members of a conversation, ascending. A pending removal omits nobody.
     pub fn list_correspondents(&mut self) -> Result<Vec<AccountId>, HistoryError> {
         let mut account_ids = BTreeSet::new();
         for conversation in self.list_conversations()? {
-            account_ids.extend(self.list_members(conversation.id)?.iter().map(|member| member.account_id));
+            let members = [self.list_members(conversation.id)?, self.list_published_members(conversation.id)?];
+            account_ids.extend(members.iter().flatten().map(|member| member.account_id));
         }
         account_ids.remove(&self.local_account_id());
         Ok(account_ids.into_iter().collect())
@@ -263,6 +264,11 @@ impl History<'_> {
             }
         }
         Ok(vector)
+    }
+
+    /// Whether `conversation_id` is a group whose creation is missing. Anybody may be in it.
+    pub fn has_unknown_members(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
+        Ok(conversation_id.is_group() && self.load_membership(conversation_id)?.heads().is_empty())
     }
 
     /// Whether `account_id` is or was in the conversation. Until a group's membership shows the local account, that

@@ -74,6 +74,9 @@ impl GapView {
         let peers = context.store.sync_peers().load_all()?;
         // An answer's operations by third accounts take effect only once their signatures are verified.
         if context.store.unverified().is_empty()? {
+            for (id, account_id, answered_at) in context.store.group_checks().list_earlier_completions()? {
+                view.complete_groups.entry(id).or_default().push((account_id, answered_at));
+            }
             for (address, peer) in &peers {
                 for id in parse_ids(&peer.reported_gaps.complete_group_ids) {
                     view.complete_groups.entry(id).or_default().push((address.account_id, peer.answered_at));
@@ -97,7 +100,7 @@ impl GapView {
     }
 
     /// Whether the only copy of a conversation without other members may have been on a lost or restored device.
-    fn has_lost_own_conversations(&self) -> bool {
+    pub(super) fn has_lost_own_conversations(&self) -> bool {
         self.unrecoverable_conversations
             .contains(&ConversationId::derive_direct(self.own_account_id, self.own_account_id))
     }
@@ -168,7 +171,7 @@ impl GapView {
         for &gap in self.gaps.iter().filter(|gap| is_selected(gap)) {
             if (gap.cause == GapCause::Block || gap.opened_at >= completed_at)
                 && latest_gap.is_none_or(|latest| gap.opened_at > latest.opened_at)
-                && history.is_shared(id, gap.account_id)?
+                && (history.is_shared(id, gap.account_id)? || history.has_unknown_members(id)?)
             {
                 latest_gap = Some(gap);
             }

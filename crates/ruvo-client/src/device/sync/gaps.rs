@@ -13,6 +13,7 @@ use crate::profile::{OwnGap, Progress};
 use crate::store::Store;
 use crate::store::tables::conversation_gaps::GroupCheck;
 use crate::store::tables::gaps::GapRow;
+use crate::store::tables::sync_peers::Peers;
 use crate::{GapCause, Result};
 
 /// Records that a device that has just joined `account_id` lacks all of its history.
@@ -91,6 +92,25 @@ impl HistorySync {
         self.close_gap(context, GapRow { device_index: Some(sender.device_index), ..gap })
     }
 
+    /// Widens the gap of undecryptable messages to their account if their device was revoked or restored, and has thus
+    /// lost their key. Other members and the relay's counts can then close it.
+    pub(super) fn widen_gaps_of_lost_keys(&mut self, context: &mut Context, peers: &Peers) -> Result<()> {
+        for gap in context.store.gaps().load_all()?.into_iter().filter(|gap| gap.cause == GapCause::Undecryptable) {
+            let (account_id, Some(device_index)) = (gap.account_id, gap.device_index) else { continue };
+            let list = context.directory.load_list(&context.store, account_id)?;
+            let answer = gap.find_answer(peers, DeviceAddress { account_id, device_index });
+            if (answer.is_some_and(|peer| peer.reported_gaps.is_restored)
+                || list.find_device(device_index).is_some_and(|device| device.revoked))
+                && !gap.has_complete_answer(peers, context.account_id())
+            {
+                let account_gap = GapRow::new(account_id, GapCause::Expiry, start_gap(context, GapCause::Expiry)?);
+                self.open_gap(context, GapRow { caught_up_version: 0, ..account_gap })?;
+                self.close_gap(context, gap)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Takes note of changes of `conversation_ids`, which may have revealed a hole or a correspondent.
     pub(in crate::device) fn record_changes(
         &mut self,
@@ -142,8 +162,14 @@ impl HistorySync {
     ) -> Result<()> {
         let Some(gap) = find_unbounded_gap(context)? else { return Ok(()) };
         let own_account_id = context.account_id();
+        let has_own_gap = context.store.gaps().find(own_account_id)?.is_some();
         for account_id in account_ids.into_iter().filter(|&id| id != own_account_id) {
-            self.open_gap(context, GapRow { is_unbounded: true, ..GapRow::new(account_id, gap.cause, gap.opened_at) })?;
+            // Earlier answers of the own devices say nothing about a sender that they did not know either.
+            let is_unknown_sender = !has_own_gap
+                && context.progress.unknown_senders_at > 0
+                && !context.store.gaps().is_correspondent(account_id)?;
+            let opened_at = if is_unknown_sender { advance_sync_clock(context) } else { gap.opened_at };
+            self.open_gap(context, GapRow { is_unbounded: true, ..GapRow::new(account_id, gap.cause, opened_at) })?;
         }
         Ok(())
     }

@@ -150,7 +150,11 @@ pub(super) fn has_current_members(
         return Ok(false);
     }
     for suspect in list_suspects(context, id, &members, gaps, context.store.group_checks().load(id)?)? {
-        if !is_resolved(context, id, &members, peers, suspect)? {
+        // One unused device of any member would otherwise hold the group for everybody after a loss on the relay.
+        let has_not_left = !suspect.may_concern_others
+            && (suspect.gap.account_id == context.account_id()
+                || suspect.gap.list_answers(peers, suspect.gap.account_id).next().is_some());
+        if !has_not_left && !is_resolved(context, id, &members, peers, suspect)? {
             return Ok(false);
         }
     }

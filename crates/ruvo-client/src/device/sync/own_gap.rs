@@ -3,18 +3,17 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::ConversationId;
+use ruvo_history::{AuthenticOperation, ConversationId};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
-use super::gaps::start_gap;
 use super::{ANSWER_TIMEOUT_MS, HistorySync, compute_past_time, resolve_peers};
+use crate::Result;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::uplink::Uplink;
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
-use crate::{GapCause, Result};
 
 impl HistorySync {
     /// Returns the `opened_at` of the own gap if it waits for the correspondents that the relay knows.
@@ -45,28 +44,6 @@ impl HistorySync {
                 self.inherit_unknown_senders(context, opened_at);
             }
             self.extend_unbounded_gap(context, account_ids.iter().copied())?;
-        }
-        Ok(())
-    }
-
-    /// Moves the undecryptable messages of the account's revoked and restored devices, whose keys are lost, to the own
-    /// gap. The correspondents and the relay's counts can then close it.
-    pub(super) fn merge_gaps_of_lost_keys(&mut self, context: &mut Context, peers: &Peers) -> Result<()> {
-        let account_id = context.account_id();
-        let list = context.directory.load_list(&context.store, account_id)?;
-        for gap in context.store.gaps().load_all()? {
-            let has_lost_key = |device_index| {
-                let answer = gap.find_answer(peers, DeviceAddress { account_id, device_index });
-                answer.is_some_and(|peer| peer.reported_gaps.is_restored)
-                    || list.find_device(device_index).is_some_and(|device| device.revoked)
-            };
-            if (gap.account_id, gap.cause) == (account_id, GapCause::Undecryptable)
-                && gap.device_index.is_some_and(has_lost_key)
-            {
-                let own_gap = GapRow::new(account_id, GapCause::Expiry, start_gap(context, GapCause::Expiry)?);
-                self.open_gap(context, GapRow { caught_up_version: 0, ..own_gap })?;
-                self.close_gap(context, gap)?;
-            }
         }
         Ok(())
     }
@@ -121,6 +98,9 @@ impl HistorySync {
         for peer in gap.list_answers(peers, gap.account_id) {
             if peer.reported_gaps.has_unknown_senders {
                 self.inherit_unknown_senders(context, gap.opened_at);
+                // Its answer counts only for the accounts that it knows.
+                let account_ids = context.history.run(&context.store, |history| history.list_correspondents())?;
+                self.extend_unbounded_gap(context, account_ids)?;
             }
             self.extend_unbounded_gap(context, parse_ids(&peer.reported_gaps.account_ids))?;
         }
@@ -170,6 +150,27 @@ impl HistorySync {
         }
         Ok(is_supplied)
     }
+}
+
+/// Records the unknown groups in which `operations` show that a lost or restored device wrote, after the own gap has
+/// closed with a loss. A member's complete answer ends that.
+pub(super) fn record_late_groups(context: &mut Context, operations: &[AuthenticOperation]) -> Result<()> {
+    let account_id = context.account_id();
+    let payloads = operations.iter().map(|operation| &operation.operation().header.payload);
+    let ids: BTreeSet<_> =
+        payloads.filter(|it| it.identity.author == account_id).map(|it| it.conversation_id).collect();
+    if ids.is_empty()
+        || context.store.gaps().find(account_id)?.is_some()
+        || !GapView::load(context)?.has_lost_own_conversations()
+    {
+        return Ok(());
+    }
+    for id in ids {
+        if context.history.run(&context.store, |history| history.has_unknown_members(id))? {
+            context.store.gaps().add_unrecoverable(id)?;
+        }
+    }
+    Ok(())
 }
 
 /// Records what all complete answers report as lost. Each of them has supplied the rest.

@@ -8,6 +8,7 @@ use ruvo_history::{ConversationId, Dot, History, HistoryError, Lane, MAX_OPERATI
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::group_suppliers::select_filter;
+use super::own_gap::record_late_groups;
 use super::{HistorySync, Reachability, check_reachability, compute_past_time};
 use crate::Result;
 use crate::device::context::Context;
@@ -83,6 +84,9 @@ impl HistorySync {
                 recovered_dots.entry(conversation_id).or_default().push(header.dot());
             }
         }
+        if is_recovered {
+            record_late_groups(context, &operations)?;
+        }
         recovered_dots.into_iter().try_for_each(|(id, dots)| self.forward_operations(context, id, &dots))?;
         accept::apply_operations(context, operations)?;
         // They may have revealed a member, whose messages their supplier lacks too.
@@ -117,24 +121,27 @@ impl HistorySync {
         complete: SyncComplete,
     ) -> Result<()> {
         let gaps = complete.gaps.unwrap_or_default();
-        let was_restored = gaps.is_restored && context.store.sync_peers().load_reported_gaps(peer)?.is_restored;
+        let (old_answered_at, old_gaps) = context.store.sync_peers().load_answer(peer)?;
         if !context.store.sync_peers().record_answer(peer, complete.request_id, &gaps)? {
             return Ok(());
+        }
+        // What the earlier answer has supplied stays, even if its device has a new gap.
+        let complete_ids: BTreeSet<ConversationId> = parse_ids(&gaps.complete_group_ids).collect();
+        for id in parse_ids(&old_gaps.complete_group_ids).filter(|id| !complete_ids.contains(id)) {
+            context.store.group_checks().add_earlier_completion(id, peer.account_id, old_answered_at)?;
         }
         // The answer may reveal devices that the stored list lacks. Lookups of the list wait until it has them.
         context.directory.refresh_list(&context.store, peer.account_id, gaps.device_list_version)?;
         self.must_review = true;
         context.report_gap_change();
         let lost_ids = context.store.gaps().list_unrecoverable()?;
-        for id in
-            parse_ids(&gaps.complete_group_ids).filter(|id: &ConversationId| id.is_group() && lost_ids.contains(id))
-        {
+        for &id in complete_ids.intersection(&lost_ids).filter(|id| id.is_group()) {
             let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
             if members.iter().any(|member| member.account_id == peer.account_id) {
                 context.store.gaps().delete_unrecoverable(id)?;
             }
         }
-        if gaps.is_restored && !was_restored && context.store.gaps().find(peer.account_id)?.is_some() {
+        if gaps.is_restored && !old_gaps.is_restored && context.store.gaps().find(peer.account_id)?.is_some() {
             // This device's own answer may complete the peer's recovery. Asking again now saves a round.
             self.schedule_request(context, peer, RequestState::DueAsReply)?;
         }

@@ -40,7 +40,7 @@ impl HistorySync {
         let own_account_id = context.account_id();
         let Some(own_devices) = resolve_peers(context, own_account_id)? else { return Ok(()) };
         let mut peers = context.store.sync_peers().load_all()?;
-        self.merge_gaps_of_lost_keys(context, &peers)?;
+        self.widen_gaps_of_lost_keys(context, &peers)?;
         if let Some(gap) = context.store.gaps().find(own_account_id)? {
             self.review_own_gap(context, uplink, gap, &mut peers, &own_devices)?;
         }

@@ -1,9 +1,9 @@
-//! `holes`, `group_checks` and `group_suppliers`: the state of the repair of single conversations.
+//! `holes`, `group_checks`, `earlier_completions` and `group_suppliers`: the state of the repair of single conversations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{ConversationId, Hole};
-use ruvo_protocol::DeviceAddress;
+use ruvo_protocol::{AccountId, DeviceAddress};
 
 use crate::Result;
 use crate::store::{Store, bind_address, read_account_id, read_address};
@@ -94,6 +94,18 @@ impl GroupCheckTable<'_> {
     pub fn list_unpublished(&self) -> Result<Vec<ConversationId>> {
         let sql = "SELECT conversation_id FROM group_checks WHERE complete_at = ?";
         self.0.query_all(sql, [UNPUBLISHED], read_conversation_id)
+    }
+
+    pub fn add_earlier_completion(&self, id: ConversationId, account_id: AccountId, answered_at: u64) -> Result<()> {
+        let sql = "INSERT INTO earlier_completions (conversation_id, account_id, answered_at) VALUES (?1, ?2, ?3)
+                   ON CONFLICT DO UPDATE SET answered_at = max(answered_at, ?3)";
+        self.0.execute(sql, (id.0, account_id.0, answered_at)).map(drop)
+    }
+
+    pub fn list_earlier_completions(&self) -> Result<Vec<(ConversationId, AccountId, u64)>> {
+        self.0.query_all("SELECT account_id, conversation_id, answered_at FROM earlier_completions", (), |row| {
+            Ok((ConversationId(row.get(1)?), read_account_id(row)?, row.get(2)?))
+        })
     }
 
     pub fn load_completion_times(&self) -> Result<BTreeMap<ConversationId, u64>> {

@@ -48,6 +48,14 @@ CREATE TABLE group_checks (
     confirmed_at INTEGER NOT NULL
 ) WITHOUT ROWID;
 
+-- The groups that an account has reported as complete, although its device's latest answer no longer does.
+CREATE TABLE earlier_completions (
+    conversation_id BLOB NOT NULL,
+    account_id BLOB NOT NULL,
+    answered_at INTEGER NOT NULL,
+    PRIMARY KEY (conversation_id, account_id)
+) WITHOUT ROWID;
+
 -- The blocks that may have withheld a change of a group's members.
 CREATE TABLE withheld_changes (
     account_id BLOB PRIMARY KEY,

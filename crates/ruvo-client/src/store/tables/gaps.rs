@@ -131,6 +131,13 @@ impl GapTable<'_> {
         self.0.query_all(sql, [GapCause::Block as u8], read_account_id)
     }
 
+    /// Whether [`Self::list_correspondents`] includes `account_id`.
+    pub fn is_correspondent(&self, account_id: AccountId) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM correspondents WHERE account_id = ?1)
+                       OR EXISTS (SELECT 1 FROM gaps WHERE account_id = ?1 AND cause != ?2)";
+        self.0.query_value(sql, (account_id.0, GapCause::Block as u8))
+    }
+
     pub fn add_unrecoverable(&self, id: ConversationId) -> Result<()> {
         self.0.execute("REPLACE INTO unrecoverable_conversations (conversation_id) VALUES (?)", [id.0]).map(drop)
     }

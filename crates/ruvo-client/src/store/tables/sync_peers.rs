@@ -63,13 +63,12 @@ impl PeerTable<'_> {
         rows.into_iter().map(build_peer).collect()
     }
 
-    /// Returns the gaps in the latest answer of `peer`.
-    pub fn load_reported_gaps(&self, peer: DeviceAddress) -> Result<ReportedGaps> {
-        let sql = "SELECT reported_gaps FROM sync_peers WHERE account_id = ? AND device_index = ?";
-        decode_message(
-            "sync peer",
-            self.0.query_optional(sql, bind_address(peer), |row| row.get(0))?.unwrap_or_default(),
-        )
+    /// Returns the `answered_at` of `peer`, and the gaps in that answer.
+    pub fn load_answer(&self, peer: DeviceAddress) -> Result<(u64, ReportedGaps)> {
+        let sql = "SELECT answered_at, reported_gaps FROM sync_peers WHERE account_id = ? AND device_index = ?";
+        let (answered_at, gaps) =
+            self.0.query_optional(sql, bind_address(peer), |row| row.try_into())?.unwrap_or_default();
+        Ok((answered_at, decode_message("sync peer", gaps)?))
     }
 
     /// Makes a request to `peer` due. It replaces an unsent one, but does not turn it into a reply.
