@@ -258,8 +258,11 @@ The oracle ended a range's risk once all replicas had one epoch and term. Six of
 - Two groups had the same term by chance. They must now have the same leader too.
 - A map or an old disk still had a later configuration from the lost history, which then removed a replica of the surviving one.
   The risk now lasts while a member's map may have such a configuration, and returns with an old disk that may have one.
+- A child that a former quorum split off was judged alone, although the real parent still covered its range. Every replica of a
+  hash now counts.
 
-Ranges that never lost a majority are checked as before.
+An outdated quorum was sought only in the configuration of a damaged disk. A lagging replica can also win the vote of a former
+voter that was reverted to a snapshot, so its configuration counts too.
 ## A held operation is no supply
 
 The device simulator's `not_supplied` counted a device as a supplier of a message that was held in its own restored outbox, or whose

@@ -346,7 +346,8 @@ impl Node {
         let mut shards = Vec::new();
         for (&shard_id, replica) in &mut self.replicas {
             let load = replica.load_meter.update(self.cluster_map.policy.load_interval, self.now.instant);
-            if replica.is_leader {
+            // The range of a configuration from a lost history would retire the children that the log has.
+            if replica.is_leader && self.replication.is_configuration_logged(shard_id) {
                 let stored_bytes = (bytes_per_hash * count_hashes(replica.shard.range())) as u64;
                 shards.push(build_shard_report(shard_id, self.replication.configuration(shard_id), load, stored_bytes));
             }

@@ -52,11 +52,6 @@ impl Node {
 
     fn reconcile_replicas(&mut self) {
         let local_ids: Vec<ShardId> = self.replication.list_shards().collect();
-        for &shard_id in &local_ids {
-            if is_orphan(&self.cluster_map, self.replication.configuration(shard_id)) {
-                self.replication.observe_configuration(shard_id, &Configuration::new_retired());
-            }
-        }
         // An old map would make a wiped node create replicas that have moved away. The controller cannot wait for itself.
         let is_map_confirmed = self.control.reporter.is_map_confirmed(&self.cluster_map);
         for group in self.cluster_map.list_groups() {
@@ -82,8 +77,8 @@ impl Node {
     }
 }
 
-/// Whether a recovery has undone the split that created `child`. A controller that lost it too cannot retire its ID,
-/// and an older map may have brought its row back.
+/// Whether a recovery seems to have undone the split that created `child`, whose row an older map has brought back. The
+/// parent's row may itself be from a lost history, so only the controller retires the child, after the parent's report.
 fn is_orphan(cluster_map: &ClusterMap, child: &Configuration) -> bool {
     let Some(range) = child.range() else { return false };
     let is_recovered = |row: &&ShardInfo| {

@@ -137,6 +137,10 @@ impl Replica {
         self.select_newer_configuration(self.find_configuration(self.commit_index()))
     }
 
+    pub fn is_newest_configuration_logged(&self) -> bool {
+        Arc::ptr_eq(self.newest_committed_configuration(), self.find_configuration(self.commit_index()))
+    }
+
     /// Keeps the newest committed configuration when a snapshot, which may be older, replaces the state.
     pub(super) fn retain_committed_configuration(&mut self) {
         self.membership.observed = Some(Arc::clone(self.newest_committed_configuration()));

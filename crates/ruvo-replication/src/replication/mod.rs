@@ -342,6 +342,11 @@ impl Replication {
         self.replicas[&shard].newest_committed_configuration()
     }
 
+    /// Whether [`Self::configuration`] is from the committed part of the replica's own log, and not from a peer or a map.
+    pub fn is_configuration_logged(&self, shard: ShardId) -> bool {
+        self.replicas[&shard].is_newest_configuration_logged()
+    }
+
     /// Lists the shards that have a replica on this node.
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> {
         self.replicas.keys().copied()

@@ -223,7 +223,7 @@ impl DurabilityOracle {
             }
             let views: Vec<_> = member_ids
                 .iter()
-                .flat_map(|&node_id| Some((node_id, find_view(&self.views, node_id, hash)?)))
+                .flat_map(|&node_id| list_views(&self.views, node_id, hash).map(move |view| (node_id, view)))
                 .collect();
             let Some(&(_, leader)) = views.iter().find(|(_, view)| view.status.replica.is_leader) else { continue };
             let version = leader.status.configuration_version;
@@ -260,7 +260,8 @@ impl DurabilityOracle {
                 None => find_view(&self.views, node_id, hash)
                     .is_some_and(|view| view.status.configuration_version < model.version),
             };
-            let has_outdated_quorum = model.damages.iter().any(|(&node_id, &(damage, _))| {
+            let is_reverted = |node_id| model.find_damage(node_id) == Some(Damage::OldSnapshot);
+            let has_outdated_quorum = (0..self.views.len() as u32).map(NodeId).any(|node_id| {
                 let Some(view) = find_view(&self.views, node_id, hash).filter(|_| is_outdated(node_id)) else {
                     return false;
                 };
@@ -268,7 +269,8 @@ impl DurabilityOracle {
                 let witness_count =
                     voters.iter().filter(|&&id| !is_outdated(id) && !model.damages.contains_key(&id)).count();
                 voters.iter().filter(|&&id| is_outdated(id)).count() > REPLICA_COUNT / 2
-                    && (damage == Damage::OldSnapshot || witness_count == 0)
+                    && (voters.iter().any(|&id| is_reverted(id))
+                        || (model.damages.contains_key(&node_id) && witness_count == 0))
             });
             let is_undetected = |id| model.undetected_ids.contains(&id) && model.damages.contains_key(&id);
             // A bootstrapped disk may as well be from the first bootstrap.
@@ -386,8 +388,12 @@ impl RangeModel {
 }
 
 fn find_view(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> Option<&ReplicaView> {
-    let views = views[node_id.0 as usize].iter().filter(|view| (view.range.first..=view.range.last).contains(&hash));
-    views.min_by_key(|view| view.status.configuration_version)
+    list_views(views, node_id, hash).min_by_key(|view| view.status.configuration_version)
+}
+
+/// A node has several replicas of one hash only if they are from different histories.
+fn list_views(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> impl Iterator<Item = &ReplicaView> {
+    views[node_id.0 as usize].iter().filter(move |view| (view.range.first..=view.range.last).contains(&hash))
 }
 
 fn is_majority(voters: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {
