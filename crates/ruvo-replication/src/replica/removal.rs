@@ -145,7 +145,8 @@ impl Replica {
 
     /// Handles the notice of the member `from` that its history conflicts with `configuration`.
     pub(super) fn handle_conflict(&mut self, from: NodeId, configuration: &Configuration, context: &mut Context) {
-        if self.has_member(from) {
+        // The active configuration may already be one from the other history.
+        if self.find_configuration(self.log().last_index()).has_member(from) {
             self.observe_configuration(configuration, context);
             if self.find_removal().is_some_and(|removal| !self.is_superseded_by(removal.configuration.version())) {
                 self.stop_for_conflict(context);
