@@ -199,10 +199,15 @@ impl Node {
         }
     }
 
-    /// Acts on changes that another node has sent. If they are from a fork of the map, its version may be unchanged.
-    fn handle_received_map(&mut self) {
+    /// If the changes are from a fork of the map, its version may be the same.
+    fn handle_changed_map(&mut self) {
         self.reconciled_version = None;
         self.map_store.forget_stored_version();
+    }
+
+    /// Acts on changes that another node has sent.
+    fn handle_received_map(&mut self) {
+        self.handle_changed_map();
         if let Some(replica) = &mut self.control.replica {
             replica.restart_controller(&mut self.control.last_read_id, &mut self.replication);
         }
@@ -225,10 +230,17 @@ impl Node {
     }
 
     pub(crate) fn handle_controller_event(&mut self, event: Event) -> Result<(), StorageError> {
-        if let Event::StateLoaded { state, epoch, .. } = &event {
-            if let Some(value) = state.get(CHECKPOINT_KEY)? {
-                self.cluster_map.apply_delta(decode_stored_delta(&value)?);
-            }
+        let encoded_delta = match &event {
+            Event::StateLoaded { state, .. } => state.get(CHECKPOINT_KEY)?,
+            Event::Committed { data, .. } => Some(data.clone()),
+            _ => None,
+        };
+        if let Some(encoded_delta) = encoded_delta
+            && self.cluster_map.apply_delta(decode_stored_delta(&encoded_delta)?)
+        {
+            self.handle_changed_map();
+        }
+        if let Event::StateLoaded { epoch, .. } = &event {
             let (epoch, role, map_reads) = (*epoch, Role::Follower, BTreeMap::new());
             self.control.replica = Some(ControllerReplica {
                 epoch,
@@ -241,7 +253,6 @@ impl Node {
         }
         let replica = self.control.replica.as_mut().expect("StateLoaded is the first event of a replica");
         match event {
-            Event::Committed { data, .. } => _ = self.cluster_map.apply_delta(decode_stored_delta(&data)?),
             Event::EpochChanged { epoch, .. } => replica.epoch = epoch,
             Event::StatusChanged { .. } | Event::StateLoaded { .. } => {
                 let status = self.replication.replica_status(CONTROLLER_SHARD_ID);
