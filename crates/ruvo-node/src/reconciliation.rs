@@ -69,7 +69,10 @@ impl Node {
                     self.replication.observe_configuration(group.shard_id, &configuration);
                 }
             }
-            if is_local && group.target_version > 0 {
+            // Until the map records the controller's recovery, no node can refute it before its replica is superseded.
+            let is_recovery_unrecorded = group.shard_id == CONTROLLER_SHARD_ID
+                && self.control.replica.as_ref().is_some_and(|it| !self.cluster_map.has_controller_epoch(it.epoch));
+            if is_local && group.target_version > 0 && !is_recovery_unrecorded {
                 let voters = group.get_desired_replicas().clone();
                 self.replication.set_target_members(group.shard_id, group.target_version, voters);
             }
