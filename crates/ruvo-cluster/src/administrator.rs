@@ -148,11 +148,17 @@ impl Administrator {
         node_ids: &[NodeId],
         dry_run: bool,
     ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
-        let nodes = if node_ids.is_empty() { self.select_replicas(shard_id)? } else { self.select_members(node_ids)? };
         let survey = self.survey_cluster(None)?;
-        let scope = Some(survey.create_advisor().select_recovery_scope(shard_id));
+        let (cluster_map, advisor) = (&survey.cluster_map, survey.create_advisor());
+        let nodes = if node_ids.is_empty() {
+            let group = cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
+            self.select_members(&Vec::from_iter(advisor.list_recovery_nodes(group)))?
+        } else {
+            self.select_members(node_ids)?
+        };
+        let scope = Some(advisor.select_recovery_scope(shard_id));
         // An earlier release has no scopes.
-        let scope = scope.filter(|_| survey.cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
+        let scope = scope.filter(|_| cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
         let recover = |node: &AdminNode| {
             self.client.recover_shard(node, shard_id, scope, dry_run).map(|plan| (node.node_id, plan))
         };

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, HashRange, NodeId, ShardId};
-use ruvo_replication::{RecoveryScope, RecoveryWaitReason, ReplicaStatus};
+use ruvo_replication::{RecoveryScope, RecoveryWaitReason};
 
 use crate::{NodeStatus, ShardStatus, build_configuration};
 
@@ -20,12 +20,14 @@ pub struct RecoveryAdvisor<'a> {
     former_ranges: Vec<(ShardId, HashRange)>,
 }
 
-/// Two histories, of which `discard-history` on `node_ids` gives up the one that is likely to be wrong.
+/// Two histories. `discard-history` on `node_ids` gives up the one that is likely to be wrong.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs)]
 pub enum HistoryConflict {
     /// They descend from different bootstraps or recoveries of the controller.
     Cluster { node_ids: Vec<NodeId> },
+    /// The nodes of the other history no longer answer, and a restart makes `stopped_ids` forget them.
+    SilentNodes { silent_ids: Vec<NodeId>, stopped_ids: Vec<NodeId> },
     /// Other nodes have continued the shard without the entries of these replicas.
     Shard { shard_id: ShardId, node_ids: Vec<NodeId> },
     /// The map does not list these replicas, and other nodes serve their range.
@@ -78,8 +80,15 @@ impl<'a> RecoveryAdvisor<'a> {
 
     /// Returns a conflict in which the node with `status` takes part.
     pub fn find_conflict(&self, status: &NodeStatus) -> Option<HistoryConflict> {
-        if status.bootstrap_conflict.is_some() {
-            return self.select_discarded_side().map(|node_ids| HistoryConflict::Cluster { node_ids });
+        if let Some(conflict) = &status.bootstrap_conflict {
+            let node_ids = self.select_discarded_side()?;
+            return if node_ids.iter().any(|node_id| self.statuses.contains_key(node_id)) {
+                Some(HistoryConflict::Cluster { node_ids })
+            } else {
+                let is_stopped = |it: &&&NodeStatus| it.bootstrap_conflict.as_ref().is_some_and(|it| it.is_stopped);
+                let stopped_ids = self.statuses.values().filter(is_stopped).map(|it| it.node_id).collect();
+                conflict.is_stopped.then_some(HistoryConflict::SilentNodes { silent_ids: node_ids, stopped_ids })
+            };
         }
         let find_nodes = |is_selected: &dyn Fn(&ShardStatus) -> bool| {
             let shard_id = status.shards.iter().find(|shard| is_selected(shard))?.shard_id;
@@ -97,15 +106,16 @@ impl<'a> RecoveryAdvisor<'a> {
     pub fn find_recovery_wait(&self, group: &ShardInfo) -> Option<RecoveryWait> {
         let hash = (group.shard_id != CONTROLLER_SHARD_ID).then_some(group.first_hash);
         let is_parent = |(_, range): &&(ShardId, HashRange)| hash > Some(range.first) && hash <= Some(range.last);
+        let voters = self.list_voters(group);
         // A row whose hashes another shard serves is about to be retired.
         if self.is_served(hash) {
             return None;
         } else if let Some(&(parent_id, _)) = self.former_ranges.iter().find(is_parent) {
             return Some(RecoveryWait::Parent { parent_id });
-        } else if group.replicas.iter().all(|&node_id| self.has_no_entry_after(0, group, node_id)) {
+        } else if voters.iter().all(|&node_id| self.has_no_entry_after(0, group, node_id)) {
             return Some(RecoveryWait::EmptyReplicas);
         }
-        let replicas = || group.replicas.iter().filter_map(|&id| Some((id, self.find_replica(group, id)?)));
+        let replicas = || voters.iter().filter_map(|&id| Some((id, self.find_replica(group.shard_id, id)?.replica)));
         let Some(reason) = replicas().find_map(|(_, replica)| replica.recovery_wait_reason) else {
             let waits = replicas().filter_map(|(node_id, replica)| Some((node_id, replica.waiting_for?)));
             return waits.min().map(|(node_id, awaited_id)| match self.map.has_member(awaited_id) {
@@ -113,7 +123,7 @@ impl<'a> RecoveryAdvisor<'a> {
                 false => RecoveryWait::UnlistedNode { awaited_id },
             });
         };
-        let awaited_id = group.replicas.iter().find_map(|node_id| self.statuses.get(node_id)?.awaited_node);
+        let awaited_id = voters.iter().find_map(|node_id| self.statuses.get(node_id)?.awaited_node);
         Some(match (reason, awaited_id.filter(|_| group.shard_id == CONTROLLER_SHARD_ID)) {
             (RecoveryWaitReason::Conflict, _) => RecoveryWait::Conflict,
             (RecoveryWaitReason::LostSplit { child }, _) => RecoveryWait::LostSplit { child_id: child },
@@ -123,13 +133,29 @@ impl<'a> RecoveryAdvisor<'a> {
         })
     }
 
+    /// Lists the nodes that get a forced recovery of `group`.
+    pub fn list_recovery_nodes(&self, group: &ShardInfo) -> BTreeSet<NodeId> {
+        group
+            .list_nodes()
+            .chain(self.list_voters(group).iter().copied())
+            .filter(|&id| self.map.has_member(id))
+            .collect()
+    }
+
     /// Returns the hashes that a forced recovery should give the shard.
     pub fn select_recovery_scope(&self, shard_id: ShardId) -> RecoveryScope {
         let has_former_range = self.former_ranges.iter().any(|&(id, _)| id == shard_id);
         if has_former_range { RecoveryScope::FormerRange } else { RecoveryScope::OwnRange }
     }
 
-    /// Selects the side that has stopped, or else one without data, or else the smallest one. The nodes without a status count as one empty side, so
+    /// Lists the newest voters that a replica of `group` knows. Without a leader, the map does not learn of them.
+    fn list_voters<'b>(&'b self, group: &'b ShardInfo) -> &'b [NodeId] {
+        let replicas = group.list_nodes().filter_map(|node_id| self.find_replica(group.shard_id, node_id));
+        let newer_replicas = replicas.filter(|it| it.configuration_version > group.configuration_version);
+        newer_replicas.max_by_key(|it| it.configuration_version).map_or(&group.replicas, |it| &it.voters)
+    }
+
+    /// Selects a side that has no shard's majority, or else one that has stopped, has no data or is the smallest. The nodes without a status count as one empty side, so
     /// that no serving node is discarded in their favor.
     fn select_discarded_side(&self) -> Option<Vec<NodeId>> {
         let mut sides = BTreeMap::<Option<u64>, (bool, BTreeSet<NodeId>)>::new();
@@ -142,11 +168,20 @@ impl<'a> RecoveryAdvisor<'a> {
                 sides.entry(None).or_default().1.insert(node_id);
             }
         }
+        let has_entries = |shard: &ShardStatus| shard.range.is_some() && shard.replica.last_index > 1;
         let rank_side = |history_id: Option<u64>, is_stopped: bool| {
             let statuses = || self.statuses.values().filter(|it| history_id.is_some() && it.history_id == history_id);
-            let has_data =
-                statuses().flat_map(|it| &it.shards).any(|it| it.range.is_some() && it.replica.last_index > 1);
-            (!is_stopped, has_data, statuses().count())
+            let replicas = || statuses().flat_map(|it| &it.shards).filter(|it| has_entries(it));
+            // A voter that has not answered may be on this side.
+            let has_copy = |shard_id, node_id: &NodeId| match self.statuses.get(node_id) {
+                Some(status) => {
+                    status.history_id == history_id && self.find_replica(shard_id, *node_id).is_some_and(has_entries)
+                }
+                None => self.map.has_member(*node_id) || self.map.find_node(*node_id).is_none(),
+            };
+            let has_majority = replicas()
+                .any(|it| it.voters.iter().filter(|id| has_copy(it.shard_id, id)).count() * 2 > it.voters.len());
+            (has_majority, !is_stopped, replicas().next().is_some(), statuses().count())
         };
         let has_two_sides = sides.len() > 1;
         let side = sides.into_iter().min_by_key(|&(history_id, (is_stopped, _))| rank_side(history_id, is_stopped));
@@ -175,11 +210,10 @@ impl<'a> RecoveryAdvisor<'a> {
     /// Whether `node_id` has answered, and has no replica of `group` whose log continues after `index`.
     fn has_no_entry_after(&self, index: u64, group: &ShardInfo, node_id: NodeId) -> bool {
         self.statuses.contains_key(&node_id)
-            && self.find_replica(group, node_id).is_none_or(|it| it.last_index <= index)
+            && self.find_replica(group.shard_id, node_id).is_none_or(|it| it.replica.last_index <= index)
     }
 
-    fn find_replica(&self, group: &ShardInfo, node_id: NodeId) -> Option<&'a ReplicaStatus> {
-        let shards = &self.statuses.get(&node_id)?.shards;
-        shards.iter().find(|status| status.shard_id == group.shard_id).map(|status| &status.replica)
+    fn find_replica(&self, shard_id: ShardId, node_id: NodeId) -> Option<&'a ShardStatus> {
+        self.statuses.get(&node_id)?.shards.iter().find(|status| status.shard_id == shard_id)
     }
 }

@@ -19,7 +19,7 @@ use crate::stale_recoveries::StaleRecoveries;
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that serves reports a silent foreign node for this long, since an operator may have shut that down.
-const REPORT_LIFETIME: Duration = Duration::from_secs(5);
+pub(crate) const REPORT_LIFETIME: Duration = Duration::from_secs(5);
 /// The time in which the operator gets the answer, before the node exits.
 const DISCARD_DELAY: Duration = Duration::from_millis(300);
 

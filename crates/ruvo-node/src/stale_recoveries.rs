@@ -4,18 +4,20 @@
 //! its replicas are superseded, and it tells every node. A node whose map descends from that recovery stops serving.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use bytes::Bytes;
 use ruvo_controller::{ControllerRecovery, decode_json, encode_json};
 use ruvo_protocol::NodeId;
 
+use crate::conflicts::REPORT_LIFETIME;
 use crate::node::Node;
 use crate::peer_wire::{PeerFrame, Probe, peer_message::Kind};
 
 #[derive(Default)]
 pub struct StaleRecoveries {
-    /// The nodes that this one refutes, each with the ID of the stale recovery.
-    stale_nodes: BTreeMap<NodeId, u64>,
+    /// The nodes that this one refutes, each with the ID of the stale recovery and the time of its last frame.
+    stale_nodes: BTreeMap<NodeId, (u64, Instant)>,
     /// The nodes that refute this one, each with that ID.
     refuting_nodes: BTreeMap<NodeId, u64>,
 }
@@ -108,7 +110,7 @@ impl Node {
             }
             return true;
         };
-        if stale_nodes.insert(source, recovery_id).is_none() {
+        if stale_nodes.insert(source, (recovery_id, self.now.instant)).is_none() {
             tracing::error!(%source, "that node has recovered from a stale state; see `ruvo admin status`");
         }
         // An answer to a notice could cause an endless exchange.
@@ -121,8 +123,11 @@ impl Node {
     /// Tells every node of the stale recoveries, and asks each node of the other side whether the conflict persists.
     pub(crate) fn announce_stale_recoveries(&mut self) {
         let (state, map) = (&mut self.conflicts.stale_recoveries, &self.cluster_map);
-        state.stale_nodes.retain(|&node_id, _| map.has_member(node_id) || map.find_node(node_id).is_none());
-        for recovery_id in BTreeSet::from_iter(state.stale_nodes.values().copied()) {
+        state.stale_nodes.retain(|&node_id, (_, last_frame_at)| {
+            map.has_member(node_id)
+                || (map.find_node(node_id).is_none() && self.now.instant < *last_frame_at + REPORT_LIFETIME)
+        });
+        for recovery_id in BTreeSet::from_iter(state.stale_nodes.values().map(|&(recovery_id, _)| recovery_id)) {
             map.list_members()
                 .for_each(|node| self.output.send_to_peer(node.node_id, Kind::StaleRecovery(recovery_id)));
         }

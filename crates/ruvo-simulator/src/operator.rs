@@ -12,7 +12,7 @@ use ruvo_protocol::FEATURE_VERSION;
 use self::recovery::RecoveryOperator;
 use crate::CheckResult;
 use crate::cluster::{Cluster, Input, Membership};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Severity};
 use crate::scheduler::Scheduler;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
@@ -63,7 +63,8 @@ impl Operator {
         if !self.scenario.change_weights.is_empty() || self.scenario.replaces_nodes {
             scheduler.schedule_at(scheduler.now, OperatorTask::ChangeCluster);
         }
-        if self.scenario.severity.may_lose_data() {
+        // One lost disk beside one that has yet to finish its bootstrap is a majority to the controller.
+        if self.scenario.severity > Severity::Minority {
             scheduler.schedule_at(scheduler.now, OperatorTask::CheckStatus);
         }
     }

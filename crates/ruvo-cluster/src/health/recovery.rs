@@ -69,6 +69,12 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
             status.bootstrap_conflict.iter().flat_map(|conflict| &conflict.nodes).sorted().dedup().join(" "),
             node_ids.iter().join(" ")
         ),
+        HistoryConflict::SilentNodes { silent_ids, stopped_ids } => format!(
+            "stopped by nodes {}, which are from another history and do not answer. Start them, or restart nodes {} to \
+             continue without them",
+            silent_ids.iter().join(" "),
+            stopped_ids.iter().join(" ")
+        ),
         HistoryConflict::Shard { shard_id, node_ids } => {
             let (shard, node_ids) = (format_shard_argument(shard_id), node_ids.iter().join(" "));
             format!(

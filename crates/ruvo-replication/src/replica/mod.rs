@@ -195,6 +195,7 @@ impl Replica {
             Body::Conflict(configuration) => self.handle_conflict(from, &configuration, context),
             // The survey asks only the members that this replica knows of, and they may all have been replaced.
             Body::Heartbeat(_) | Body::VoteRequest(_) if self.recovery.is_isolated() && !is_member => {
+                self.send_configuration(from, context);
                 self.send_now(from, Body::ConfigurationRequest(()), context);
             }
             _ if self.recovery.is_isolated() => {}

@@ -165,7 +165,7 @@ impl Replica {
     /// Starts the running survey again, if there is one.
     pub(super) fn restart_survey(&mut self, context: &mut Context) {
         if self.recovery.survey.is_some() {
-            self.start_recovery_if_needed(context);
+            self.start_survey(None, context);
         }
     }
 
@@ -176,10 +176,11 @@ impl Replica {
         }
         self.recovery.leaderless_ticks = self.recovery.leaderless_ticks.saturating_add(1);
         self.recovery.survey.iter_mut().for_each(Survey::tick);
-        if self.recovery.leaderless_ticks >= SURVEY_INTERVAL_TICKS && self.recovery.survey.is_none() {
-            self.start_recovery_if_needed(context);
-        } else {
+        if self.recovery.leaderless_ticks < SURVEY_INTERVAL_TICKS || self.recovery.survey.is_some() {
             self.send_recovery_requests(context);
+        } else if !self.recovery.is_intact() || self.is_empty() {
+            // If all replicas have skipped their split, only a forced recovery starts them, and that needs a survey.
+            self.start_survey(None, context);
         }
     }
 

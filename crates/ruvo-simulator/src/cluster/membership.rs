@@ -65,6 +65,14 @@ impl Cluster {
         }
     }
 
+    /// Stops counting the nodes that the newest map has removed, even if they have a map of another history.
+    pub fn note_removed_nodes(&mut self) {
+        let nodes = self.find_newest_map().into_iter().flat_map(|map| &map.nodes);
+        for node_id in Vec::from_iter(nodes.filter(|node| node.state == NodeState::Removed).map(|node| node.node_id)) {
+            self.get_host(node_id).membership = Membership::Removed;
+        }
+    }
+
     /// Starts an empty machine for each node whose removal all members have lost, since the status reports it as down.
     pub fn replace_removed_nodes(&mut self, scheduler: &mut Scheduler) {
         for node_id in self.scenario.list_node_ids() {

@@ -1,6 +1,6 @@
 //! Runs the commands that may lose data, each only where `ruvo admin status` names it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, ShardInfo};
@@ -9,7 +9,7 @@ use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::RecoveryScope;
 
 use crate::CheckResult;
-use crate::cluster::{Cluster, Input, Membership};
+use crate::cluster::{Cluster, ClusterTask, Input, Membership};
 use crate::scheduler::{Scheduler, Time};
 
 /// How long the status must name a command before the operator runs it.
@@ -18,8 +18,8 @@ const REACTION_DELAY: Duration = Duration::from_secs(3);
 /// A command, with the nodes that get it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Remedy {
-    DiscardHistory(HistoryConflict),
-    RecoverShard { shard_id: ShardId, scope: RecoveryScope, node_ids: Vec<NodeId> },
+    ResolveConflict(HistoryConflict),
+    RecoverShard { shard_id: ShardId, scope: RecoveryScope, node_ids: BTreeSet<NodeId> },
 }
 
 #[derive(Default)]
@@ -40,6 +40,9 @@ impl RecoveryOperator {
             }
             _ => Vec::new(),
         };
+        if remedies.is_empty() && cluster.is_connected() {
+            cluster.note_removed_nodes();
+        }
         self.request_times.retain(|remedy, _| remedies.contains(remedy));
         for remedy in remedies {
             if scheduler.now < *self.request_times.entry(remedy.clone()).or_insert(scheduler.now) + REACTION_DELAY {
@@ -61,11 +64,18 @@ fn follow_remedy(remedy: Remedy, cluster: &mut Cluster, scheduler: &mut Schedule
             }
             return Ok(());
         }
-        Remedy::DiscardHistory(HistoryConflict::Cluster { node_ids }) => {
+        Remedy::ResolveConflict(HistoryConflict::SilentNodes { stopped_ids, .. }) => {
+            for node_id in stopped_ids {
+                cluster.stop_node(node_id, false, scheduler);
+                scheduler.schedule_at(scheduler.now, ClusterTask::Start(node_id));
+            }
+            return Ok(());
+        }
+        Remedy::ResolveConflict(HistoryConflict::Cluster { node_ids }) => {
             let kept_map = find_other_history(node_ids[0], cluster).cloned();
             (node_ids, kept_map)
         }
-        Remedy::DiscardHistory(
+        Remedy::ResolveConflict(
             HistoryConflict::Shard { node_ids, .. } | HistoryConflict::UnlistedReplicas { node_ids, .. },
         ) => (node_ids, None),
     };
@@ -87,12 +97,12 @@ fn find_other_history(node_id: NodeId, cluster: &Cluster) -> Option<&ClusterMap>
 fn list_remedies(map: &ClusterMap, statuses: &[NodeStatus]) -> Vec<Remedy> {
     let advisor = RecoveryAdvisor::new(map, statuses);
     if let Some(conflict) = statuses.iter().filter_map(|status| advisor.find_conflict(status)).min() {
-        return vec![Remedy::DiscardHistory(conflict)];
+        return vec![Remedy::ResolveConflict(conflict)];
     }
     let find_recovery = |group: &ShardInfo| {
         advisor.find_recovery_wait(group).filter(|wait| wait.needs_forced_recovery())?;
         let (shard_id, scope) = (group.shard_id, advisor.select_recovery_scope(group.shard_id));
-        Some(Remedy::RecoverShard { shard_id, scope, node_ids: group.list_nodes().collect() })
+        Some(Remedy::RecoverShard { shard_id, scope, node_ids: advisor.list_recovery_nodes(group) })
     };
     match find_recovery(&map.controller) {
         Some(remedy) => vec![remedy],
