@@ -58,13 +58,22 @@ impl Replica {
             let view = context.storage.store.snapshot();
             self.run_job(JobQueue::BackgroundRead, context, move |storage| {
                 let result = storage.write_auxiliary_file(&name, |file| write_backup(&*view, [shard], file).map(drop));
-                match &result {
-                    Ok(()) => tracing::warn!(%shard, name, "copied a superseded replica to the data directory"),
-                    Err::<_, BackupError>(error) => {
+                let result = result.map_err(|error| match error {
+                    BackupError::Io(error) => error.downcast().map_or_else(BackupError::Io, BackupError::Storage),
+                    error => error,
+                });
+                match result {
+                    Ok(()) => {
+                        tracing::warn!(%shard, name, "copied a superseded replica to the data directory");
+                        Ok(ReplicaCompletion::StatePreserved(Some(position)))
+                    }
+                    // The node exits as for any other job, and a corrupt disk goes into the quarantine.
+                    Err(BackupError::Storage(error)) if !error.is_disk_full() => Err(error),
+                    Err(error) => {
                         tracing::error!(%shard, name, %error, "cannot copy a superseded replica, so it does not rejoin");
+                        Ok(ReplicaCompletion::StatePreserved(None))
                     }
                 }
-                Ok(ReplicaCompletion::StatePreserved(result.ok().map(|()| position)))
             });
         }
         false
