@@ -6,6 +6,9 @@ use crate::{CONTROLLER_SHARD_ID, ClusterMap, ConfigurationReport, MapDelta, Shar
 
 /// Adds to `delta` what follows from `report`, if it is newer than the row `group`.
 pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport, delta: &mut MapDelta) {
+    if report.configuration.version >= group.configuration_version {
+        record_children(map, report, delta);
+    }
     let Some(updated_group) = update_row(map, group, &report.configuration) else {
         if group.configuration.is_empty() && group.parent_version.is_none() && !group.has_started {
             delta.add_group(ShardInfo { has_started: true, ..group.clone() });
@@ -25,24 +28,28 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
         return;
     };
     if group.shard_id != CONTROLLER_SHARD_ID {
-        for (child_id, configuration) in &report.children {
-            let row = map.find_shard(configuration.first_hash);
-            // The row is missing only if the controller has lost data.
-            let missing_row = ShardInfo::new(*child_id, configuration.first_hash, configuration.voters.clone());
-            let row = if row.first_hash == configuration.first_hash { row } else { &missing_row };
-            // A fork of the map has given a pending row another ID. If it has retired this one, the row stays empty.
-            let shard_id = if row.retired_ids.contains(child_id) { row.shard_id } else { *child_id };
-            if (row.shard_id == *child_id || row.parent_version.is_some())
-                && let Some(child) = update_row(map, row, configuration)
-            {
-                delta.add_group(ShardInfo { shard_id, ..child });
-            }
-        }
         // The shard has changed and still owns these rows, so it will never create them under their present IDs: their
         // splits lost a race with a move, or were lost in a recovery. One ID must never be created twice.
         list_covered_rows(map, group, report).iter().for_each(|row| replace_child(map, &updated_group, row, delta));
     }
     delta.add_group(updated_group);
+}
+
+/// Completes the rows of the splits in `report`.
+fn record_children(map: &ClusterMap, report: &ShardReport, delta: &mut MapDelta) {
+    for (child_id, configuration) in &report.children {
+        let row = map.find_shard(configuration.first_hash);
+        // The row is missing only if the controller has lost data.
+        let missing_row = ShardInfo::new(*child_id, configuration.first_hash, configuration.voters.clone());
+        let row = if row.first_hash == configuration.first_hash { row } else { &missing_row };
+        // A fork of the map has given a pending row another ID. If it has retired this one, the row stays empty.
+        let shard_id = if row.retired_ids.contains(child_id) { row.shard_id } else { *child_id };
+        if (row.shard_id == *child_id || row.parent_version.is_some())
+            && let Some(child) = update_row(map, row, configuration)
+        {
+            delta.add_group(ShardInfo { shard_id, ..child });
+        }
+    }
 }
 
 /// Lists the rows after `group` whose first hashes the shard of `report` owns.
