@@ -98,7 +98,7 @@ pub struct Credentials {
     /// The shard's epoch in this incarnation's first `Welcome`, if there was one. Store it before the first send, or a
     /// restored copy may repeat its sends in an epoch that has forgotten them.
     pub epoch: Option<u64>,
-    /// The position of this incarnation's last `Welcome`. Without it, a shard that was rolled back to an earlier
+    /// The position of the last `Welcome`, also of a replaced incarnation. Without it, a shard that was rolled back to an earlier
     /// incarnation refuses the login as superseded.
     pub position: Option<HistoryPosition>,
     /// Creates the account at login. Keep it until the first `Welcome`.

@@ -169,8 +169,9 @@ impl Device {
     /// Abandons everything that another copy of the store may also have used: send sequences, dots, sending ratchets
     /// and one-time keys. If the store `is_restored`, that copy may also have sent the outbox.
     fn start_incarnation(&mut self, replaced_incarnation: u64, is_restored: bool) -> Result<()> {
+        let position = self.context.progress.incarnation.position;
         self.context.progress.incarnation =
-            Incarnation { epoch: self.epoch(), ..Incarnation::generate(replaced_incarnation) };
+            Incarnation { epoch: self.epoch(), position, ..Incarnation::generate(replaced_incarnation) };
         self.context.history.set_incarnation(self.context.progress.incarnation.id);
         olm::retire_all_sessions(&self.context.store)?;
         outbound_megolm::delete_all_sessions(&self.context.store)?;

@@ -360,7 +360,8 @@ impl Session {
             if *login.epoch.get_or_insert(epoch) != epoch {
                 return Err(StopReason::EpochChanged { epoch }.into());
             }
-            login.replaced_incarnation = 0;
+            // The position is from the replaced incarnation, and the new one has nothing to lose yet.
+            welcome.is_rolled_back &= std::mem::take(&mut login.replaced_incarnation) == 0;
             login.sign_up = None;
             login.position = welcome.position;
         }

@@ -40,3 +40,14 @@ fn a_session_that_logs_in_ignores_the_time_of_a_challenge() {
     fixture.receive(Server::Welcome(Welcome { relay_time_ms: 7, is_rolled_back: true, ..Welcome::default() }));
     assert_eq!(fixture.session.estimate_relay_time_ms(fixture.now), Some(7));
 }
+
+#[test]
+fn a_new_incarnation_presents_the_last_position_and_continues_if_that_is_lost() {
+    let position = Some(HistoryPosition { branch_id: 7, index: 1 });
+    let mut fixture =
+        Fixture::new(|credentials| (credentials.replaced_incarnation, credentials.position) = (5, position));
+    fixture.wait_for_connect();
+    assert_eq!(fixture.answer_challenge().position, position);
+    fixture.receive(Server::Welcome(Welcome { epoch: EPOCH, is_rolled_back: true, ..Welcome::default() }));
+    assert!(fixture.session.is_established());
+}

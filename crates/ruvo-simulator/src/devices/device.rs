@@ -292,7 +292,7 @@ impl Device {
             StopReason::Refused(error)
                 if error.code() == ErrorCode::DeviceSuperseded
                     && self.store.credentials.position.is_none()
-                    && self.store.credentials.epoch.is_some()
+                    && !context.ledger.get_mailbox(self.mailbox).is_cloned
                     && context.ledger.accounts[self.mailbox.account_index].risk.loss_time.is_some() =>
             {
                 ("stops.SupersededByRollback", Some(error.current_incarnation))
@@ -317,8 +317,7 @@ impl Device {
         if let Some(replaced_incarnation) = replaced_incarnation {
             let credentials = &mut self.store.credentials;
             credentials.incarnation = context.scheduler.random.draw_nonzero();
-            (credentials.replaced_incarnation, credentials.epoch, credentials.position) =
-                (replaced_incarnation, None, None);
+            (credentials.replaced_incarnation, credentials.epoch) = (replaced_incarnation, None);
             (credentials.confirmed_sequence, credentials.confirmed_send_id) = (0, 0);
             self.store.sends.clear();
             self.restart(context);
