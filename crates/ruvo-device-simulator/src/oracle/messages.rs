@@ -89,6 +89,7 @@ impl Oracle<'_> {
     /// Whether the author of `operation` certainly had the role for it.
     fn must_succeed(&self, operation: &Operation) -> bool {
         self.find_author_status(operation) == Status::Member
+            && !self.is_reissued_too_late(operation)
             && match operation.action {
                 Action::Edit { message, .. } => self.record.operations[message].failed_at == NEVER,
                 // Before its upload, another change can make it invalid.
@@ -98,6 +99,22 @@ impl Oracle<'_> {
                 Action::Remove(_) | Action::Demote(_) => false,
                 _ => true,
             }
+    }
+
+    /// Whether a restored outbox may have had the only copy of `operation` after its author had lost a role.
+    fn is_reissued_too_late(&self, operation: &Operation) -> bool {
+        let &Operation { account: author, conversation, .. } = operation;
+        let has_first_copy = |account| {
+            account != author
+                && self.has_original_device(account)
+                && self.record.last_loss_at < operation.created_at
+                && self.find_status(conversation, account, &Window::cover_operation(operation)) == Status::Member
+        };
+        let needs_admin = matches!(operation.action, Action::Add(_) | Action::Promote(_));
+        operation.is_restored
+            && !(0..self.record.account_ids.len()).any(has_first_copy)
+            && (self.precedes_failure(&Action::Remove(author), operation)
+                || needs_admin && self.precedes_failure(&Action::Demote(author), operation))
     }
 
     /// Whether no account of the group has lost a store, or the device lists two other accounts that are certainly
@@ -144,15 +161,17 @@ impl Oracle<'_> {
     /// A former member gets no later change of members.
     fn may_miss_voiding(&self, operation: &Operation, observation: &Observation) -> bool {
         let (account, conversation) = (self.get_account(observation), operation.conversation);
-        let precedes_failure = |account| {
-            let mut operations = self.record.list_operations(conversation);
-            operations.any(|it| it.action == Action::Remove(account) && it.created_at < operation.failed_at)
-        };
         operation.failed_at != NEVER
             && !operation.is_cancelled
-            && precedes_failure(operation.account)
-            && precedes_failure(account)
+            && self.precedes_failure(&Action::Remove(operation.account), operation)
+            && self.precedes_failure(&Action::Remove(account), operation)
             && self.find_status(conversation, account, &Window::cover_observation(observation)) != Status::Member
+    }
+
+    /// Whether a user performed `action` in the conversation of `operation` before that failed.
+    fn precedes_failure(&self, action: &Action, operation: &Operation) -> bool {
+        let mut operations = self.record.list_operations(operation.conversation);
+        operations.any(|it| it.action == *action && it.created_at < operation.failed_at)
     }
 
     fn check_order(&self, view: &View, findings: &mut Findings) {
