@@ -194,9 +194,10 @@ leave its child intact, where it retired it. The random faults force a recovery 
 | Users complete pending links before the last round of repairs, and so give up a device that was revoked meanwhile | They kept using it, and its `device_revoked` counted as `dead_end` |
 | A failure ends when every device that reported it has withdrawn it, if the operation was acknowledged or was in a restored outbox. All addressees must then show it | A concurrent removal can spare an operation, and a backup cannot know what the other copy uploaded |
 | `display_order` accepts a message from a restored outbox after one that the backup lacks, if the relay may have lost envelopes | If the first copy is lost, no device knows its time |
-| It also accepts that message after one from the same outbox that the first copy of the store got acknowledged | Its recipient may have only the later message's first copy. Dating the reissue at the backup would keep the order, but would place a message that was never sent far up in the history |
+| It also accepts that message after one from the same outbox that the first copy of the store got acknowledged, and also if each recipient of its first copy has lost a store | Its recipient may have only the later message's first copy. Dating the reissue at the backup would keep the order, but would place a message that was never sent far up in the history |
 | `failed_but_shown` and the comparison with other devices exempt a former member for a message that a removal of its author voided, if both removals preceded the failure | The confirmation may follow that member's own removal, and sending it would reveal later changes of members. The sender is told of the failure |
-| `wrong_failure` accepts the failure of an operation in a restored outbox whose author has since lost its role, unless another member certainly has the first copy | The only copy can no longer be sent, so its failure is true. `failed_but_shown` still applies |
+| `wrong_failure` accepts the failure of an operation in a restored outbox whose author has since lost its role, unless another device certainly has the first copy | The only copy can no longer be sent, so its failure is true. `failed_but_shown` still applies |
+| `not_cancellable` is accepted for any operation that was created before a relay restore. Before, that was any change of members in such a seed, and no message | Sync can return a message whose acknowledgement the restore lost |
 | Stricter: `wrong_failure` covers held operations, edits, deletes, and acknowledged adds and promotions | A voided add passed because it was reported as failed |
 | Stricter: `endless_hold` | A hold always has a gap, so `dead_end` could not report it |
 | Stricter: an account's gap must close also after blocks and expiry | It was checked only without any loss |

@@ -103,18 +103,20 @@ impl Oracle<'_> {
 
     /// Whether a restored outbox may have had the only copy of `operation` after its author had lost a role.
     fn is_reissued_too_late(&self, operation: &Operation) -> bool {
-        let &Operation { account: author, conversation, .. } = operation;
-        let has_first_copy = |account| {
-            account != author
-                && self.has_original_device(account)
-                && self.record.last_loss_at < operation.created_at
-                && self.find_status(conversation, account, &Window::cover_operation(operation)) == Status::Member
-        };
         let needs_admin = matches!(operation.action, Action::Add(_) | Action::Promote(_));
+        self.may_lack_first_copy(operation)
+            && (self.precedes_failure(&Action::Remove(operation.account), operation)
+                || needs_admin && self.precedes_failure(&Action::Demote(operation.account), operation))
+    }
+
+    /// Whether `operation` was in a restored outbox, and no device certainly has what the earlier store uploaded.
+    fn may_lack_first_copy(&self, operation: &Operation) -> bool {
+        let has_first_copy = |account| {
+            self.has_original_device(account) && self.find_addressee_status(operation, account) == Status::Member
+        };
         operation.is_restored
-            && !(0..self.record.account_ids.len()).any(has_first_copy)
-            && (self.precedes_failure(&Action::Remove(author), operation)
-                || needs_admin && self.precedes_failure(&Action::Demote(author), operation))
+            && (self.record.last_loss_at > operation.created_at
+                || !(0..self.record.account_ids.len()).any(has_first_copy))
     }
 
     /// Whether no account of the group has lost a store, or the device lists two other accounts that are certainly
@@ -178,12 +180,11 @@ impl Oracle<'_> {
         let mut numbers = BTreeSet::new();
         for message in view.messages.iter().map(|displayed| &self.record.operations[displayed.number]) {
             let mut later_messages = numbers.range(message.number..).map(|&number| &self.record.operations[number]);
-            // If the relay lost the first copy, a restored outbox dates the second without knowing the later message's time.
+            // If the first copy is lost, a restored outbox dates the second without knowing the later message's time.
             let is_dated_again = |later: &Operation| {
-                message.is_restored
+                self.may_lack_first_copy(message)
                     && (later.discarded_at < message.settled_at
                         || later.is_restored && later.acknowledged_at < message.settled_at)
-                    && self.record.last_loss_at > message.created_at
             };
             if let Some(later) = later_messages.find(|it| is_earlier_in_store(message, it) && !is_dated_again(it)) {
                 findings.report("display_order", format_args!("displays {later} before {message}"));

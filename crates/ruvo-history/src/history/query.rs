@@ -184,7 +184,8 @@ impl History<'_> {
             unread_count: state.unread_count,
             buffered_count: state.buffered_count,
             has_gap: (state.waiting_count > 0 || state.incomplete_stream_count > 0)
-                && !self.lacks_only_unreadable_operations(id)?,
+                && !self.lacks_only_unreadable_operations(id)?
+                || self.has_unknown_members(id)?,
         })
     }
 

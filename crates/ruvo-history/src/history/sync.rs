@@ -62,15 +62,29 @@ pub struct SyncCursor {
 }
 
 impl History<'_> {
-    /// Returns the other accounts that are members of a conversation, ascending. A pending removal omits nobody.
+    /// Returns the other accounts of [`Self::list_authors`] in any conversation, ascending.
     pub fn list_correspondents(&mut self) -> Result<Vec<AccountId>, HistoryError> {
         let mut account_ids = BTreeSet::new();
         for conversation in self.list_conversations()? {
-            let members = [self.list_members(conversation.id)?, self.list_published_members(conversation.id)?];
-            account_ids.extend(members.iter().flatten().map(|member| member.account_id));
+            account_ids.extend(self.list_authors(conversation.id)?);
         }
         account_ids.remove(&self.local_account_id());
         Ok(account_ids.into_iter().collect())
+    }
+
+    /// Returns the accounts whose missing messages would take effect: the members, and the former members whose removal
+    /// has no complete cutoff.
+    pub fn list_authors(&mut self, conversation_id: ConversationId) -> Result<Vec<AccountId>, HistoryError> {
+        Ok(if conversation_id.is_group() {
+            self.load_membership(conversation_id)?.list_authors().collect()
+        } else {
+            self.list_known_members(conversation_id)?.iter().map(|member| member.account_id).collect()
+        })
+    }
+
+    /// Returns the former admins of a group whose missing changes of members would take effect, ascending.
+    pub fn list_unconfirmed_admins(&mut self, conversation_id: ConversationId) -> Result<Vec<AccountId>, HistoryError> {
+        Ok(self.load_membership(conversation_id)?.list_unconfirmed_admins().collect())
     }
 
     /// Like [`Self::list_members`], but an unknown conversation has none.
@@ -267,7 +281,7 @@ impl History<'_> {
     }
 
     /// Whether `conversation_id` is a group whose creation is missing. Anybody may be in it.
-    pub fn has_unknown_members(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
+    pub fn has_unknown_members(&mut self, conversation_id: ConversationId) -> Result<bool, StoreError> {
         Ok(conversation_id.is_group() && self.load_membership(conversation_id)?.heads().is_empty())
     }
 

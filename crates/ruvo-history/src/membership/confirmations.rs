@@ -2,7 +2,7 @@
 
 use ruvo_protocol::{AccountId, DeviceAddress};
 
-use super::{Grant, Membership};
+use super::{Grant, Membership, Node};
 use crate::{Header, Removal, Role};
 
 /// How long admins leave the confirmation of a removal to its author.
@@ -77,6 +77,26 @@ impl Membership {
         limited_grants
     }
 
+    /// Returns the members, and the former members whose messages no complete cutoff limits yet, ascending.
+    pub fn list_authors(&self) -> impl Iterator<Item = AccountId> {
+        let may_write = |&account_id: &AccountId| {
+            self.list_grants(account_id, Role::Member).any(|grant| {
+                self.current.is_effective[grant.node_index] && !self.has_complete_cutoff(account_id, grant)
+            })
+        };
+        self.grants.keys().copied().filter(may_write)
+    }
+
+    /// Returns the accounts whose admin role only a published provisional removal has ended, ascending.
+    pub fn list_unconfirmed_admins(&self) -> impl Iterator<Item = AccountId> {
+        let is_unconfirmed = |grant: &Grant| {
+            let indexes = grant.removal_indexes.iter().filter(|&&index| self.current.is_in_force[index]);
+            let mut removals = indexes.map(|&index| &self.nodes[index]);
+            removals.clone().any(Node::is_published) && !removals.any(Node::is_final)
+        };
+        self.grants.keys().copied().filter(move |&id| self.list_grants(id, Role::Admin).any(is_unconfirmed))
+    }
+
     /// Whether a head is the final leaving of its author, which no other account's operation reveals.
     pub fn ends_with_leave(&self) -> bool {
         let mut heads = self.nodes.iter().enumerate().filter(|(_, node)| self.heads().contains(&node.id));
@@ -92,6 +112,10 @@ impl Membership {
         grants.filter_map(|(account_id, grant)| self.check_confirmation(account_id, grant)).collect()
     }
 
+    fn has_complete_cutoff(&self, account_id: AccountId, grant: &Grant) -> bool {
+        self.list_deciding_removals(account_id, grant).iter().any(|copy| copy.placement.is_cutoff_complete)
+    }
+
     /// Returns `None` if `grant` of `account_id` is active or confirmed, or if this device is about to confirm it.
     fn check_confirmation(&self, account_id: AccountId, grant: &Grant) -> Option<UnconfirmedGrant> {
         let &Grant { node_index, role, .. } = grant;
@@ -102,10 +126,7 @@ impl Membership {
             Role::Member => {
                 self.current.is_effective[node_index]
                     && !removals.is_empty()
-                    && !self
-                        .list_deciding_removals(account_id, grant)
-                        .iter()
-                        .any(|copy| copy.placement.is_cutoff_complete)
+                    && !self.has_complete_cutoff(account_id, grant)
             }
             Role::Admin => {
                 self.current.is_in_force[node_index]

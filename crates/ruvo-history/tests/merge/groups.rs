@@ -231,3 +231,15 @@ fn many_concurrent_departures_are_merged_into_one_head() {
     assert_eq!(admin.send_text(id, "m", 20).header.payload.audience[0].len(), 1);
     assert_eq!(list_members(admin, id), [0]);
 }
+
+#[test]
+fn group_with_only_private_operations_shows_a_gap() {
+    let ([mut laptop], id) = create_group(1);
+    let mut phone = TestDevice::new(0, 2);
+    let (scope, key) = (ruvo_history::StateScope::Account, "muted".to_owned());
+    phone.receive(&laptop.publish(id, Change::SetState { scope, key, value: "1".into() }, 10));
+    assert!(get_summary(&mut phone, id).has_gap);
+
+    phone.sync_from(&mut laptop);
+    assert!(!get_summary(&mut phone, id).has_gap);
+}

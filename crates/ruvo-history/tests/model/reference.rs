@@ -98,6 +98,8 @@ impl<'a> Model<'a> {
             self.is_waiting(header)
                 || !is_former_member && !self.is_loser(header) && !self.membership.contains_all(list_parents(header))
         });
+        let lacks_creation = self.headers.iter().any(|header| header.payload.conversation_id.is_group())
+            && !self.headers.iter().any(|header| matches!(header.payload.action, Action::CreateGroup { .. }));
         for header in self.select(|header| self.is_awaiting_content(header)) {
             known_dots.remove(&header.dot());
         }
@@ -107,7 +109,7 @@ impl<'a> Model<'a> {
             members: self.list_members(),
             registers,
             buffered_count,
-            has_gap: has_hole || lacks_dependency,
+            has_gap: has_hole || lacks_dependency || lacks_creation,
             known_dots,
             content_dots: self.select(|header| self.find_content(header).is_some()).map(Header::dot).collect(),
             conflicting_dots: self.select(|header| self.is_outranked(header)).map(Header::dot).collect(),

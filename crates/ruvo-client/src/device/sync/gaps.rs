@@ -174,15 +174,15 @@ impl HistorySync {
         Ok(())
     }
 
-    /// Calls [`Self::extend_unbounded_gap`] with the members of `conversation_ids`.
+    /// Calls [`Self::extend_unbounded_gap`] with the possible authors in `conversation_ids`.
     pub(super) fn extend_gap_to_members(
         &mut self,
         context: &mut Context,
         conversation_ids: impl IntoIterator<Item = ConversationId>,
     ) -> Result<()> {
         for id in conversation_ids {
-            let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
-            self.extend_unbounded_gap(context, members.iter().map(|member| member.account_id))?;
+            let account_ids = context.history.run(&context.store, |history| history.list_authors(id))?;
+            self.extend_unbounded_gap(context, account_ids)?;
         }
         Ok(())
     }

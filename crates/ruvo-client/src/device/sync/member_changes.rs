@@ -24,6 +24,8 @@ struct Suspect {
     gap: GapRow,
     /// Otherwise it can hide only that its account has left.
     may_concern_others: bool,
+    /// Its account's admin role has ended provisionally. The answer that allows the confirmation resolves it.
+    is_unconfirmed_admin: bool,
 }
 
 impl HistorySync {
@@ -72,7 +74,7 @@ impl HistorySync {
         id: ConversationId,
     ) -> Result<bool> {
         let (gaps, check) = (context.store.gaps().load_all()?, context.store.group_checks().load(id)?);
-        let members = context.history.run(&context.store, |history| history.list_members(id))?;
+        let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
         // Any former member may have been an admin.
         let mut authors = members.clone();
         for &GapRow { account_id, .. } in &gaps {
@@ -84,20 +86,15 @@ impl HistorySync {
         }
         let suspects = list_suspects(context, id, &authors, &gaps, check)?.into_iter();
         let gaps: Vec<_> = suspects.filter(|suspect| suspect.may_concern_others).map(|suspect| suspect.gap).collect();
-        let Some(&gap) = gaps.iter().max_by_key(|gap| gap.opened_at) else { return Ok(false) };
+        let Some(opened_at) = gaps.iter().map(|gap| gap.opened_at).max() else { return Ok(false) };
 
-        let (mut peers, own_account_id) = (context.store.sync_peers().load_all()?, context.account_id());
-        let is_answered = members.iter().any(|member| is_witness(id, &peers, gap, member.account_id))
-            || list_suppliers(&members).all(|account_id| {
-                account_id == own_account_id || gap.list_answers(&peers, account_id).next().is_some()
-            }) && !(gaps.iter().any(|gap| gap.account_id == own_account_id)
-                && awaits_correspondents(context, &peers)?);
-        if is_answered && context.store.unverified().is_empty()? {
+        let mut peers = context.store.sync_peers().load_all()?;
+        if are_answered(context, id, &members, &peers, &gaps)? {
             return Ok(false);
         }
         // Each answer starts a review of the groups whose `confirmed_at` is not 0.
         context.store.group_checks().save(id, GroupCheck { confirmed_at: check.confirmed_at.max(1), ..check })?;
-        self.ask_witnesses(context, &mut peers, id, &members, gap.opened_at).map(|()| true)
+        self.ask_witnesses(context, &mut peers, id, &members, opened_at).map(|()| true)
     }
 
     /// Stops holding the operations of the group `id` for the present gaps, which perhaps no device can fill.
@@ -143,7 +140,7 @@ pub(super) fn has_current_members(
     gaps: &[GapRow],
     peers: &Peers,
 ) -> Result<bool> {
-    let members = context.history.run(&context.store, |history| history.list_members(id))?;
+    let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
     // Only the sealing of an own operation checks what a block has withheld.
     let is_member = |gap: &GapRow| members.binary_search_by_key(&gap.account_id, |member| member.account_id).is_ok();
     if gaps.iter().any(|gap| gap.cause == GapCause::Block && is_member(gap)) {
@@ -169,21 +166,30 @@ fn list_suspects(
     check: GroupCheck,
 ) -> Result<Vec<Suspect>> {
     let mut suspects = Vec::new();
+    let unconfirmed_admins = context.history.run(&context.store, |history| history.list_unconfirmed_admins(id))?;
     for &gap in gaps {
-        let Ok(index) = members.binary_search_by_key(&gap.account_id, |member| member.account_id) else { continue };
-        let (is_admin, is_own) = (members[index].is_admin, gap.account_id == context.account_id());
-        let is_private = is_own && gap.device_index.is_none() && context.progress.own_gap.has_shared_operations;
-        if gap.cause == GapCause::Block {
-            let seen_at = context.store.gaps().find_withheld_change(gap.account_id)?;
-            let gap = seen_at.map(|opened_at| GapRow { opened_at, ..gap });
-            suspects.extend(gap.map(|gap| Suspect { gap, may_concern_others: is_admin }));
-        } else if gap.opened_at > check.complete_at && !is_private {
-            suspects.push(Suspect { gap, may_concern_others: is_admin });
-        }
+        let member =
+            members.binary_search_by_key(&gap.account_id, |member| member.account_id).ok().map(|index| members[index]);
+        let is_unconfirmed_admin = unconfirmed_admins.binary_search(&gap.account_id).is_ok();
+        let is_private = gap.account_id == context.account_id()
+            && gap.device_index.is_none()
+            && context.progress.own_gap.has_shared_operations;
+        let opened_at = match gap.cause {
+            _ if member.is_none() && !is_unconfirmed_admin => None,
+            GapCause::Block => context.store.gaps().find_withheld_change(gap.account_id)?,
+            _ => Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at && !is_private),
+        };
+        let Some(gap) = opened_at.map(|opened_at| GapRow { opened_at, ..gap }) else { continue };
+        suspects.extend(member.map(|it| Suspect { gap, may_concern_others: it.is_admin, is_unconfirmed_admin: false }));
+        suspects.extend(is_unconfirmed_admin.then_some(Suspect {
+            gap,
+            may_concern_others: true,
+            is_unconfirmed_admin,
+        }));
     }
     for row in update_holes(context, id)?.into_iter().filter(|row| row.hole.is_control) {
         let gap = GapRow::new(row.hole.account_id, GapCause::Expiry, row.opened_at);
-        suspects.push(Suspect { gap, may_concern_others: true });
+        suspects.push(Suspect { gap, may_concern_others: true, is_unconfirmed_admin: false });
     }
     Ok(suspects)
 }
@@ -196,7 +202,32 @@ fn is_resolved(
     peers: &Peers,
     suspect: Suspect,
 ) -> Result<bool> {
+    if suspect.is_unconfirmed_admin {
+        return are_answered(context, id, members, peers, &[suspect.gap]);
+    }
     Ok(is_witnessed(context, id, members, peers, suspect)? || is_exhausted(context, id, members, peers, suspect)?)
+}
+
+/// Whether one member has answered since each of `gaps` opened that it lacks no change, or else all suppliers have answered.
+fn are_answered(
+    context: &Context,
+    id: ConversationId,
+    members: &[Member],
+    peers: &Peers,
+    gaps: &[GapRow],
+) -> Result<bool> {
+    let own_account_id = context.account_id();
+    for &gap in gaps {
+        let has_answered =
+            |account_id| account_id == own_account_id || gap.list_answers(peers, account_id).next().is_some();
+        let is_answered = members.iter().any(|member| is_witness(id, peers, gap, member.account_id))
+            || list_suppliers(members).all(has_answered)
+                && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?);
+        if !is_answered {
+            return Ok(false);
+        }
+    }
+    context.store.unverified().is_empty()
 }
 
 /// Whether members have answered that they lack no change. One of them cannot vouch for its own membership.

@@ -166,7 +166,7 @@ pub(super) fn record_late_groups(context: &mut Context, operations: &[AuthenticO
         return Ok(());
     }
     for id in ids {
-        if context.history.run(&context.store, |history| history.has_unknown_members(id))? {
+        if context.history.run(&context.store, |history| Ok(history.has_unknown_members(id)?))? {
             context.store.gaps().add_unrecoverable(id)?;
         }
     }
