@@ -19,6 +19,9 @@ and blocks its thread. A limit of 30 s was too low: two large groups with a rela
 | `wrong_failure` of an add; a leak that no seed showed | Holds used the members after all pending changes. A pending removal, even a later one or the own leaving, hid its account's gap | Holds use the published members |
 | `wrong_members`, `wrong_failure` of a message | An add of a former member depended on another's leaving. Its author had left too, and supplied only its own operations | A former member of a small group supplies all membership operations |
 | The same, without a gap | A former member ignored its control lane, even a buffered add of itself | That add is a gap |
+| `wrong_failure` of an add | A demoted admin counted as an ordinary member, so its gap did not postpone the confirmation. A removed one held no later message | Until the confirmation, its gap waits for one member's answer |
+| `wrong_failure` of a message | A relay's loss opened gaps only for members, so the cutoff of a removal in progress counted as complete | It also opens one for each former member without a complete cutoff |
+| `wrong_members` | A group that was known only by a private operation showed no members and no gap | A group without its creation has a gap |
 | `wrong_failure` of a promotion | A redundant change was sealed as a no-op, which a restored backup took for a cancellation | It is sealed as an empty change |
 
 I first read the reused dot as a fault of the removal in the same trace. The `conflict` event at the time of sealing showed the cause.

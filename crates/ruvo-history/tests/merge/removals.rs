@@ -347,3 +347,18 @@ fn restored_change_of_members_that_was_redundant_does_not_fail() {
     assert!(restored.open_history().update_pending_operations(id).unwrap().is_empty());
     assert_eq!(list_members(&mut restored, id), [0, 1]);
 }
+
+#[test]
+fn removed_account_is_a_correspondent_until_a_cutoff_is_complete() {
+    let ([mut admin, removed], id) = create_group(2);
+    admin.has_gap = true;
+    for handle in create_steps::<2>(&mut admin, id, build_removal(1)) {
+        assert_eq!(admin.open_history().list_correspondents().unwrap(), [removed.account_id()]);
+        admin.seal(handle, 10);
+    }
+    assert_eq!(admin.open_history().list_correspondents().unwrap(), [removed.account_id()]);
+
+    admin.has_gap = false;
+    run_maintenance(&mut admin, id, 20);
+    assert_eq!(admin.open_history().list_correspondents().unwrap(), []);
+}

@@ -4,7 +4,6 @@ use ruvo_client::{Change, Content, ConversationId, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
-use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, list_files, run_sync_rounds};
 
 #[track_caller]
@@ -192,23 +191,4 @@ fn removed_or_demoted_admin_keeps_the_changes_that_a_block_withheld() {
         assert!(!stores_text(&removed, "confidential"));
         assert!(creator.list_members(group_id).unwrap().iter().all(|it| it.account_id != removed.account_id()));
     }
-}
-
-#[test]
-fn pending_removal_keeps_a_message_that_a_restored_relay_lost() {
-    let cluster = TestCluster::start();
-    let [admin, removed] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = admin.upload(admin.create_group(&[])).conversation_id;
-    admin.publish(group_id, Change::AddMembers(vec![removed.account_id()]));
-    removed.sync_once();
-    back_up_relay(&cluster);
-    removed.send(group_id, "lost by the relay");
-    admin.submit(group_id, Change::RemoveMembers(vec![removed.account_id()])).unwrap();
-
-    restore_relay(&cluster);
-    for _ in 0..3 {
-        admin.sync_once();
-    }
-    run_sync_rounds(&[&admin, &removed]);
-    assert_converged(&[&admin, &removed], group_id, &["lost by the relay"]);
 }
