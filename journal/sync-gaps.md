@@ -171,3 +171,28 @@ The flag is `keeps_members` rather than its opposite, so that the sends of versi
 The other five seeds had two causes. A former member of a group without members did not return the requester's own operations,
 because an empty list of members also stood for an unknown group. And a gap in the own account was ignored unless that was an admin,
 although it may hide that the account has left, after which no change of members reaches it.
+
+## Faults that scans of 10,000 and more seeds found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `silent_gap` in a group without known members | Only gaps of known members affected it | Any gap does |
+| `wrong_failure` after a relay restore | A pending removal took its account out of the correspondents, so the cutoff counted as complete | Published members count too |
+| `silent_gap` after an unblock | A recovered author had its message, but not the view that sync needs to serve it, and reported no gap | It reports one |
+| `silent_gap` for a first contact | An own device's answer had no gap for a sender that it did not know either | The answer lists the accounts that have supplied the relay's loss |
+| `silent_gap` after a restore in place | A login whose position the shard has lost replaces any incarnation, which hid the other copy | The welcome reports that |
+| `silent_gap` in a group that a recovered account found late | Losses were recorded only for the groups known when the own gap closed | A later group with own operations is recorded too |
+| `false_gap` that came and went daily | Two own devices were complete by each other's answers, and each new answer withdrew the last | Completions are kept |
+| `false_gap` after a revocation or a restore | Only the author was asked for an undecryptable message | The gap is widened to the account |
+| `not_supplied` after pruning | A device displayed an edit, which a new device could not without the original's text | An edited message awaits no content |
+
+Wrong steps:
+
+- I made witnesses as strict about an ordinary member's leaving as about an admin's changes. After a relay restore, one unused device of any
+  member then held the group for everybody, and a test timed out. A witness now needs one answer from that member's account.
+- For the first contact, I first gave the gap a new time instead of extending the answer. A device whose own gap was still open kept the fault.
+- I blamed a `leak` on a hole that did not grow with a buffered removal. It now does, but the seed's cause was a former member that did
+  not supply a third account's membership operation.
+
+Two holds still end only by a release, because an answer may not confirm its author's membership: that of a restored admin with one other
+member, and that after a blocked or deleted admin's change when only one other member can answer.

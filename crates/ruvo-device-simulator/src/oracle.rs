@@ -98,6 +98,19 @@ impl Oracle<'_> {
     fn is_required(&self, operation: &Operation, observation: &Observation) -> bool {
         self.is_binding(operation, observation.synced_at)
             && self.find_addressee_status(operation, self.get_account(observation)) == Status::Member
+            && !(observation.has_account_gap && self.is_in_erased_conversation(operation))
+    }
+
+    /// Whether a restore of the relay and lost stores have erased every trace of the direct conversation of
+    /// `operation`. Its accounts may open it again, and cannot tell that from its first opening.
+    fn is_in_erased_conversation(&self, operation: &Operation) -> bool {
+        let is_erased = |it: &Operation| {
+            it.discarded_at != NEVER && self.final_observations.iter().all(|other| other.find_message(it).is_none())
+        };
+        let mut operations = self.record.list_operations(operation.conversation);
+        self.record.relay_restored_at.is_some()
+            && self.record.conversations[operation.conversation].direct_accounts.is_some()
+            && operations.all(|it| it.created_at > operation.discarded_at || is_erased(it))
     }
 
     /// Whether the device that created `operation` has it at the end, and has synced then.

@@ -30,6 +30,7 @@ pub struct PendingLogin {
     signed_text: Vec<u8>,
     login: Login,
     is_verified: bool,
+    replaced_active_incarnation: bool,
     /// The request to make once the one in flight succeeds.
     next_request: Option<shard_request::Kind>,
 }
@@ -111,6 +112,7 @@ impl Node {
             signed_text: build_login_text(self.cluster_map.cluster_id, &nonce, account_id, login.device_index),
             login,
             is_verified: false,
+            replaced_active_incarnation: false,
             next_request: None,
         }));
         self.request_read_check(shard_id, ReadWaiter::Login(connection_id));
@@ -199,6 +201,10 @@ impl Node {
             // The incarnation that the shard has may be one that the device replaced in the lost entries.
             let replaced_incarnation =
                 if is_rolled_back { listed_device.sends.incarnation } else { pending.login.replaced_incarnation };
+            pending.replaced_active_incarnation |= is_rolled_back
+                && ![0, incarnation].contains(&replaced_incarnation)
+                && listed_device.sends.epoch == epoch;
+            welcome.replaced_active_incarnation = pending.replaced_active_incarnation;
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
             welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(|_| true));
             let keys = shard.read_login_keys(device, incarnation)?;

@@ -118,7 +118,11 @@ pub enum StopReason {
     CloneDetected { accepted_sequence: u64, accepted_send_id: u64 },
     /// Start a new incarnation that replaces this one. Its sends may or may not be delivered.
     #[error("the home shard may have lost data, and has the new epoch {epoch:#x}")]
-    EpochChanged { epoch: u64 },
+    EpochChanged {
+        epoch: u64,
+        /// Whether another copy of the device has logged in during that epoch.
+        has_other_copy: bool,
+    },
     /// Start a new incarnation that replaces this one. Even its acknowledged sends may not be delivered.
     #[error("the home shard was rolled back, and has lost a login or a send of this device")]
     RolledBack,

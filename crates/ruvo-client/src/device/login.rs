@@ -107,7 +107,7 @@ impl Device {
     /// Prepares the next session, or returns the error with which the connection ends once this is committed.
     pub(super) fn handle_stop(&mut self, reason: StopReason) -> Result<Option<Error>> {
         let incarnation = self.context.progress.incarnation.id;
-        if let StopReason::EpochChanged { epoch } = reason {
+        if let StopReason::EpochChanged { epoch, .. } = reason {
             self.context.progress.incarnation.epoch = Some(epoch);
         }
         match reason {
@@ -115,7 +115,12 @@ impl Device {
                 self.handle_restore(incarnation, describe_replaced_copy(&self.context, accepted_send_id))?
             }
             StopReason::EpochChanged { .. } | StopReason::RolledBack => {
-                self.start_incarnation(incarnation, self.context.is_copied_store()?)?;
+                let has_other_copy = matches!(reason, StopReason::EpochChanged { has_other_copy: true, .. });
+                if has_other_copy {
+                    self.handle_restore(incarnation, None)?;
+                } else {
+                    self.start_incarnation(incarnation, self.context.is_copied_store()?)?;
+                }
                 // The mailbox's sequences start again, and a device without a cursor gets no `ResyncRequired`.
                 self.context.progress.olm_sequence = self.context.progress.stored_sequence();
                 self.sync.open_relay_loss_gap(&mut self.context)?;

@@ -2,7 +2,7 @@
 
 use super::membership::{Status, Window};
 use super::{Findings, Oracle};
-use crate::record::{AccountNumber, Action, ConversationNumber, NEVER, Observation, Operation};
+use crate::record::{AccountNumber, Action, ConversationNumber, DisplayedMessage, NEVER, Observation, Operation};
 
 impl Oracle<'_> {
     pub(super) fn check_gaps(&self, observation: &Observation, findings: &mut Findings) {
@@ -81,7 +81,12 @@ impl Oracle<'_> {
                     && it.settled_at == NEVER
                     && (it.number == message.number || it.action == Action::Delete(message.number))
             };
-            supplier.find_message(message).is_some()
+            // An edit that is not for the account may be all that is left after pruning.
+            let has_readable_text = |displayed: &DisplayedMessage| {
+                let revision = &self.record.operations[displayed.revision.unwrap_or(message.number)];
+                !self.is_pruned_anywhere(message) || self.find_addressee_status(revision, account) == Status::Member
+            };
+            supplier.find_message(message).is_some_and(has_readable_text)
                 && !self.record.list_operations(message.conversation).any(is_held)
                 && (supplier_account == account
                     || is_member(account) && (supplier_account == message.account || is_member(supplier_account)))

@@ -6,7 +6,7 @@ use ruvo_client::Error;
 
 use super::relay_faults::start_nodes;
 use super::{CALL_TIMEOUT, Users};
-use crate::record::{Action, DeviceNumber, NEVER, Stage};
+use crate::record::{Action, DeviceNumber, NEVER, Operation, Stage};
 use crate::system::{self, Time};
 use crate::world;
 
@@ -29,8 +29,14 @@ impl Users {
         self.settle_devices();
         if self.has_unfinished_work() {
             world::increment_counter("seeds_with_gaps_before_retry");
-            self.skip_time(RETRY_DELAY);
-            self.settle_devices();
+            let retried_at = system::get_time();
+            self.wait_for_retries();
+            // An add that the first retry has released can extend a gap to its group.
+            let is_late_add =
+                |it: &Operation| matches!(it.action, Action::Add(_)) && (retried_at..NEVER).contains(&it.settled_at);
+            if self.record.borrow().operations.iter().any(is_late_add) {
+                self.wait_for_retries();
+            }
         }
         self.stage = Stage::Final;
         for device in self.list_devices() {
@@ -38,6 +44,11 @@ impl Users {
                 self.record.borrow_mut().report_violation("dead_end", device, "its last sync failed");
             }
         }
+    }
+
+    fn wait_for_retries(&mut self) {
+        self.skip_time(RETRY_DELAY);
+        self.settle_devices();
     }
 
     /// Does what the documents ask of users after a loss.

@@ -40,7 +40,10 @@ fn sign_up_and_replacement_are_repeated_only_until_welcome() {
 fn new_epoch_stops_the_session() {
     let mut fixture = Fixture::new(|credentials| credentials.epoch = Some(EPOCH - 1));
     fixture.log_in(SendAck::default());
-    assert_eq!(fixture.take_events(), [Event::Stopped(StopReason::EpochChanged { epoch: EPOCH })]);
+    assert_eq!(
+        fixture.take_events(),
+        [Event::Stopped(StopReason::EpochChanged { epoch: EPOCH, has_other_copy: false })]
+    );
     assert_eq!(fixture.session.poll_timeout(), None);
 }
 

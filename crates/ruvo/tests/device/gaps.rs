@@ -1,13 +1,15 @@
 //! Whatever a device lacks is a visible gap until it is supplied, and no longer.
 
-use ruvo_client::{Change, Client, Error, GapCause};
+use std::time::Duration;
+
+use ruvo_client::{Change, Client, Error, Event, GapCause, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
-    SdkDevice, assert_converged, create_directory_path, run_sync_rounds, start_cluster_with_short_retention,
-    wait_for_expiry, wait_for_trim,
+    SdkDevice, assert_converged, create_directory_path, list_files, run_sync_rounds,
+    start_cluster_with_short_retention, wait_for_expiry, wait_for_trim,
 };
 
 fn list_causes(device: &SdkDevice) -> Vec<GapCause> {
@@ -304,6 +306,60 @@ fn correspondent_closes_the_gap_of_a_revoked_devices_undecryptable_message() {
     run_sync_rounds(&[&phone, &friend]);
     assert_converged(&[&phone], id, &["undecryptable"]);
     assert_eq!(list_causes(&phone), []);
+}
+
+#[test]
+fn group_that_is_known_only_from_account_state_shows_a_gap() {
+    let cluster = start_cluster_with_short_retention();
+    let [admin, laptop] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    let id = admin.upload(admin.create_group(&[laptop.account_id()])).conversation_id;
+    laptop.sync_once();
+    wait_for_expiry();
+    laptop.publish(id, Change::SetState { scope: StateScope::Account, key: "muted".into(), value: "1".into() });
+    phone.sync_once();
+    assert!(phone.has_gap(id));
+}
+
+#[test]
+fn pending_removal_keeps_a_message_that_the_relay_lost() {
+    let cluster = TestCluster::start();
+    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    back_up_relay(&cluster);
+    let id = admin.upload(admin.create_group(&[member.account_id()])).conversation_id;
+    member.sync_once();
+    member.send(id, "lost by the relay");
+    restore_relay(&cluster);
+    admin.submit(id, Change::RemoveMembers(vec![member.account_id()])).unwrap();
+
+    run_sync_rounds(&[&admin, &member]);
+    assert_converged(&[&admin, &member], id, &["lost by the relay"]);
+}
+
+#[test]
+fn restore_in_place_is_detected_if_the_lost_copy_logged_in_after_a_relay_restore() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    back_up_relay(&cluster);
+    laptop.upload(laptop.create_group(&[]));
+    laptop.sync_once();
+    let directory = laptop.close();
+    let snapshot: Vec<_> =
+        list_files(&directory).into_iter().map(|path| (std::fs::read(&path).unwrap(), path)).collect();
+    restore_relay(&cluster);
+    SdkDevice::open(directory.clone()).sync_once();
+    for (bytes, path) in snapshot.iter().filter(|(bytes, path)| std::fs::read(path).ok().as_ref() != Some(bytes)) {
+        std::fs::write(path, bytes).unwrap();
+    }
+
+    let restored = SdkDevice::open(directory);
+    let events = restored.subscribe();
+    restored.sync_once();
+    assert!(
+        std::iter::from_fn(|| events.wait_for_event(Duration::ZERO)).any(|it| matches!(it, Event::RestoreDetected))
+    );
+    assert!(restored.list_gaps().unwrap().iter().any(|gap| gap.cause == GapCause::LostStore));
 }
 
 #[test]

@@ -14,7 +14,10 @@ use crate::wire::ReportedGaps;
 impl ReportedGaps {
     /// Whether the reporting device may lack operations of `account_id`.
     pub(super) fn includes(&self, account_id: AccountId) -> bool {
-        self.is_unbounded || self.account_ids.iter().any(|reported| *reported == account_id.0[..])
+        let contains_account = |ids: &[bytes::Bytes]| ids.iter().any(|id| *id == account_id.0[..]);
+        self.is_unbounded
+            || contains_account(&self.account_ids)
+            || (self.has_unknown_senders && !contains_account(&self.supplied_account_ids))
     }
 }
 
@@ -107,5 +110,10 @@ mod tests {
         assert!(!is_complete(THIRD, 11, ReportedGaps::default()));
         assert!(!is_complete(OWN, 11, ReportedGaps { account_ids: vec![AUTHOR.to_bytes()], ..Default::default() }));
         assert!(!is_complete(OWN, 11, ReportedGaps { is_unbounded: true, ..Default::default() }));
+        for (supplied_id, expected) in [(THIRD, false), (AUTHOR, true)] {
+            let supplied_account_ids = vec![supplied_id.to_bytes()];
+            let gaps = ReportedGaps { has_unknown_senders: true, supplied_account_ids, ..Default::default() };
+            assert_eq!(is_complete(OWN, 11, gaps), expected);
+        }
     }
 }

@@ -162,14 +162,8 @@ impl HistorySync {
     ) -> Result<()> {
         let Some(gap) = find_unbounded_gap(context)? else { return Ok(()) };
         let own_account_id = context.account_id();
-        let has_own_gap = context.store.gaps().find(own_account_id)?.is_some();
         for account_id in account_ids.into_iter().filter(|&id| id != own_account_id) {
-            // Earlier answers of the own devices say nothing about a sender that they did not know either.
-            let is_unknown_sender = !has_own_gap
-                && context.progress.unknown_senders_at > 0
-                && !context.store.gaps().is_correspondent(account_id)?;
-            let opened_at = if is_unknown_sender { advance_sync_clock(context) } else { gap.opened_at };
-            self.open_gap(context, GapRow { is_unbounded: true, ..GapRow::new(account_id, gap.cause, opened_at) })?;
+            self.open_gap(context, GapRow { is_unbounded: true, ..GapRow::new(account_id, gap.cause, gap.opened_at) })?;
         }
         Ok(())
     }

@@ -98,9 +98,6 @@ impl HistorySync {
         for peer in gap.list_answers(peers, gap.account_id) {
             if peer.reported_gaps.has_unknown_senders {
                 self.inherit_unknown_senders(context, gap.opened_at);
-                // Its answer counts only for the accounts that it knows.
-                let account_ids = context.history.run(&context.store, |history| history.list_correspondents())?;
-                self.extend_unbounded_gap(context, account_ids)?;
             }
             self.extend_unbounded_gap(context, parse_ids(&peer.reported_gaps.account_ids))?;
         }

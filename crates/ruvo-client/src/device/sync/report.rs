@@ -46,7 +46,12 @@ pub(super) fn report_gaps(
     let report = if requester == own_account_id {
         let report = report_to_own_device(context)?;
         let id_count = report.account_ids.len() + report.unrecoverable_conversation_ids.len();
-        ReportedGaps { complete_group_ids: list_complete_groups(context, MAX_REPORTED_ID_COUNT - id_count)?, ..report }
+        let supplied_account_ids = list_supplied_accounts(context, (MAX_REPORTED_ID_COUNT - id_count) / 2)?;
+        let complete_group_ids = list_complete_groups(
+            context,
+            (MAX_REPORTED_ID_COUNT - id_count).saturating_sub(supplied_account_ids.len()),
+        )?;
+        ReportedGaps { complete_group_ids, supplied_account_ids, ..report }
     } else {
         report_to_correspondent(context, requester, named_group_ids)?
     };
@@ -73,6 +78,17 @@ fn report_to_own_device(context: &Context) -> Result<ReportedGaps> {
         unrecoverable_conversation_ids: lost_ids,
         ..ReportedGaps::default()
     })
+}
+
+/// Returns the own account, whose gap is reported separately, and up to `max_count` others that have supplied the
+/// relay's last loss of envelopes of unknown senders.
+fn list_supplied_accounts(context: &Context, max_count: usize) -> Result<Vec<bytes::Bytes>> {
+    let lost_at = context.progress.unknown_senders_at;
+    if lost_at == 0 {
+        return Ok(Vec::new());
+    }
+    let account_ids = context.store.gaps().list_supplied_accounts(lost_at)?.into_iter().take(max_count);
+    Ok(account_ids.chain([context.account_id()]).map(AccountId::to_bytes).collect())
 }
 
 /// Returns up to `max_count` groups that the reported gaps do not affect. A new device inherits those gaps.

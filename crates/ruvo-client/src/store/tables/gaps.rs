@@ -131,11 +131,9 @@ impl GapTable<'_> {
         self.0.query_all(sql, [GapCause::Block as u8], read_account_id)
     }
 
-    /// Whether [`Self::list_correspondents`] includes `account_id`.
-    pub fn is_correspondent(&self, account_id: AccountId) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM correspondents WHERE account_id = ?1)
-                       OR EXISTS (SELECT 1 FROM gaps WHERE account_id = ?1 AND cause != ?2)";
-        self.0.query_value(sql, (account_id.0, GapCause::Block as u8))
+    /// Returns the accounts of which nothing is missing for a cause through `opened_at`.
+    pub fn list_supplied_accounts(&self, opened_at: u64) -> Result<Vec<AccountId>> {
+        self.0.query_all("SELECT account_id FROM correspondents WHERE supplied_at >= ?", [opened_at], read_account_id)
     }
 
     pub fn add_unrecoverable(&self, id: ConversationId) -> Result<()> {
