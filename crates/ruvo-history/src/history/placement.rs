@@ -21,6 +21,8 @@ use crate::{
 const MAX_CLOCK_LEAD_MS: u64 = 100 * 365 * 24 * 3_600_000;
 /// The lead up to which a timestamp also serves as the operation's time.
 const MAX_IMPLICIT_LEAD_MS: u64 = 5_000;
+/// Timestamps that are ahead of the relay's time advance this many times slower than it.
+const LEADING_RATE_DIVISOR: u64 = 1_024;
 /// The size of an operation besides its payload, its cutoff and its omitted dots.
 const FIXED_BYTES: usize = 256;
 /// The most that one dot, or one range with its stream, adds to an operation.
@@ -219,13 +221,18 @@ impl History<'_> {
     }
 
     /// Returns a timestamp above all of the conversation's. While a wrong clock has left those ahead of the relay's time,
-    /// they advance at half its rate. Concurrent operations thus keep their order in time, and the lead ends.
+    /// they advance at a fraction of its rate. Concurrent operations thus keep their order in time, and the lead ends.
     fn issue_timestamp(&mut self, conversation_id: ConversationId, relay_time_ms: u64) -> Result<u64, StoreError> {
         let convert = |time_ms: u64| time_ms.saturating_mul(1 << Position::LOGICAL_BITS);
         let state = &self.load_conversation(conversation_id)?.state;
-        let lead_ms = (state.last_timestamp >> Position::LOGICAL_BITS).saturating_sub(relay_time_ms);
-        let elapsed_ms = if state.last_time_ms == 0 { 0 } else { relay_time_ms.saturating_sub(state.last_time_ms) };
-        let following = state.last_timestamp + convert(lead_ms.min(elapsed_ms / 2)) + 1;
+        let last_time_ms =
+            if state.last_time_ms == 0 { state.last_timestamp >> Position::LOGICAL_BITS } else { state.last_time_ms };
+        // If the last operation is from the future, devices need another common origin for the elapsed time.
+        let elapsed_ms = relay_time_ms.checked_sub(last_time_ms).unwrap_or_else(|| {
+            let lead_ms = last_time_ms - relay_time_ms;
+            lead_ms.checked_next_power_of_two().map_or(0, |origin_lead_ms| origin_lead_ms - lead_ms)
+        });
+        let following = state.last_timestamp.saturating_add(convert(elapsed_ms) / LEADING_RATE_DIVISOR + 1);
         let timestamp =
             following.clamp(convert(relay_time_ms), convert(relay_time_ms.saturating_add(MAX_CLOCK_LEAD_MS)));
         Ok(timestamp.min(Position::FIRST_PENDING_TIMESTAMP - 1))

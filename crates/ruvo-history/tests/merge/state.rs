@@ -110,3 +110,27 @@ fn wrong_clock_changes_neither_the_order_nor_the_times_of_later_operations() {
     let placement = a2.send_text(id, "5", start_ms + 2 * DAY_MS).header.placement.clone();
     assert_eq!((placement.timestamp >> 16, placement.time_ms), (start_ms + 2 * DAY_MS, 0));
 }
+
+#[test]
+fn concurrent_operations_after_a_wrong_clock_keep_their_order_in_time() {
+    let (start_ms, hour_ms) = (100 * DAY_MS, DAY_MS / 24);
+    for lead_ms in [hour_ms, 400 * DAY_MS] {
+        // The concurrent operations follow the wrong one directly, or an answer to it and most of its lead.
+        for (texts, delay_ms) in [(&["wrong"][..], 1_000), (&["wrong", "answer"], lead_ms * 9 / 10)] {
+            let ([mut a1, mut a2, mut b1], id) = create_direct_conversation();
+            for (text, time_ms) in texts.iter().zip([start_ms + lead_ms, start_ms]) {
+                deliver(&[a2.send_text(id, text, time_ms)], [&mut a1, &mut b1]);
+            }
+            let time_ms = start_ms + delay_ms;
+            a2.receive(&[
+                a1.send_text(id, "1", time_ms),
+                b1.send_text(id, "2", time_ms + 1_000),
+                a1.send_text(id, "3", time_ms + 2_000),
+                b1.send_text(id, "4", time_ms + 3_000),
+                b1.send_text(id, "5", time_ms + 4_000),
+                a1.send_text(id, "6", time_ms + 5_000),
+            ]);
+            assert_texts(&mut a2, id, &[texts, &["1", "2", "3", "4", "5", "6"]].concat());
+        }
+    }
+}
