@@ -27,6 +27,10 @@ impl<T: Clone + Default> Partition<T> {
         &self.values[self.find_index(hash)]
     }
 
+    pub fn range_count(&self) -> usize {
+        self.values.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (HashRange, &T)> {
         self.values.iter().enumerate().map(|(index, value)| (get_range(&self.first_hashes, index), value))
     }

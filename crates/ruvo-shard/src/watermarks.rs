@@ -7,11 +7,14 @@ use ruvo_protocol::HashRange;
 use smallvec::SmallVec;
 
 use crate::format::{BatchHeader, ForwardBatch, Watermark, WatermarkRecord};
+use crate::history::MAX_BRANCH_COUNT;
 use crate::partition::Partition;
 
-/// The branches of a source whose watermarks are kept although its progress has passed them. A source that is rolled
-/// back into one of them forwards nothing twice.
-pub const KEPT_BRANCH_COUNT: usize = 8;
+/// The watermarks that the sources share, at about 16 bytes each, although their progress has passed them. A source that
+/// is rolled back into one of those branches forwards nothing twice.
+const WATERMARK_BUDGET: usize = 1 << 15;
+/// The least share of one source.
+const MIN_KEPT_BRANCH_COUNT: usize = 8;
 
 /// The watermarks, by source hash.
 #[derive(Clone)]
@@ -88,13 +91,14 @@ impl Watermarks {
 
     /// Records that an admitted batch was applied.
     pub fn raise(&mut self, source_range: HashRange, header: &BatchHeader) {
+        let kept_count = (WATERMARK_BUDGET / self.0.range_count()).clamp(MIN_KEPT_BRANCH_COUNT, MAX_BRANCH_COUNT);
         for SourceWatermarks { epochs, branches } in self.0.align(source_range) {
             if header.branch_id == 0 {
                 raise_watermark(epochs, header.source_epoch, header.last_position);
                 continue;
             }
             raise_watermark(branches, header.branch_id, header.last_position);
-            let old_branches = &branches[..branches.len().saturating_sub(KEPT_BRANCH_COUNT)];
+            let old_branches = &branches[..branches.len().saturating_sub(kept_count)];
             let is_passed = |branch: &Watermark| branch.position <= get_position(epochs, header.source_epoch);
             if let Some(index) = old_branches.iter().position(is_passed) {
                 branches.remove(index);

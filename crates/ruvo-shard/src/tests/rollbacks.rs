@@ -6,7 +6,6 @@ use super::forwarding::Fixture;
 use super::*;
 use crate::PositionStatus;
 use crate::history::MAX_BRANCH_COUNT;
-use crate::watermarks::KEPT_BRANCH_COUNT;
 
 impl TestShard {
     fn start_branch(&mut self, id: u64) {
@@ -178,7 +177,7 @@ fn a_batch_that_is_delayed_past_its_watermark_changes_nothing() {
     let mut fixture = Fixture::with_branches();
     fixture.send(1, "body");
     let delayed_batch = fixture.build_batch(0);
-    let send_count = KEPT_BRANCH_COUNT + 2;
+    let send_count = MAX_BRANCH_COUNT + 2;
     for send_sequence in 2..=send_count as u64 {
         fixture.forward_first_item();
         fixture.source.start_branch(send_sequence);
@@ -197,10 +196,17 @@ fn a_source_in_a_new_epoch_does_not_repeat_an_acknowledged_send() {
     fixture.send(1, "acknowledged");
     fixture.source.write_checkpoint();
     assert_eq!(fixture.forward_first_item(), []);
-    fixture.source.roll_back(2);
+    for branch_id in 2..=MAX_BRANCH_COUNT as u64 {
+        fixture.source.start_branch(branch_id);
+        fixture.send(branch_id, "later");
+        fixture.forward_first_item();
+    }
+    let expected_bodies = fixture.read_bodies();
+    fixture.source.roll_back(u64::MAX);
     fixture.source.shard.apply_epoch(99);
     assert_eq!(fixture.forward_first_item(), []);
-    assert_eq!(fixture.read_bodies(), ["acknowledged"]);
+    assert_eq!(fixture.read_bodies(), expected_bodies);
+    assert_eq!(expected_bodies.len(), MAX_BRANCH_COUNT);
 }
 
 #[test]
