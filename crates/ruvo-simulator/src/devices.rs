@@ -191,10 +191,11 @@ impl Devices {
         }
     }
 
-    /// Notes the epoch of each account's home shard, once every node is ready.
-    pub fn record_final_epochs(&mut self, cluster: &Cluster) {
+    /// Notes whether each account exists, and the epoch of its home shard, once every node is ready.
+    pub fn record_final_accounts(&mut self, cluster: &mut Cluster) {
         for account in &mut self.ledger.accounts {
             account.final_epoch = cluster.find_epoch(account.identity.account_id());
+            account.exists_at_end = !cluster.inspect_replicas(account.identity.account_id()).is_empty();
         }
     }
 
@@ -258,6 +259,7 @@ impl Devices {
             pending_change: None,
             epochs: Vec::new(),
             final_epoch: 0,
+            exists_at_end: false,
             risk: Risk::default(),
             has_devices: token_expiry_ms.is_some(),
             mailboxes: BTreeMap::new(),

@@ -125,7 +125,7 @@ impl Simulation {
                 this.devices.find_busy_device()
             }))
         })?;
-        self.devices.record_final_epochs(&self.cluster);
+        self.devices.record_final_accounts(&mut self.cluster);
         self.wait_until_complete("delivery", |this| {
             this.devices.drain_mailboxes(&mut this.cluster, &mut this.scheduler)
         })?;

@@ -52,6 +52,8 @@ pub struct AccountModel {
     pub epochs: Vec<(u64, Range<Time>)>,
     /// The epoch of the home shard at the end of the seed.
     pub final_epoch: u64,
+    /// Whether the home shard has the account at the end of the seed.
+    pub exists_at_end: bool,
     /// What the faults so far may have done to the home shard.
     pub risk: Risk,
     /// False for an account that never signs up.
@@ -106,6 +108,8 @@ pub struct RecipientModel {
     pub completed_before_exclusion: bool,
     /// Neither its shard nor the sender's had been at risk when the operation completed.
     pub completed_before_risk: bool,
+    /// Whether the operation's result said that the account exists, once it has been checked.
+    pub is_reported_existing: Option<bool>,
 }
 
 /// One copy of a device, at the end of a seed.
@@ -264,6 +268,7 @@ impl Ledger {
         let find_account_id = |sender| self.get_account_id(records[sender as usize].mailbox.account_index);
         let mut checker = Checker::new(retention, find_account_id);
         for (operation_id, model) in (0..).zip(&self.operations) {
+            self.check_reported_existence(operation_id, model)?;
             let mut addressees: BTreeMap<_, _> = self.list_addressees(operation_id).into_iter().collect();
             let (sent_ms, source) = (model.operation.sent_ms, &self.accounts[model.sender.account_index]);
             let may_source_lose = source.may_have_lost(sent_ms);
@@ -300,6 +305,19 @@ impl Ledger {
         Ok(())
     }
 
+    /// Checks that an operation which was sent after the last loss of a recipient's shard reported what survived that.
+    fn check_reported_existence(&self, operation_id: OperationId, model: &OperationModel) -> CheckResult {
+        for RecipientModel { account_index, is_reported_existing, .. } in &model.recipients {
+            let AccountModel { risk, exists_at_end, .. } = &self.accounts[*account_index];
+            let is_after_loss = risk.loss_time.is_some_and(|time| time.as_millis() < model.operation.sent_ms.into());
+            ensure!(
+                !is_after_loss || is_reported_existing.is_none_or(|exists| exists == *exists_at_end),
+                "operation {operation_id} misreported account {account_index}, whose exists_at_end is {exists_at_end}"
+            );
+        }
+        Ok(())
+    }
+
     fn list_addressees(&self, operation_id: OperationId) -> Vec<(MailboxKey, Obligation)> {
         let model = &self.operations[operation_id as usize];
         let mut addressees = Vec::new();
@@ -324,25 +342,26 @@ impl Ledger {
         addressees
     }
 
-    fn check_result(&self, operation_id: OperationId, result: &SendResult) -> CheckResult {
-        let model = &self.operations[operation_id as usize];
+    fn check_result(&mut self, operation_id: OperationId, result: &SendResult) -> CheckResult {
+        let model = &mut self.operations[operation_id as usize];
         ensure!(
             result.refusal.is_some() == model.is_invalid,
             "operation {operation_id} has the wrong result {result:?}"
         );
-        for recipient in model.recipients.iter().filter(|_| !model.is_invalid) {
+        for recipient in model.recipients.iter_mut().filter(|_| !model.is_invalid) {
             let account = &self.accounts[recipient.account_index];
             let reports =
                 result.recipients.iter().filter(|report| report.account_id == account.identity.account_id().0[..]);
             let is_reported_deleted = reports.clone().any(|report| report.is_deleted);
             let versions: Vec<_> = reports.map(|report| report.device_list_version).collect();
-            // A loss may take the device list back to any version.
-            let min_version = if account.risk.loss_time.is_some() { 0 } else { recipient.min_version };
+            recipient.is_reported_existing = Some(versions != [0]);
             let is_right = match versions[..] {
                 [_] if is_reported_deleted => account.deletion.is_some(),
-                [] => account.has_devices && min_version <= recipient.named_version,
+                // Every disk image has the whole device list. `check_reported_existence` decides whether it was lost.
+                [0] if account.risk.loss_time.is_some() => true,
+                [] => account.has_devices && recipient.min_version <= recipient.named_version,
                 [version] => {
-                    (min_version..=account.requested_version()).contains(&version)
+                    (recipient.min_version..=account.requested_version()).contains(&version)
                         && (version == 0 || version > recipient.named_version)
                 }
                 _ => false,

@@ -209,5 +209,6 @@ fn draw_recipient(account_index: usize, sender_index: usize, ledger: &Ledger, ra
         is_excluded: account.find_exclusion(sender_index) == Some(Exclusion::Confirmed),
         completed_before_exclusion: false,
         completed_before_risk: false,
+        is_reported_existing: None,
     }
 }
