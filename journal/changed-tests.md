@@ -288,3 +288,11 @@ Each was a seed of the device simulator in which the SDK's behavior was right.
 | `false_gap` | No gap right after the daily retry had released an add, whose account has a permanent gap | Another day passes after such an add |
 | `wrong_failure` | Success of a cancelled operation after a restore | It may succeed or stay cancelled |
 | `unexpected_error` | Cancellation of a message that was uploaded before a relay restore | `not_cancellable` is accepted for an operation that precedes that restore. A later change of members no longer gets that exemption |
+## Confirmed reboots and the simulator's recipient results
+
+| Test | Change | Reason |
+|---|---|---|
+| `fork_shard` and `a_voter_that_forked_with_former_voters_supersedes_no_current_one` | They restore machine snapshots instead of rebooting with old disks, and wait longer for the fork's leader | Rebooted disks no longer fork the shard, which `former_voters_that_reboot_with_old_disks_never_lead` asserts. Without a fence, the election waits for its timeout. The assertions on conflicts are unchanged |
+| `a_forced_recovery_of_a_conflicting_group_supersedes_the_other` | Stricter: it forces one replica instead of three | The others follow |
+| Two tests of old watermarks in `rollbacks.rs` | They pass 1,024 branches instead of 8 and 0 | The number that is kept has grown |
+| The simulator's check of recipient results | Stricter: after a loss, a result has the confirmed version or says that the account is missing. A send after the recovery must agree with the account's final state | It accepted any older version, also for later sends |

@@ -30,8 +30,6 @@ const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A deposed leader steps down within two checks of its quorum, a second each. The rest is for a slow machine.
 const LEADER_CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_CONFLICT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const SURVEY_RESTART_TIMEOUT: Duration = Duration::from_secs(5);
-const SURVEY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The operator's credentials, and the map.
 pub struct Administrator {
@@ -138,7 +136,8 @@ impl Administrator {
         self.poll_all_nodes(nodes, move |client, node| client.trace_sends(node, trace_id))
     }
 
-    /// Makes the waiting replicas of `shard_id` resume without the unreachable ones, and returns their plans.
+    /// Makes the waiting replicas of `shard_id` resume without the unreachable ones, and returns their plans. A replica
+    /// that has already followed another one's recovery has none.
     ///
     /// Acknowledged operations may be lost, so the shard starts a new epoch. With `dry_run`, nothing changes.
     /// Unless `node_ids` is empty, it names the replicas instead of the map.
@@ -163,33 +162,14 @@ impl Administrator {
             self.client.recover_shard(node, shard_id, scope, dry_run).map(|plan| (node.node_id, plan))
         };
         let (mut plans, mut refusals) = (Vec::new(), Vec::new());
-        for (node, result) in nodes.iter().zip(query_nodes(&nodes, recover)) {
+        for result in query_nodes(&nodes, recover) {
             match result {
                 Ok(plan) => plans.push(plan),
-                Err(error) => refusals.push((node, error)),
+                Err(error) => refusals.push(error),
             }
         }
         if plans.is_empty() {
-            let reasons = refusals.iter().map(|(_, error)| error).join("; ");
-            return Err(ClusterError::RecoveryRefused { shard_id, reasons });
-        }
-        // The first replica's new configuration restarts the others' surveys, and they refuse until those have a quorum.
-        let is_waiting = |node: &AdminNode| {
-            self.client.inspect_shard(node, shard_id).is_ok_and(|ShardStatus { replica, .. }| {
-                replica.waiting_for.is_some() || replica.recovery_wait_reason.is_some()
-            })
-        };
-        let deadline = Instant::now() + SURVEY_RESTART_TIMEOUT;
-        for (node, _) in
-            refusals.into_iter().filter(|(_, error)| !dry_run && !matches!(error, AdminError::Connection { .. }))
-        {
-            while Instant::now() < deadline && is_waiting(node) {
-                if let Ok(plan) = recover(node) {
-                    plans.push(plan);
-                    break;
-                }
-                std::thread::sleep(SURVEY_POLL_INTERVAL);
-            }
+            return Err(ClusterError::RecoveryRefused { shard_id, reasons: refusals.iter().join("; ") });
         }
         Ok(plans)
     }

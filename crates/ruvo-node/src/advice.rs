@@ -50,6 +50,8 @@ pub enum RecoveryWait {
     NewerMap { awaited_id: NodeId },
     /// The controller's confirmation.
     UnconfirmedMap,
+    /// The same, after a reboot of a majority.
+    UnconfirmedReboot,
     /// The controller has lost a majority of its disks.
     LostController,
     /// The answer of another voter, since the disk of `node_id` may be old.
@@ -129,6 +131,7 @@ impl<'a> RecoveryAdvisor<'a> {
             (RecoveryWaitReason::LostSplit { child }, _) => RecoveryWait::LostSplit { child_id: child },
             (_, Some(awaited_id)) => RecoveryWait::NewerMap { awaited_id },
             (RecoveryWaitReason::UnconfirmedMap, None) => RecoveryWait::UnconfirmedMap,
+            (RecoveryWaitReason::UnconfirmedReboot, None) => RecoveryWait::UnconfirmedReboot,
             (RecoveryWaitReason::LostController, None) => RecoveryWait::LostController,
         })
     }

@@ -1,4 +1,5 @@
-//! Obtains the authority that a replica needs to start an epoch. A map that the node merely has gives none.
+//! Obtains the authority that a replica needs to start an epoch, or a majority to resume after a reboot.
+//! A map that the node merely has gives none.
 //!
 //! | Group | Authority |
 //! |---|---|
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, Message, ShardInfo};
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{Confirmation, ConfirmationRequest, RecoveryWaitReason, ReplicaCondition};
 
 use crate::node::Node;
@@ -33,7 +34,7 @@ pub struct Confirmations {
 struct MapQuery {
     nonce: u64,
     requests: Vec<ConfirmationRequest>,
-    /// Whether one of those shards has run before.
+    /// Whether one of those shards may have lost entries.
     is_recovery: bool,
     started_at: Instant,
     retry_at: Instant,
@@ -98,9 +99,7 @@ impl Node {
         }
         let Some(leader_id) = map.controller_leader.filter(|_| !requests.is_empty()) else { return };
         let read = read.get_or_insert_with(|| {
-            let get_condition =
-                |request: &ConfirmationRequest| self.replication.replica_status(request.shard).condition;
-            let is_recovery = requests.iter().any(|it| get_condition(it) != ReplicaCondition::Bootstrapped);
+            let is_recovery = requests.iter().any(|request| request.starts_generation);
             MapQuery { is_recovery, ..MapQuery::new(requests, self.rng.random(), now) }
         });
         if read.start_attempt(map, now) {
@@ -125,7 +124,7 @@ impl Node {
             self.replication.replica_status(request.shard).condition == ReplicaCondition::Bootstrapped;
         if is_complete || (has_started && is_bootstrapped) {
             let confirmation =
-                Confirmation { nodes: map.controller.list_nodes().collect(), has_started, next_shard: None };
+                Confirmation { nodes: map.controller.list_nodes().collect(), has_started, ..Confirmation::default() };
             self.replication.confirm_recovery(request, confirmation);
         } else if poll.start_attempt(map, now) {
             let message = Message::QueryVersion { nonce: poll.nonce };
@@ -134,8 +133,18 @@ impl Node {
     }
 }
 
+/// Returns the ID and the first hash of the next row after that of `shard_id` whose shard exists.
+pub fn find_next_shard(map: &ClusterMap, shard_id: ShardId) -> Option<(ShardId, u64)> {
+    let mut later_shards = map.shards.iter().skip_while(|row| row.shard_id != shard_id).skip(1);
+    later_shards.find(|row| row.parent_version.is_none()).map(|row| (row.shard_id, row.first_hash))
+}
+
 fn build_shard_confirmation(map: &ClusterMap, shard: &ShardInfo) -> Confirmation {
-    let mut later_shards = map.shards[map.find_shard_index(shard.first_hash) + 1..].iter();
-    let next_shard = later_shards.find(|row| row.parent_version.is_none()).map(|row| (row.shard_id, row.first_hash));
-    Confirmation { nodes: shard.list_nodes().collect(), has_started: shard.has_started, next_shard }
+    let next_shard = find_next_shard(map, shard.shard_id);
+    Confirmation {
+        nodes: shard.list_nodes().collect(),
+        target_version: shard.target_version,
+        has_started: shard.has_started,
+        next_shard,
+    }
 }

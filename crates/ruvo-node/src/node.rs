@@ -15,7 +15,7 @@ use ruvo_storage::{DiskCondition, Storage, StorageError};
 use crate::catch_up::CatchUpQueue;
 use crate::cluster_clock::ClusterClock;
 use crate::config::{NodeConfig, NodeOptions};
-use crate::confirmations::Confirmations;
+use crate::confirmations::{Confirmations, find_next_shard};
 use crate::conflicts::Conflicts;
 use crate::connection::Connections;
 use crate::control::Control;
@@ -238,7 +238,8 @@ impl Node {
         dry_run: bool,
         now: Now,
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
-        self.replication.force_recovery(shard_id, scope, dry_run, now)
+        let next_shard = find_next_shard(&self.cluster_map, shard_id);
+        self.replication.force_recovery(shard_id, scope, next_shard, dry_run, now)
     }
 
     /// Handles the result of an [`Effect::RunJob`].

@@ -27,7 +27,7 @@ pub(crate) struct ShardMessage {
     /// `None` if a later release added the kind of message.
     #[prost(
         oneof = "Body",
-        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26"
+        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28"
     )]
     pub body: Option<Body>,
 }
@@ -94,6 +94,11 @@ pub(crate) enum Body {
     /// The sender has stopped, because this committed configuration is not in its history.
     #[prost(message, boxed, tag = "26")]
     Conflict(Box<Configuration>),
+    #[prost(message, tag = "27")]
+    ForcedRecovery(ForcedRecovery),
+    /// From a recovering voter: the learner has the best log, and must lead until the voters have it.
+    #[prost(message, tag = "28")]
+    Nomination(()),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -208,6 +213,19 @@ pub(crate) struct RecoveryResponse {
     /// The configuration with which the responder would campaign.
     #[prost(message, required, tag = "6")]
     pub active_configuration: Configuration,
+    /// Random, and the same from the start of the responder's first survey until it has a leader or a fence.
+    #[prost(fixed64, optional, tag = "7")]
+    pub recovery_id: Option<u64>,
+}
+
+/// An operator has ended the sender's survey, which had a report of the receiver.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct ForcedRecovery {
+    /// From that report.
+    #[prost(fixed64, tag = "1")]
+    pub recovery_id: u64,
+    #[prost(message, required, tag = "2")]
+    pub target: LogPosition,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -262,6 +280,7 @@ impl Body {
             }
             Self::CommitNotification(position)
             | Self::AlreadyCommitted(position)
+            | Self::ForcedRecovery(ForcedRecovery { target: position, .. })
             | Self::VoteRequest(VoteRequest { last_position: position, .. }) => {
                 require(is_valid_position(*position), "the log position is not valid")
             }

@@ -59,6 +59,8 @@ pub struct ReplicaStatus {
 pub enum RecoveryWaitReason {
     /// It needs a [`Confirmation`]: the controller may know of a split or a move that no replica remembers.
     UnconfirmedMap,
+    /// It needs a [`Confirmation`] to resume in its epoch: a majority has rebooted, and its disks may be old ones.
+    UnconfirmedReboot,
     /// Every log ends before a split, so an operator chooses the [`RecoveryScope`].
     LostSplit {
         /// The child of the first such split.
@@ -75,14 +77,19 @@ pub enum RecoveryWaitReason {
 pub struct ConfirmationRequest {
     /// The replica's shard.
     pub shard: ShardId,
+    /// Whether the recovery may lose entries. Only the answer to such a request permits that.
+    pub starts_generation: bool,
     pub(crate) nonce: u64,
 }
 
-/// What the controller knew of a shard at some time after a [`ConfirmationRequest`]. It permits a new epoch.
+/// What the controller knew of a shard at some time after a [`ConfirmationRequest`]. It permits a new epoch, and
+/// lets a majority resume after a reboot.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Confirmation {
     /// Every node that has, or may have been given, a replica.
     pub nodes: Vec<NodeId>,
+    /// The version of the shard's latest target, or 0.
+    pub target_version: u64,
     /// Whether the shard has had a leader.
     pub has_started: bool,
     /// The next shard in the order of hashes that exists, and its first hash.

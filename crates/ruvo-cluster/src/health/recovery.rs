@@ -44,6 +44,11 @@ impl ClusterSurvey {
             RecoveryWait::UnconfirmedMap => {
                 "it is new or may have lost data, and waits for the controller to confirm its range".to_owned()
             }
+            RecoveryWait::UnconfirmedReboot => {
+                "a majority of its nodes has rebooted, and waits for the controller to confirm that the shard has not \
+                 moved or split"
+                    .to_owned()
+            }
             RecoveryWait::LostController => format!(
                 "a majority of its disks is lost. Start every node, since the controller may have moved to others; if \
                  this remains, run {command}"

@@ -11,6 +11,7 @@ use super::Replica;
 use super::raft_core::{Transition, build_raft_message};
 use crate::context::Context;
 use crate::message::{Body, VoteRequest, VoteResponse};
+use crate::position::extract_generation;
 
 /// For this long after it hears from its leader, a follower ignores candidates. A leader that has not heard from a
 /// quorum for this long steps down.
@@ -26,11 +27,14 @@ pub(super) struct ElectionTimer {
     is_leader_missing: bool,
     /// The terms since the last one with a known leader.
     leaderless_term_count: u32,
+    /// Whether this learner may campaign, until the shard has a leader.
+    is_nominated: bool,
 }
 
 impl ElectionTimer {
     pub fn record_change(&mut self, is_new_term: bool, has_leader: bool) {
         self.is_leader_missing = !has_leader;
+        self.is_nominated &= !has_leader;
         self.leaderless_term_count = if has_leader { 0 } else { self.leaderless_term_count + u32::from(is_new_term) };
     }
 }
@@ -70,6 +74,16 @@ impl Replica {
     /// Campaigns without a timeout if this is the most preferred replica other than `excluded_node`.
     pub fn campaign_if_first_candidate(&mut self, excluded_node: Option<NodeId>, context: &mut Context) {
         if self.find_rank(excluded_node) == 0 {
+            self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+        }
+    }
+
+    /// Handles a voter whose recovery needs the log of this learner.
+    pub(super) fn handle_nomination(&mut self, term: u64, context: &mut Context) {
+        if extract_generation(term) >= extract_generation(self.raft.term())
+            && self.leader().is_none()
+            && !std::mem::replace(&mut self.election_timer.is_nominated, true)
+        {
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
     }
@@ -155,7 +169,8 @@ impl Replica {
 
     /// A replica that skipped its shard's split is intact and empty.
     fn can_campaign(&self) -> bool {
-        self.recovery.is_intact() && self.membership.active.has_voter(self.node_id()) && !self.is_empty()
+        let is_eligible = self.is_voter() || (self.election_timer.is_nominated && self.find_removal().is_none());
+        self.recovery.is_intact() && is_eligible && !self.is_empty()
     }
 
     pub(super) fn is_only_voter(&self) -> bool {

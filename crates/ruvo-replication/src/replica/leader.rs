@@ -79,7 +79,9 @@ impl Replica {
         if !self.is_leader() {
             return Err(ProposeError::NotLeader);
         }
+        // A survey need not wait for a learner, so one that leads must not count acknowledgements of new entries.
         if self.raft.is_transferring_leadership()
+            || !self.is_voter()
             || self.log().count_bytes_after(self.commit_index()) > context.options.max_uncommitted_bytes
             || context.is_wal_overloaded()
         {
@@ -91,7 +93,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Starts a transfer to any current replica at shutdown, to any stable one if this node's disk cannot keep up, or
+    /// Starts a transfer from a learner to any voter that has its log, to any current replica at shutdown, to any stable one if this node's disk cannot keep up, or
     /// else to a stable one that is preferred.
     pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|_| !self.raft.is_transferring_leadership()) else {
@@ -99,7 +101,10 @@ impl Replica {
         };
         let active = &self.membership.active;
         let list_candidates = || active.list_voters().filter_map(|node| Some((node, leadership.followers.get(&node)?)));
-        let successor = if context.is_shutting_down {
+        let successor = if !self.is_voter() {
+            let has_log = |node| self.raft.get_progress(node).matched == self.log().last_index();
+            list_candidates().find(|&(node, follower)| follower.is_responsive() && has_log(node))
+        } else if context.is_shutting_down {
             let candidates = list_candidates().filter(|(_, follower)| follower.can_lead && follower.is_responsive());
             candidates.min_by_key(|(_, follower)| follower.stable_ticks == 0)
         } else if leadership.overloaded_ticks >= STABLE_TICKS {

@@ -67,6 +67,10 @@ impl Replica {
         self.membership.active.has_member(node)
     }
 
+    pub(super) fn is_voter(&self) -> bool {
+        self.membership.active.has_voter(self.node_id())
+    }
+
     pub fn list_other_members(&self) -> impl Iterator<Item = NodeId> {
         self.membership.active.list_members().filter(|&node| node != self.node_id())
     }
@@ -192,6 +196,7 @@ impl Replica {
     /// Whether this is a leader that may append a configuration.
     pub(super) fn can_change_configuration(&self) -> bool {
         self.is_leader()
+            && self.is_voter()
             && !self.raft.is_transferring_leadership()
             && self.raft.has_committed_in_current_term()
             && self.is_configuration_committed()

@@ -4,6 +4,7 @@ mod apply;
 mod deferral;
 mod election;
 mod follower;
+mod forced_recovery;
 mod leader;
 mod membership;
 mod persistence;
@@ -41,7 +42,7 @@ use crate::configuration::Split;
 use crate::context::Context;
 use crate::event::{Completion, ReplicaCompletion};
 use crate::log::Log;
-use crate::message::{Body, ShardMessage};
+use crate::message::{Body, ForcedRecovery, ShardMessage};
 use crate::position::extract_generation;
 use crate::record::Checkpoint;
 use crate::startup::StoredReplica;
@@ -88,6 +89,8 @@ pub(crate) struct Replica {
     reported_can_lead: (u64, bool),
     reads: ReadQueue,
     recovery: Recovery,
+    /// The replicas that must follow this one's forced recovery, until the shard has a leader.
+    forced_recovery_notices: Vec<(NodeId, ForcedRecovery)>,
     preservation: Preservation,
     snapshot_receiver: SnapshotReceiver,
     /// The term, the leader and `is_current` of the last [`Event::StatusChanged`].
@@ -130,6 +133,7 @@ impl Replica {
             reported_can_lead: (0, false),
             reads: ReadQueue::default(),
             recovery: Recovery::new(hard_state.condition(), hard_state.fences),
+            forced_recovery_notices: Vec::new(),
             preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             reported_status: None,
@@ -192,6 +196,7 @@ impl Replica {
                 }
             }
             Body::Vacancy(nonce) => self.handle_vacancy(from, nonce, context),
+            Body::ForcedRecovery(notice) => self.follow_forced_recovery(term, notice, context),
             Body::Conflict(configuration) => self.handle_conflict(from, &configuration, context),
             // The survey asks only the members that this replica knows of, and they may all have been replaced.
             Body::Heartbeat(_) | Body::VoteRequest(_) if self.recovery.is_isolated() && !is_member => {
@@ -220,6 +225,7 @@ impl Replica {
             _ if !is_member && self.leader() != Some(from) => {}
             Body::VoteResponse(response) => self.handle_vote_response(from, term, response, context),
             Body::TermFence(()) => self.handle_term_fence(term, context),
+            Body::Nomination(()) => self.handle_nomination(term, context),
             Body::ChildOpened(()) => self.handle_opened_child(context),
             Body::AppendResponse(response) => self.handle_append_response(from, term, response, context),
 
@@ -284,6 +290,7 @@ impl Replica {
         let is_waiting = index == self.commit_index() && index < self.log().last_index();
         self.commit_wait = (self.commit_index(), if is_waiting { ticks.saturating_add(1) } else { 0 });
         self.tick_recovery(context);
+        self.announce_forced_recovery(context);
         self.tick_reads(context);
         self.tick_snapshot_receiver(context);
         self.tick_commit_write(context);

@@ -7,7 +7,7 @@
 //! 4. Once its durable log reaches the target, it is intact.
 //!
 //! If a whole quorum may have forgotten an entry, the fence starts a new generation, whose leader starts a new epoch.
-//! That needs a [`Confirmation`] or an operator.
+//! That needs a [`Confirmation`] or an operator. If a learner then has the best log, it leads until a voter has that.
 //! `docs/replication.md` has the decision table and the safety argument.
 
 use rand::RngExt;
@@ -19,10 +19,7 @@ use crate::context::Context;
 use crate::message::{Body, RecoveryResponse};
 use crate::position::{BOOTSTRAP_POSITION, draw_first_term, start_generation};
 use crate::wal_record::Fences;
-use crate::{
-    Configuration, Confirmation, ConfirmationRequest, ForceRecoveryError, LogPosition, RecoveryPlan, RecoveryScope,
-    RecoveryWaitReason, ReplicaCondition,
-};
+use crate::{Configuration, Confirmation, ConfirmationRequest, LogPosition, RecoveryWaitReason, ReplicaCondition};
 
 /// After this long without a leader, the replica asks again: the disk that held its target may be gone.
 const SURVEY_INTERVAL_TICKS: u32 = 20;
@@ -31,6 +28,8 @@ pub(super) struct Recovery {
     pub condition: ReplicaCondition,
     /// Bounds what the replica may have acknowledged and forgotten. `None` if it is intact or does not know yet.
     target: Option<LogPosition>,
+    /// The learner whose log is the target, if no voter's reaches it.
+    nominee: Option<NodeId>,
     survey: Option<Survey>,
     leaderless_ticks: u32,
     /// Whether a report has shown this bootstrapped replica that the shard has had a leader.
@@ -47,6 +46,7 @@ impl Recovery {
         Self {
             condition,
             target: None,
+            nominee: None,
             survey: None,
             leaderless_ticks: 0,
             has_seen_entries: false,
@@ -79,46 +79,25 @@ impl Recovery {
         !self.is_intact() && self.target.is_none()
     }
 
+    pub fn find_recovery_id(&self) -> Option<u64> {
+        self.survey.as_ref().map(|survey| survey.recovery_id)
+    }
+
     pub fn permits_vote(&self, candidate_position: LogPosition) -> bool {
         self.target.is_none_or(|target| candidate_position >= target)
     }
 }
 
 impl Replica {
-    pub fn force_recovery(
-        &mut self,
-        scope: RecoveryScope,
-        dry_run: bool,
-        context: &mut Context,
-    ) -> Result<RecoveryPlan, ForceRecoveryError> {
-        let shard = self.shard;
-        let result = self.collect_reports().filter(|result| result.voters.contains(&self.node_id()));
-        let result = result.ok_or(ForceRecoveryError::NotWaiting { shard })?;
-        let has_quorums = result.has_quorums(|_| true);
-        let (source, last_position) = result.find_best_log().filter(|_| has_quorums).ok_or({
-            let (running_count, quorum) = (result.reports.len(), raft::majority(result.voters.len()));
-            ForceRecoveryError::NoQuorum { shard, running_count, quorum: quorum.max(running_count + 1) }
-        })?;
-        let abandoned_nodes = result.list_missing_nodes().collect();
-        if !dry_run {
-            tracing::warn!(%shard, ?abandoned_nodes, "forcing a recovery");
-            let highest_term = result.find_highest_term();
-            let scoped_configuration = result.build_scoped_configuration(scope, last_position);
-            self.override_conflicting_removal();
-            self.adopt_fence(highest_term, last_position, true, context);
-            // The operator's decision counts as committed, and any voter may be the one that logs it.
-            if let Some(configuration) = scoped_configuration {
-                self.observe_configuration(&configuration, context);
-                self.list_other_members().for_each(|node| self.send_configuration(node, context));
-            }
-        }
-        Ok(RecoveryPlan { shard, source, last_position, abandoned_nodes })
-    }
-
     pub fn find_confirmation_request(&self) -> Option<ConfirmationRequest> {
         let survey = self.recovery.survey.as_ref()?;
-        matches!(survey.wait_reason?, RecoveryWaitReason::UnconfirmedMap | RecoveryWaitReason::LostController)
-            .then_some(ConfirmationRequest { shard: self.shard, nonce: survey.nonce })
+        match survey.wait_reason? {
+            RecoveryWaitReason::LostSplit { .. } | RecoveryWaitReason::Conflict => None,
+            _ => {
+                let starts_generation = self.collect_reports()?.starts_generation();
+                Some(ConfirmationRequest { shard: self.shard, starts_generation, nonce: survey.nonce })
+            }
+        }
     }
 
     /// Asks every node again: their earlier answers may describe a shard that has started or moved since.
@@ -129,7 +108,7 @@ impl Replica {
         context: &mut Context,
     ) {
         if self.find_confirmation_request() == Some(request) {
-            self.start_survey(Some(confirmation), context);
+            self.start_survey(Some((request, confirmation)), context);
         }
     }
 
@@ -176,6 +155,10 @@ impl Replica {
         }
         self.recovery.leaderless_ticks = self.recovery.leaderless_ticks.saturating_add(1);
         self.recovery.survey.iter_mut().for_each(Survey::tick);
+        if let Some(learner) = self.recovery.nominee.filter(|_| !self.recovery.is_isolated()) {
+            self.send_configuration(learner, context);
+            self.send_when_durable(learner, Body::Nomination(()), context);
+        }
         if self.recovery.leaderless_ticks < SURVEY_INTERVAL_TICKS || self.recovery.survey.is_some() {
             self.send_recovery_requests(context);
         } else if !self.recovery.is_intact() || self.is_empty() {
@@ -184,7 +167,7 @@ impl Replica {
         }
     }
 
-    /// Asks every voter, including those that have answered: a later report is as safe and more accurate.
+    /// Asks every member, including those that have answered: a later report is as safe and more accurate.
     pub(super) fn send_recovery_requests(&self, context: &mut Context) {
         let (Some(survey), Some(result)) = (&self.recovery.survey, self.collect_reports()) else { return };
         for node in result.list_surveyed_nodes().filter(|&node| node != self.node_id()) {
@@ -195,7 +178,7 @@ impl Replica {
     }
 
     pub(super) fn handle_recovery_request(&mut self, from: NodeId, nonce: u64, context: &mut Context) {
-        let Report { condition, last_position, target, active_configuration, .. } = self.build_report();
+        let Report { condition, last_position, target, recovery_id, active_configuration, .. } = self.build_report();
         let response = RecoveryResponse {
             nonce,
             condition: condition.into(),
@@ -203,6 +186,7 @@ impl Replica {
             target,
             committed_configuration: Configuration::clone(self.newest_committed_configuration()),
             active_configuration,
+            recovery_id,
         };
         self.send_when_durable(from, Body::RecoveryResponse(Box::new(response)), context);
     }
@@ -214,11 +198,14 @@ impl Replica {
         response: RecoveryResponse,
         context: &mut Context,
     ) {
-        let RecoveryResponse { nonce, condition, last_position, target, active_configuration, .. } = response;
+        let RecoveryResponse { nonce, condition, last_position, target, active_configuration, recovery_id, .. } =
+            response;
         self.observe_configuration(&response.committed_configuration, context);
         if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
             let condition = condition.try_into().unwrap_or(ReplicaCondition::Lost);
-            survey.reports.insert(from, Report { term, condition, last_position, target, active_configuration });
+            survey
+                .reports
+                .insert(from, Report { term, condition, last_position, target, recovery_id, active_configuration });
             self.evaluate_survey(context);
         }
     }
@@ -272,10 +259,13 @@ impl Replica {
         conflict.or_else(|| self.recovery.survey.as_ref()?.wait_reason)
     }
 
-    fn start_survey(&mut self, confirmation: Option<Confirmation>, context: &mut Context) {
+    fn start_survey(&mut self, confirmation: Option<(ConfirmationRequest, Confirmation)>, context: &mut Context) {
         let configuration = Configuration::clone(self.newest_committed_configuration());
         self.recovery.leaderless_ticks = 0;
-        self.recovery.survey = Some(Survey::new(context.random.random(), configuration, confirmation));
+        let nonce = context.random.random();
+        let recovery_id = self.recovery.find_recovery_id().unwrap_or(nonce);
+        self.recovery.survey =
+            Some(Survey::new(nonce, recovery_id, configuration, confirmation, context.feature_version));
         self.send_recovery_requests(context);
         self.evaluate_survey(context);
     }
@@ -283,7 +273,7 @@ impl Replica {
     fn evaluate_survey(&mut self, context: &mut Context) {
         let is_member = self.find_removal().is_none() && !self.recovery.has_conflict();
         let Some(result) = self.collect_reports().filter(|_| is_member) else { return };
-        match result.decide(self.recovery.loss_term) {
+        match result.decide() {
             Decision::AwaitAnswers => self.set_wait_reason(None),
             Decision::AwaitData if self.recovery.leaderless_ticks == SURVEY_INTERVAL_TICKS => {
                 tracing::error!(shard = %self.shard, "every replica is empty: restore a backup or force a recovery");
@@ -298,10 +288,11 @@ impl Replica {
                 }
                 self.restart_survey(context);
             }
-            Decision::CatchUp { target, starts_generation } => {
+            Decision::CatchUp { source, target, starts_generation } => {
                 let highest_term = result.find_highest_term();
                 self.recovery.fences.has_unverified_majority |= result.has_unverified_majority();
                 self.adopt_fence(highest_term, target, starts_generation, context);
+                self.nominate_if_learner(source);
             }
         }
     }
@@ -315,7 +306,20 @@ impl Replica {
         }
     }
 
-    fn adopt_fence(&mut self, highest_term: u64, target: LogPosition, starts_generation: bool, context: &mut Context) {
+    /// Call it after a fence whose target is the log of `source`.
+    pub(super) fn nominate_if_learner(&mut self, source: NodeId) {
+        let needs_learner = !self.recovery.is_intact() && self.is_voter() && !self.membership.active.has_voter(source);
+        self.recovery.nominee = needs_learner.then_some(source);
+    }
+
+    /// Returns `target`, or the position of a new, empty state if every log is empty.
+    pub(super) fn adopt_fence(
+        &mut self,
+        highest_term: u64,
+        target: LogPosition,
+        starts_generation: bool,
+        context: &mut Context,
+    ) -> LogPosition {
         let fence_term = if starts_generation {
             // A configuration's version has the generation that wrote it, which every surviving disk may have forgotten.
             let version = self.newest_committed_configuration().version().max(self.membership.overridden_version);
@@ -343,10 +347,15 @@ impl Replica {
             self.send_when_durable(node, Body::TermFence(()), context);
         }
         self.campaign_if_first_candidate(None, context);
+        target
     }
 
-    fn collect_reports(&self) -> Option<SurveyResult<'_>> {
-        Some(self.recovery.survey.as_ref()?.collect_reports(self.node_id(), self.build_report()))
+    pub(super) fn collect_reports(&self) -> Option<SurveyResult<'_>> {
+        Some(self.recovery.survey.as_ref()?.collect_reports(
+            self.node_id(),
+            self.build_report(),
+            self.recovery.loss_term,
+        ))
     }
 
     fn build_report(&self) -> Report {
@@ -357,6 +366,7 @@ impl Replica {
             condition,
             last_position: self.rank_log(self.log().last_index()),
             target,
+            recovery_id: self.recovery.find_recovery_id(),
             active_configuration,
         }
     }

@@ -5,14 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruvo_protocol::{NodeId, ShardId};
 
 use crate::position::{BOOTSTRAP_POSITION, extract_generation};
-use crate::{Configuration, Confirmation, LogPosition, RecoveryScope, RecoveryWaitReason, ReplicaCondition};
+use crate::{Configuration, Confirmation, ConfirmationRequest, LogPosition, RecoveryWaitReason, ReplicaCondition};
 
 /// A confirmation authorizes a fence for this long. Afterwards the replica requests another one.
 const CONFIRMATION_LIFETIME_TICKS: u32 = 20;
 
+/// From this version on, the controller answers every request for a confirmation, and learners accept a nomination.
+const RECOVERY_EVIDENCE_FEATURE_VERSION: u32 = 2;
+
 /// One round of questions to the other replicas.
 pub(super) struct Survey {
     pub nonce: u64,
+    /// The first nonce since the replica last had a leader or a fence.
+    pub recovery_id: u64,
     /// The newest committed configuration. The survey starts again with a newer one, whose added voters may have
     /// answered before they had the log.
     configuration: Configuration,
@@ -21,6 +26,10 @@ pub(super) struct Survey {
     pub vacant_nodes: BTreeSet<NodeId>,
     /// It precedes every answer.
     confirmation: Option<Confirmation>,
+    /// Whether `confirmation` was requested for a new generation.
+    may_start_generation: bool,
+    /// Whether the cluster has [`RECOVERY_EVIDENCE_FEATURE_VERSION`].
+    is_upgraded: bool,
     elapsed_ticks: u32,
     pub wait_reason: Option<RecoveryWaitReason>,
 }
@@ -32,6 +41,8 @@ pub(super) struct Report {
     pub condition: ReplicaCondition,
     pub last_position: LogPosition,
     pub target: Option<LogPosition>,
+    /// The [`Survey::recovery_id`], if the replica is surveying.
+    pub recovery_id: Option<u64>,
     pub active_configuration: Configuration,
 }
 
@@ -46,6 +57,10 @@ pub(super) struct SurveyResult<'a> {
     pub voters: BTreeSet<NodeId>,
     /// From this replica and from those of `voters` that have answered.
     pub reports: BTreeMap<NodeId, Report>,
+    /// From the learners of the committed configuration that have answered.
+    pub learner_reports: BTreeMap<NodeId, Report>,
+    /// The term in which a peer proved that committed entries are missing.
+    loss_term: Option<u64>,
 }
 
 /// What a replica does about a survey. `docs/replication.md` has the table.
@@ -59,22 +74,44 @@ pub(super) enum Decision {
     /// The replica's disk was bootstrapped, although its shard has had a leader.
     RepeatedBootstrap,
     CatchUp {
+        /// The node whose log ends at `target`.
+        source: NodeId,
         target: LogPosition,
         starts_generation: bool,
     },
 }
 
 impl Survey {
-    pub fn new(nonce: u64, configuration: Configuration, confirmation: Option<Confirmation>) -> Self {
+    pub fn new(
+        nonce: u64,
+        recovery_id: u64,
+        configuration: Configuration,
+        confirmation: Option<(ConfirmationRequest, Confirmation)>,
+        feature_version: u32,
+    ) -> Self {
         let (reports, vacant_nodes, elapsed_ticks, wait_reason) = Default::default();
-        Self { nonce, configuration, reports, vacant_nodes, confirmation, elapsed_ticks, wait_reason }
+        let (request, confirmation) = confirmation.unzip();
+        let may_start_generation = request.is_some_and(|request| request.starts_generation);
+        let is_upgraded = feature_version >= RECOVERY_EVIDENCE_FEATURE_VERSION;
+        Self {
+            nonce,
+            is_upgraded,
+            may_start_generation,
+            recovery_id,
+            configuration,
+            reports,
+            vacant_nodes,
+            confirmation,
+            elapsed_ticks,
+            wait_reason,
+        }
     }
 
     pub fn tick(&mut self) {
         self.elapsed_ticks = self.elapsed_ticks.saturating_add(1);
     }
 
-    pub fn collect_reports(&self, node_id: NodeId, own_report: Report) -> SurveyResult<'_> {
+    pub fn collect_reports(&self, node_id: NodeId, own_report: Report, loss_term: Option<u64>) -> SurveyResult<'_> {
         let mut reports = self.reports.clone();
         reports.insert(node_id, own_report);
         let mut configurations = vec![self.configuration.clone()];
@@ -83,8 +120,10 @@ impl Survey {
         let voters = BTreeSet::from_iter(configurations.iter().flat_map(|configuration| {
             configuration.list_members().filter(|&node| configuration.has_present_or_next_voter(node))
         }));
+        let mut learner_reports = reports.clone();
+        learner_reports.retain(|&node, _| self.configuration.list_learners().any(|learner| learner == node));
         reports.retain(|&node, _| node == node_id || voters.contains(&node));
-        SurveyResult { survey: self, node_id, configurations, voters, reports }
+        SurveyResult { survey: self, node_id, configurations, voters, reports, learner_reports, loss_term }
     }
 }
 
@@ -100,9 +139,11 @@ impl Report {
 }
 
 impl SurveyResult<'_> {
-    /// `loss_term` is the term in which a peer proved that committed entries are missing.
-    pub fn decide(&self, loss_term: Option<u64>) -> Decision {
-        let Some((_, best_position)) = self.find_best_log() else { return Decision::AwaitAnswers };
+    pub fn decide(&self) -> Decision {
+        let Some((source, best_position)) = self.find_source() else {
+            return Decision::AwaitAnswers;
+        };
+        let catch_up = |starts_generation| Decision::CatchUp { source, target: best_position, starts_generation };
         let (configuration, own_report) = (&self.configurations[0], &self.reports[&self.node_id]);
         let is_covered = |report: &Report| report.is_covered_by(best_position);
         let is_voter = self.voters.contains(&self.node_id);
@@ -119,7 +160,7 @@ impl SurveyResult<'_> {
         } else if is_covered(own_report) {
             return Decision::KeepTarget;
         } else if !is_voter {
-            return Decision::CatchUp { target: best_position, starts_generation: false };
+            return catch_up(false);
         }
 
         let confirmation = self.survey.confirmation.as_ref();
@@ -135,11 +176,8 @@ impl SurveyResult<'_> {
             return Decision::RepeatedBootstrap;
         }
         let has_lost_majority = self.could_commit_alone(|report| !is_covered(report) && !report.has_kept_disk());
-        let has_lost_disk =
-            self.reports.values().any(|report| !is_covered(report) && report.condition == ReplicaCondition::Lost);
         let generation = extract_generation(self.find_highest_term());
-        let starts_generation = (has_uncovered_majority && has_lost_disk)
-            || loss_term.is_some_and(|term| extract_generation(term) == generation);
+        let starts_generation = self.may_lack_entries(best_position);
 
         // A state from before a split has the child's range too, and would replace a child that may have lost nothing.
         let lost_split = configuration.splits().iter().find(|split| !best_position.includes(split.position));
@@ -161,36 +199,25 @@ impl SurveyResult<'_> {
             has_uncovered_majority && self.reports.values().any(|it| !is_covered(it) && !it.has_kept_disk());
         if !is_controller && (starts_generation || may_have_moved) && !is_confirmed {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
+        } else if !is_controller && has_uncovered_majority && self.survey.is_upgraded && !is_confirmed {
+            Decision::Wait(RecoveryWaitReason::UnconfirmedReboot)
         } else if is_controller && has_lost_majority && generation > extract_generation(best_position.term) {
             // An operator has started this generation on another replica, and it has no entry yet.
-            Decision::CatchUp { target: best_position, starts_generation: false }
+            catch_up(false)
         } else if is_controller && has_lost_majority && is_bootstrapped && !has_started && !is_confirmed {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
         } else if is_controller && has_lost_majority && (!is_confirmed || (is_bootstrapped && has_started)) {
             Decision::Wait(RecoveryWaitReason::LostController)
-        } else if is_controller && starts_generation && !is_confirmed {
+        } else if starts_generation && !(is_confirmed && self.survey.may_start_generation) {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
         } else {
-            Decision::CatchUp { target: best_position, starts_generation }
+            catch_up(starts_generation)
         }
     }
 
-    /// Returns the configuration that gives the shard the hashes of `scope`, unless the committed one does.
-    pub fn build_scoped_configuration(
-        &self,
-        scope: RecoveryScope,
-        best_position: LogPosition,
-    ) -> Option<Configuration> {
-        let configuration = &self.configurations[0];
-        match scope {
-            _ if best_position == LogPosition::default() => None,
-            RecoveryScope::FormerRange => configuration.build_without_splits_after(best_position),
-            RecoveryScope::OwnRange => {
-                // Only the controller knows of this split.
-                let (child, first_hash) = self.survey.confirmation.as_ref()?.next_shard?;
-                configuration.build_split(child, first_hash, best_position)
-            }
-        }
+    /// Whether the log from which the shard would continue may lack a committed entry.
+    pub fn starts_generation(&self) -> bool {
+        self.find_source().is_some_and(|(_, position)| self.may_lack_entries(position))
     }
 
     /// Whether a majority has rebooted, and nothing shows that its disks are the latest.
@@ -198,9 +225,10 @@ impl SurveyResult<'_> {
         self.could_commit_alone(|report| report.condition == ReplicaCondition::Recovering)
     }
 
-    /// Lists the nodes whose answers the survey needs.
+    /// Lists the nodes that the survey asks.
     pub fn list_surveyed_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.voters.iter().copied().chain(self.list_possible_members())
+        let learners = self.configurations[0].list_learners();
+        BTreeSet::from_iter(self.voters.iter().copied().chain(learners).chain(self.list_possible_members())).into_iter()
     }
 
     pub fn list_missing_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -216,22 +244,48 @@ impl SurveyResult<'_> {
         self.configurations.iter().all(|configuration| configuration.is_quorum(is_included))
     }
 
-    /// Returns the most up-to-date log of a replica that can campaign. No commit has counted any other.
-    pub fn find_best_log(&self) -> Option<(NodeId, LogPosition)> {
+    /// Returns the most up-to-date log, and its node.
+    pub fn find_best_log(&self, includes_learners: bool) -> Option<(NodeId, LogPosition)> {
         let committed = &self.configurations[0];
         let candidates = self.reports.iter().filter(|&(&node, Report { active_configuration: active, .. })| {
             if active.version() > committed.version() { active } else { committed }.has_voter(node)
         });
-        candidates.map(|(&node, report)| (node, report.last_position)).max_by_key(|&(_, position)| position)
+        // Of equal logs, the last one wins.
+        let learners = self.learner_reports.iter().filter(|_| includes_learners && self.survey.is_upgraded);
+        learners
+            .chain(candidates)
+            .map(|(&node, report)| (node, report.last_position))
+            .max_by_key(|&(_, position)| position)
     }
 
     pub fn find_highest_term(&self) -> u64 {
-        self.reports.values().map(|report| report.term).fold(0, u64::max)
+        self.reports.values().chain(self.learner_reports.values()).map(|report| report.term).fold(0, u64::max)
     }
 
-    /// Lists the other nodes to which the group may have moved in forgotten entries, once it is about to start an epoch.
+    /// Whether the log that ends at `best_position` may lack a committed entry.
+    fn may_lack_entries(&self, best_position: LogPosition) -> bool {
+        let is_uncovered = |report: &Report| !report.is_covered_by(best_position);
+        let has_lost_disk = self.reports.values().any(|it| is_uncovered(it) && it.condition == ReplicaCondition::Lost);
+        let generation = extract_generation(self.find_highest_term());
+        (has_lost_disk && self.could_commit_alone(is_uncovered))
+            || self.loss_term.is_some_and(|term| extract_generation(term) == generation)
+    }
+
+    /// Returns the log to continue from. No commit has counted a learner's, so it matters only if the voters lost entries.
+    fn find_source(&self) -> Option<(NodeId, LogPosition)> {
+        let (_, voter_position) = self.find_best_log(false)?;
+        self.find_best_log(self.may_lack_entries(voter_position))
+    }
+
+    /// Lists the other nodes to which the group may have moved in forgotten entries. A majority that has only rebooted,
+    /// and has the controller's latest target, waits for none: one of its learners may be dead.
     fn list_possible_members(&self) -> impl Iterator<Item = NodeId> {
-        let nodes = self.survey.confirmation.iter().flat_map(|confirmation| {
+        let confirmation = self.survey.confirmation.iter().filter(|confirmation| {
+            self.survey.may_start_generation
+                || self.reports.values().any(|report| !report.has_kept_disk())
+                || confirmation.target_version > self.configurations[0].target_version()
+        });
+        let nodes = confirmation.flat_map(|confirmation| {
             confirmation.nodes.iter().copied().chain(self.configurations.iter().flat_map(Configuration::list_members))
         });
         let nodes = BTreeSet::from_iter(nodes).into_iter();

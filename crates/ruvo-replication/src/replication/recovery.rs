@@ -22,16 +22,18 @@ impl Replication {
 
     /// Ends the wait of a recovering replica without the nodes that have not answered, and starts a new epoch.
     ///
-    /// Committed entries may be lost. Call it on every running replica that waits. `dry_run` only returns the plan.
+    /// Committed entries may be lost. The waiting replicas that have answered follow. `dry_run` only returns the plan.
+    /// `next_shard` is as in [`Confirmation`], from the node's map.
     pub fn force_recovery(
         &mut self,
         shard: ShardId,
         scope: RecoveryScope,
+        next_shard: Option<(ShardId, u64)>,
         dry_run: bool,
         now: Now,
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
         self.context.wall_time_ms = now.wall_time_ms;
-        self.update_replica(shard, |replica, context| replica.force_recovery(scope, dry_run, context))
+        self.update_replica(shard, |replica, context| replica.force_recovery(scope, next_shard, dry_run, context))
             .unwrap_or(Err(ForceRecoveryError::UnknownShard { shard }))
     }
 

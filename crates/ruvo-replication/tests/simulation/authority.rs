@@ -1,7 +1,7 @@
 //! Which evidence starts an epoch or deletes a replica, and what happens when two histories meet.
 
 use ruvo_protocol::NodeId;
-use ruvo_replication::{Options, RecoveryScope, RecoveryWaitReason};
+use ruvo_replication::{Options, RecoveryPlan, RecoveryScope, RecoveryWaitReason};
 
 use crate::cluster::Cluster;
 use crate::moves::{set_target, start_sparse_cluster, synchronize_maps};
@@ -14,6 +14,11 @@ fn count_superseded_files(cluster: &Cluster, node: usize) -> usize {
 
 fn list_wait_reasons(cluster: &Cluster) -> [Option<RecoveryWaitReason>; 3] {
     [0, 1, 2].map(|node| cluster.get_status(node, SHARD).and_then(|status| status.recovery_wait_reason))
+}
+
+fn force_recovery(cluster: &mut Cluster, node: usize) -> RecoveryPlan {
+    let result = cluster.force_recovery(node, SHARD, RecoveryScope::OwnRange, false);
+    result.unwrap().unwrap()
 }
 
 /// Commits 5 entries on nodes 0 and 1, reverts node 1 with its sync counter, and lets it elect a leader with node 2.
@@ -31,22 +36,21 @@ fn lose_entries_undetectably() -> Cluster {
     cluster
 }
 
-/// Moves the shard to nodes 3 to 5, and returns nodes 0 to 2 to their earlier disks, on which they elect a leader.
+/// Moves the shard to nodes 3 to 5, and returns nodes 0 to 2 to snapshots of their machines, on which they elect a leader.
 fn fork_shard() -> Cluster {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     cluster.run_for(1000);
-    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_machine_image());
     set_target(&mut cluster, SHARD, &[3, 4, 5]);
     cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.get_status(0, SHARD).is_none());
     synchronize_maps(&mut cluster);
     for (node, image) in images.iter().enumerate() {
         cluster.stop_node(node, true);
-        cluster.machines[node].disk.restore_image(image);
-        cluster.machines[node].disk.reboot();
+        cluster.machines[node].disk.restore_machine_image(image);
     }
     (0..3).for_each(|node| cluster.start_node_without_map(node));
-    cluster.run_until(1000, |cluster| cluster.list_leaders(SHARD).len() == 2);
+    cluster.run_until(2000, |cluster| cluster.list_leaders(SHARD).len() == 2);
     cluster.run_for(500);
     synchronize_maps(&mut cluster);
     cluster.run_for(500);
@@ -141,12 +145,7 @@ fn a_group_that_outlives_its_removal_stops_until_an_operator_discards_it() {
 #[test]
 fn a_forced_recovery_of_a_conflicting_group_supersedes_the_other() {
     let mut cluster = fork_shard();
-    for node in 0..3 {
-        let result = cluster.update_node(node, |process, now| {
-            process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, false, now)
-        });
-        result.unwrap().unwrap();
-    }
+    force_recovery(&mut cluster, 1);
     cluster.run_until(1000, |cluster| cluster.get_status(0, SHARD).unwrap().is_current);
     cluster.synchronize_map(0);
     cluster.map.set_target(SHARD, [0, 1, 2].map(NodeId).into());
@@ -165,12 +164,7 @@ fn two_empty_replicas_that_are_forced_together_start_without_the_dead_third() {
     (0..3).for_each(|node| wipe_node(&mut cluster, node));
     (0..2).for_each(|node| cluster.start_node(node));
     cluster.run_for(1000);
-    for node in 0..2 {
-        let result = cluster.update_node(node, |process, now| {
-            process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, false, now)
-        });
-        result.unwrap().unwrap();
-    }
+    (0..2).for_each(|node| _ = force_recovery(&mut cluster, node));
     cluster.run_until(5000, |cluster| (0..2).all(|node| cluster.get_status(node, SHARD).unwrap().is_current));
 }
 
@@ -253,7 +247,7 @@ fn a_voter_that_forked_with_former_voters_supersedes_no_current_one() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     cluster.run_for(1000);
-    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_machine_image());
     set_target(&mut cluster, SHARD, &[0, 3, 4]);
     cluster.run_until(5000, |cluster| cluster.is_converged());
     run_load(&mut cluster, 5);
@@ -261,16 +255,138 @@ fn a_voter_that_forked_with_former_voters_supersedes_no_current_one() {
     synchronize_maps(&mut cluster);
     (0..5).for_each(|node| cluster.stop_node(node, true));
     for (node, image) in images.iter().enumerate() {
-        cluster.machines[node].disk.restore_image(image);
-        cluster.machines[node].disk.reboot();
+        cluster.machines[node].disk.restore_machine_image(image);
     }
     // Each election raises the term of the fork.
     for _ in 0..10 {
         (0..3).for_each(|node| cluster.start_node_without_map(node));
+        cluster.run_until(5000, |cluster| !cluster.list_leaders(SHARD).is_empty());
         cluster.run_for(1000);
         (0..3).for_each(|node| cluster.stop_node(node, true));
     }
     [0, 3, 4].into_iter().for_each(|node| cluster.start_node(node));
     cluster.run_until(10_000, |cluster| cluster.is_converged());
     assert_eq!(cluster.find_converged_history(SHARD).unwrap().values.len(), 25);
+}
+
+#[test]
+fn replicas_follow_a_recovery_that_is_forced_on_one_of_them() {
+    for (seed, is_empty) in (0..20).zip([false, true].into_iter().cycle()) {
+        let mut cluster = start_cluster(seed, Options::default());
+        cluster.checker.permits_epoch_change = true;
+        for node in 0..3 {
+            cluster.stop_node(node, true);
+            let disk = &cluster.machines[node].disk;
+            if is_empty { disk.wipe() } else { disk.reboot() }
+        }
+        (0..2).for_each(|node| cluster.start_node(node));
+        cluster.run_for(1000);
+        cluster.isolate_node(0);
+        force_recovery(&mut cluster, 1);
+        cluster.run_for(500);
+        cluster.network.cut_links.clear();
+        cluster.run_until(5000, |cluster| (0..2).all(|node| cluster.get_status(node, SHARD).unwrap().is_current));
+        assert_eq!(cluster.get_process(0).shards[&SHARD].history.values.len(), if is_empty { 0 } else { 20 });
+    }
+}
+
+#[test]
+fn a_replica_that_restarts_after_its_answer_does_not_follow_a_forced_recovery() {
+    let mut cluster = start_cluster(1, Options::default());
+    for node in 0..3 {
+        cluster.stop_node(node, true);
+        cluster.machines[node].disk.reboot();
+    }
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.run_for(1000);
+    wipe_node(&mut cluster, 0);
+    force_recovery(&mut cluster, 1);
+    cluster.start_node(0);
+    cluster.run_for(5000);
+    assert_eq!(cluster.get_status(0, SHARD).unwrap().waiting_for, Some(NodeId(2)));
+}
+
+#[test]
+fn former_voters_that_reboot_with_old_disks_never_lead() {
+    for is_move_reported in [false, true] {
+        let mut cluster = start_sparse_cluster(1, Options::default());
+        cluster.run_for(1000);
+        let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+        set_target(&mut cluster, SHARD, &[3, 4, 5]);
+        cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.get_status(0, SHARD).is_none());
+        if is_move_reported {
+            synchronize_maps(&mut cluster);
+        }
+        cluster.partition_nodes(&[0, 1, 2], &[3, 4, 5]);
+        for (node, image) in images.iter().enumerate() {
+            cluster.stop_node(node, true);
+            cluster.machines[node].disk.restore_image(image);
+            cluster.machines[node].disk.reboot();
+            cluster.machines[node].reaches_controller = !is_move_reported;
+        }
+        (0..3).for_each(|node| cluster.start_node_without_map(node));
+        cluster.run_for(10_000);
+        assert_eq!(cluster.list_leaders(SHARD), [3]);
+
+        cluster.network.cut_links.clear();
+        cluster.machines.iter_mut().for_each(|machine| machine.reaches_controller = true);
+        cluster.run_until(5000, |cluster| (0..3).all(|node| cluster.get_status(node, SHARD).is_none()));
+        assert_eq!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
+    }
+}
+
+#[test]
+fn a_rebooted_minority_resumes_without_the_controller() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.machines.iter_mut().for_each(|machine| machine.reaches_controller = false);
+    cluster.stop_node(0, false);
+    cluster.machines[0].disk.lose_power();
+    assert_eq!(restart_and_converge(&mut cluster), (0, 20));
+}
+
+/// Commits 5 entries on nodes 0 and 1 and on the learner 3. The dead learner 4 keeps the move from continuing.
+fn start_cluster_with_learner(seed: u64) -> Cluster {
+    let mut cluster = start_sparse_cluster(seed, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    cluster.stop_node(4, true);
+    set_target(&mut cluster, SHARD, &[0, 3, 4]);
+    cluster.run_for(2000);
+    synchronize_maps(&mut cluster);
+    cluster.stop_node(2, true);
+    run_load(&mut cluster, 5);
+    cluster.run_for(1000);
+    cluster
+}
+
+#[test]
+fn a_recovery_continues_from_a_learner_that_alone_has_committed_entries() {
+    for (seed, wiped_count, is_learner_rebooted) in (0..40).map(|seed| (seed, 2 + seed as usize % 2, seed % 4 < 2)) {
+        let mut cluster = start_cluster_with_learner(seed);
+        (0..wiped_count).for_each(|node| wipe_node(&mut cluster, node));
+        cluster.stop_node(3, true);
+        if is_learner_rebooted {
+            cluster.machines[3].disk.reboot();
+        }
+        [0, 1, 2, 4].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(5000);
+        assert!(cluster.list_leaders(SHARD).is_empty());
+        cluster.start_node(3);
+        cluster.run_until(10_000, |cluster| cluster.is_converged());
+        let history = cluster.find_converged_history(SHARD).unwrap();
+        assert!(matches!((history.epoch, history.values.len()), (1.., 25)), "seed {seed}: {history:?}");
+    }
+}
+
+#[test]
+fn a_forced_recovery_continues_from_a_learner_and_a_voter_then_leads() {
+    let mut cluster = start_cluster_with_learner(1);
+    cluster.stop_node(0, true);
+    wipe_node(&mut cluster, 1);
+    [1, 2].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(3000);
+    assert_eq!(force_recovery(&mut cluster, 1).source, NodeId(3));
+    cluster.run_until(5000, |cluster| matches!(cluster.list_leaders(SHARD)[..], [1 | 2]));
+    cluster.run_until(5000, |cluster| {
+        [1, 2].iter().all(|&node| cluster.get_process(node).shards[&SHARD].history.values.len() == 25)
+    });
 }

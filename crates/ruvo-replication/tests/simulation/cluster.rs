@@ -7,7 +7,10 @@ use bytes::{BufMut, Bytes};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
-use ruvo_replication::{Configuration, JobResult, OpenError, Options, ReplicaStatus, Replication};
+use ruvo_replication::{
+    Configuration, ForceRecoveryError, JobResult, OpenError, Options, RecoveryPlan, RecoveryScope, ReplicaStatus,
+    Replication,
+};
 use ruvo_storage::{Job, JobQueue, SimulatedDisk};
 
 use crate::checker::{Checker, History, build_initial_range, extract_hash};
@@ -247,6 +250,20 @@ impl Cluster {
                 process.replication.request_read_index(shard, request_id);
             }
         });
+    }
+
+    /// Returns `None` unless `node` runs.
+    pub fn force_recovery(
+        &mut self,
+        node: usize,
+        shard: ShardId,
+        scope: RecoveryScope,
+        dry_run: bool,
+    ) -> Option<Result<RecoveryPlan, ForceRecoveryError>> {
+        let next_shard = self.map.find_next_shard(shard);
+        self.update_node(node, |process, now| {
+            process.replication.force_recovery(shard, scope, next_shard, dry_run, now)
+        })
     }
 
     pub fn get_status(&self, node: usize, shard: ShardId) -> Option<ReplicaStatus> {

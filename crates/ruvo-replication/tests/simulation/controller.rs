@@ -114,15 +114,20 @@ impl ShardMap {
         for request in Vec::from_iter(replication.list_confirmation_requests()) {
             let Some(info) = self.shards.get(&request.shard) else { continue };
             replication.observe_configuration(request.shard, &info.configuration);
-            let first_hashes = self.shards.iter().map(|(&shard, other)| (shard, other.range().first));
-            let later_shards = first_hashes.filter(|&(_, first_hash)| first_hash > info.range().first);
             let confirmation = Confirmation {
                 nodes: info.configuration.list_members().chain(info.joining_nodes.iter().copied()).collect(),
+                target_version: info.target_version,
                 has_started: info.has_started,
-                next_shard: later_shards.min_by_key(|&(_, first_hash)| first_hash),
+                next_shard: self.find_next_shard(request.shard),
             };
             replication.confirm_recovery(request, confirmation);
         }
+    }
+
+    pub fn find_next_shard(&self, shard: ShardId) -> Option<(ShardId, u64)> {
+        let own_hash = self.shards.get(&shard)?.range().first;
+        let first_hashes = self.shards.iter().map(|(&shard, other)| (shard, other.range().first));
+        first_hashes.filter(|&(_, first_hash)| first_hash > own_hash).min_by_key(|&(_, first_hash)| first_hash)
     }
 
     /// Removes the replicas of shards that are not in this map. It must be the latest, and have every report.

@@ -276,7 +276,7 @@ impl Run {
     fn force_recoveries(&mut self, node: usize) {
         let scope = select_scope(&self.cluster);
         for shard in self.cluster.list_local_shards(node) {
-            self.cluster.update_node(node, |process, now| process.replication.force_recovery(shard, scope, false, now));
+            self.cluster.force_recovery(node, shard, scope, false);
         }
     }
 
@@ -405,7 +405,7 @@ fn force_recovery_if_needed(cluster: &mut Cluster, shard: ShardId) {
         assert!(cluster.checker.permits_epoch_change, "shard {shard} lost every entry or a split");
         let scope = select_scope(cluster);
         for node in members {
-            cluster.update_node(node, |process, now| process.replication.force_recovery(shard, scope, false, now));
+            cluster.force_recovery(node, shard, scope, false);
         }
     }
 }

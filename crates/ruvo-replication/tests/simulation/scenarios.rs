@@ -421,13 +421,8 @@ fn two_lost_disks_start_a_new_epoch() {
 fn a_forced_recovery_replaces_the_history_of_a_node_that_returns() {
     let mut cluster = start_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
-    let force_recovery = |cluster: &mut Cluster, dry_run| {
-        cluster
-            .update_node(1, |process, now| {
-                process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, dry_run, now)
-            })
-            .unwrap()
-    };
+    let force_recovery =
+        |cluster: &mut Cluster, dry_run| cluster.force_recovery(1, SHARD, RecoveryScope::OwnRange, dry_run).unwrap();
     assert_eq!(force_recovery(&mut cluster, false), Err(ForceRecoveryError::NotWaiting { shard: SHARD }));
     cluster.stop_node(2, true);
     run_load(&mut cluster, 5);

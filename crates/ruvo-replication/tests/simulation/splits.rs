@@ -212,9 +212,7 @@ fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
     for node in 0..3 {
         let status = cluster.get_status(node, SHARD).unwrap();
         assert_eq!((status.leader, status.recovery_wait_reason), (None, Some(RecoveryWaitReason::LostSplit { child })));
-        let result = cluster.update_node(node, |process, now| {
-            process.replication.force_recovery(SHARD, RecoveryScope::FormerRange, false, now)
-        });
+        let result = cluster.force_recovery(node, SHARD, RecoveryScope::FormerRange, false);
         assert_eq!(result.unwrap().unwrap().source, NodeId(1));
     }
     cluster.run_until(5000, |cluster| {
@@ -253,10 +251,7 @@ fn a_parent_that_lost_two_splits_recovers_its_own_range_beside_its_children() {
     (0..3).for_each(|node| cluster.start_node(node));
     cluster.run_for(1000);
     for node in 0..3 {
-        let force_recovery = |process: &mut crate::process::Process, now| {
-            process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, false, now)
-        };
-        cluster.update_node(node, force_recovery).unwrap().unwrap();
+        cluster.force_recovery(node, SHARD, RecoveryScope::OwnRange, false).unwrap().unwrap();
     }
     converge_with_maps(&mut cluster);
     assert_eq!(get_history(&cluster, SHARD).values, expected_values);
@@ -359,4 +354,23 @@ fn a_split_that_is_applied_after_the_recovery_from_a_bootstrap_passes_that_condi
     cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, false));
     cluster.run_for(100);
     assert_eq!(cluster.get_status(2, child).unwrap().condition, ReplicaCondition::Bootstrapped);
+}
+
+#[test]
+fn a_forced_empty_start_leaves_the_range_of_a_child_that_only_the_map_knows() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let unsplit_configuration = cluster.map.shards[&SHARD].configuration.clone();
+    let child = split_shard(&mut cluster);
+    set_target(&mut cluster, child, &[3, 4, 5]);
+    converge_with_maps(&mut cluster);
+    let expected_ranges = [SHARD, child].map(|shard| cluster.map.shards[&shard].range());
+    (0..3).for_each(|node| wipe_node(&mut cluster, node));
+    cluster.map.shards.get_mut(&SHARD).unwrap().configuration = unsplit_configuration;
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(1000);
+    cluster.force_recovery(1, SHARD, RecoveryScope::OwnRange, false).unwrap().unwrap();
+    cluster.run_until(5000, |cluster| (0..3).all(|node| cluster.get_status(node, SHARD).unwrap().is_current));
+    let ranges = [(0, SHARD), (3, child)].map(|(node, shard)| cluster.get_process(node).shards[&shard].range);
+    assert_eq!(ranges, expected_ranges);
 }
