@@ -49,7 +49,7 @@ impl Node {
 
     /// Stops this node, which keeps its files. One without replicas serves nothing, and waits for the map.
     pub(crate) fn handle_removal(&mut self) {
-        if !self.replicas.is_empty() && self.cluster_map.has_member(self.node_id) {
+        if self.replication.list_shards().next().is_some() && self.cluster_map.has_member(self.node_id) {
             tracing::error!("this node was removed from the cluster, and its disk is from before that");
             self.conflicts.is_removed = true;
             let rows = self.cluster_map.nodes.iter_mut().filter(|node| node.node_id == self.node_id);
