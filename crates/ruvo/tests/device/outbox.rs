@@ -218,6 +218,21 @@ fn unsent_message_of_a_restored_device_reaches_a_member_that_was_added_after_the
 }
 
 #[test]
+fn answer_of_the_account_that_a_held_operation_removes_counts() {
+    let cluster = TestCluster::start();
+    let ([admin, member, removed], group_id) = create_group(&cluster);
+    let restored = admin.copy(&cluster);
+    // A correspondent that never answers keeps the own gap open.
+    let absent = SdkDevice::create_account(&cluster);
+    admin.open_conversation(&absent);
+    admin.sync_once();
+    restored.submit(group_id, Change::RemoveMembers(vec![removed.account_id()])).unwrap();
+
+    run_sync_rounds(&[&restored, &member, &removed]);
+    assert_eq!(member.list_members(group_id).unwrap().len(), 2);
+}
+
+#[test]
 fn held_delete_is_not_cancellable() {
     let cluster = TestCluster::start();
     let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);

@@ -42,7 +42,8 @@ impl HistorySync {
             return Ok(false);
         }
         // A later removal in the outbox does not undo what its account has changed before.
-        let mut members = context.history.run(&context.store, |history| history.list_published_members(id))?;
+        let all_members = context.history.run(&context.store, |history| history.list_published_members(id))?;
+        let mut members = all_members.clone();
         if let Action::ChangeMembers { removals, is_provisional: true, .. } =
             &load_header(context, handle)?.payload.action
         {
@@ -59,8 +60,11 @@ impl HistorySync {
 
         let mut peers = context.store.sync_peers().load_all()?;
         for suspect in suspects {
-            if !is_resolved(context, id, &members, &peers, suspect)? {
-                return self.ask_witnesses(context, &mut peers, id, &members, opened_at).map(|()| true);
+            // The account that the operation removes or demotes need not answer, but its answer counts.
+            if !is_witnessed(context, id, &all_members, &peers, suspect)?
+                && !is_exhausted(context, id, &members, &peers, suspect)?
+            {
+                return self.ask_witnesses(context, &mut peers, id, &all_members, opened_at).map(|()| true);
             }
         }
         context.store.group_checks().save(id, GroupCheck { confirmed_at: opened_at, ..check }).map(|()| false)
