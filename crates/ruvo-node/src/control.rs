@@ -21,9 +21,6 @@ use crate::peer_wire::{DiskLevel, peer_message};
 const CONTROL_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that has been silent for this long is reported, and the controller probes it.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// After the controller's group has lost data, its leader waits this long for a newer map from other nodes. That only
-/// saves work: the shards report their configurations again.
-const MAP_RECOVERY_DELAY: Duration = Duration::from_secs(5);
 /// The key of the map in the state of the controller's group.
 const CHECKPOINT_KEY: &[u8] = b"map";
 
@@ -59,7 +56,6 @@ enum Role {
     },
     Starting {
         term: u64,
-        start_at: Instant,
     },
     Leader {
         term: u64,
@@ -107,7 +103,7 @@ impl ControllerReplica {
     fn get_term(&self) -> Option<u64> {
         match self.role {
             Role::Follower => None,
-            Role::Elected { term, .. } | Role::Starting { term, .. } | Role::Leader { term, .. } => Some(term),
+            Role::Elected { term, .. } | Role::Starting { term } | Role::Leader { term, .. } => Some(term),
         }
     }
 }
@@ -269,8 +265,7 @@ impl Node {
                 if let Role::Elected { term, read_id } = replica.role
                     && read_id == request_id
                 {
-                    let delay = if has_epoch { Duration::ZERO } else { MAP_RECOVERY_DELAY };
-                    replica.role = Role::Starting { term, start_at: self.now.instant + delay };
+                    replica.role = Role::Starting { term };
                 } else if let Some((node_id, nonce)) = replica.map_reads.remove(&request_id).filter(|_| has_epoch) {
                     let answer = Message::VersionAnswer { nonce, version: self.cluster_map.version };
                     self.control.outbox.push((node_id, answer));
@@ -317,8 +312,7 @@ impl Node {
             }
         }
         let Some(replica) = &mut self.control.replica else { return };
-        if let Role::Starting { term, start_at } = replica.role
-            && start_at <= self.now.instant
+        if let Role::Starting { term } = replica.role
             // A read index does not cover the proposals of an earlier controller of this term that have yet to commit.
             && self.replication.begin_checkpoint(CONTROLLER_SHARD_ID).index() == self.replication.replica_status(CONTROLLER_SHARD_ID).last_index
         {
