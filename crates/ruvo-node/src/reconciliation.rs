@@ -46,7 +46,8 @@ impl Node {
         self.control.reporter.is_map_confirmed(map)
             && (row.shard_id != shard_id
                 || (!row.has_node(self.node_id)
-                    && configuration.version() >= row.configuration_version
+                    && (configuration.version() >= row.configuration_version
+                        || build_configuration(map, row).is_some_and(|listed| configuration.refutes(&listed)))
                     && self.replication.replica_status(shard_id).leader.is_none()))
     }
 
@@ -63,7 +64,10 @@ impl Node {
                 && let Some(configuration) = build_configuration(&self.cluster_map, group)
                 && !is_orphan(&self.cluster_map, &configuration)
             {
-                if is_map_confirmed || group.shard_id == CONTROLLER_SHARD_ID {
+                if is_local && configuration.refutes(self.replication.configuration(group.shard_id)) {
+                    // The controller's state is the map, so the replica has nothing that the node lacks.
+                    self.replication.discard_replica(group.shard_id);
+                } else if is_map_confirmed || group.shard_id == CONTROLLER_SHARD_ID {
                     self.replication.create_replica(group.shard_id, &configuration);
                 } else {
                     self.replication.observe_configuration(group.shard_id, &configuration);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use prost::Message;
-use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId, extract_generation};
 use serde::{Deserialize, Serialize};
 
 use crate::LogPosition;
@@ -111,6 +111,16 @@ impl Configuration {
     /// A lower bound of the version that made these nodes the voters. Unlike `version`, a recovery does not raise it.
     pub fn move_version(&self) -> u64 {
         self.move_version
+    }
+
+    /// Whether former voters of the controller's group have started the epoch of `recovered`, without a majority of these
+    /// voters. A shard needs no such check, since the controller records its confirmations.
+    pub fn refutes(&self, recovered: &Self) -> bool {
+        self.range.is_none()
+            && extract_generation(recovered.version) > extract_generation(self.version)
+            && recovered.move_version < self.move_version
+            && self.could_commit_alone(|node| !recovered.has_voter(node))
+            && recovered.is_valid()
     }
 
     /// Whether the members are exactly the voters of the target, in its order.
@@ -364,4 +374,21 @@ fn to_nodes(numbers: &[u32]) -> impl Iterator<Item = NodeId> {
 
 fn to_numbers(nodes: &[NodeId]) -> Vec<u32> {
     nodes.iter().map(|node| node.0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn moved_controller_refutes_only_a_recovery_without_its_majority() {
+        let first = Configuration::new(None, &[0, 1, 2].map(NodeId));
+        let move_to = |next_voters: [u32; 3]| {
+            Configuration { next_voters: next_voters.into(), ..first.clone() }.leave_joint(true)
+        };
+        let recover = |it: &Configuration| it.build_recovered(it, 1 << ruvo_protocol::GENERATION_SHIFT);
+        assert!(move_to([3, 4, 2]).refutes(&recover(&first)));
+        assert!(!move_to([3, 1, 2]).refutes(&recover(&first)));
+        assert!(!first.refutes(&recover(&move_to([3, 4, 5]))));
+    }
 }

@@ -81,12 +81,13 @@ impl Replica {
         }
     }
 
-    /// Handles a `configuration` that was committed at some time. It ignores an invalid one.
+    /// Handles a `configuration` that was committed at some time. It ignores an invalid or refuted one.
     pub fn observe_configuration(&mut self, configuration: &Configuration, context: &mut Context) {
         let Membership { removal, overridden_version, .. } = &self.membership;
         let removal_version = removal.as_ref().map_or(*overridden_version, |removal| removal.configuration.version());
         if configuration.version() <= self.newest_committed_configuration().version().max(removal_version)
             || !(configuration.is_valid() || *configuration == Configuration::new_retired())
+            || self.newest_committed_configuration().refutes(configuration)
         {
             return;
         }

@@ -36,7 +36,7 @@ enum Evidence {
     Unverified,
     /// An operator has resolved a conflict in favor of the removal.
     Discarded,
-    /// An operator has discarded a replica that no configuration removes. The removal has version 0.
+    /// The node or an operator has discarded a replica that no configuration removes. The removal has version 0.
     Unlisted,
 }
 
@@ -82,6 +82,9 @@ impl Replica {
 
     /// Stops the replica, and removes it without a configuration.
     pub fn discard(&mut self, context: &mut Context) {
+        if self.membership.removal.as_ref().is_some_and(|removal| removal.evidence == Evidence::Unlisted) {
+            return;
+        }
         self.membership.removal =
             Some(Removal { configuration: Configuration::default(), evidence: Evidence::Unlisted });
         self.start_recovery(ReplicaCondition::Recovering, context);
