@@ -122,12 +122,21 @@ impl Survey {
         }));
         let mut learner_reports = reports.clone();
         learner_reports.retain(|&node, _| self.configuration.list_learners().any(|learner| learner == node));
+        // Only a committed configuration makes a node create a replica.
+        for &node in self.vacant_nodes.iter().filter(|&&node| !self.configuration.has_member(node)) {
+            reports.entry(node).or_insert_with(|| Report::new_empty(self.configuration.clone()));
+        }
         reports.retain(|&node, _| node == node_id || voters.contains(&node));
         SurveyResult { survey: self, node_id, configurations, voters, reports, learner_reports, loss_term }
     }
 }
 
 impl Report {
+    fn new_empty(active_configuration: Configuration) -> Self {
+        let (condition, last_position) = (ReplicaCondition::Lost, LogPosition::default());
+        Self { term: 0, condition, last_position, target: None, active_configuration, recovery_id: None }
+    }
+
     /// Whether the log that ends at `best_position` has every committed entry that this replica acknowledged.
     fn is_covered_by(&self, best_position: LogPosition) -> bool {
         self.condition == ReplicaCondition::Intact || self.target.is_some_and(|target| target <= best_position)
