@@ -238,6 +238,10 @@ impl Node {
         dry_run: bool,
         now: Now,
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
+        let group = self.cluster_map.find_group(shard_id).filter(|_| !dry_run);
+        if let Some(configuration) = group.and_then(|group| build_configuration(&self.cluster_map, group)) {
+            self.replication.override_removal(shard_id, &configuration);
+        }
         let next_shard = find_next_shard(&self.cluster_map, shard_id);
         self.replication.force_recovery(shard_id, scope, next_shard, dry_run, now)
     }

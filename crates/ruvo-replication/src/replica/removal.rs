@@ -91,6 +91,11 @@ impl Replica {
         context.removable_shards.insert(self.shard);
     }
 
+    /// Makes the replica ignore the configurations through `version`.
+    pub fn override_removals(&mut self, version: u64) {
+        self.membership.overridden_version = version;
+    }
+
     /// Makes the replica ignore the configuration that conflicts with it, if there is one.
     pub(super) fn override_conflicting_removal(&mut self) {
         let has_conflict = self.recovery.has_conflict();

@@ -1,10 +1,12 @@
 //! What the node and the operator contribute to the recovery of replicas.
 
-use ruvo_protocol::{Now, ShardId};
+use ruvo_protocol::{GENERATION_SHIFT, Now, ShardId};
 
 use super::Replication;
 use crate::replica::Replica;
-use crate::{Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, RecoveryScope, ReplicaCondition};
+use crate::{
+    Configuration, Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, RecoveryScope, ReplicaCondition,
+};
 
 impl Replication {
     /// Lists the replicas that may start an epoch, even their first, only after [`Self::confirm_recovery`].
@@ -35,6 +37,19 @@ impl Replication {
         self.context.wall_time_ms = now.wall_time_ms;
         self.update_replica(shard, |replica, context| replica.force_recovery(scope, next_shard, dry_run, context))
             .unwrap_or(Err(ForceRecoveryError::UnknownShard { shard }))
+    }
+
+    /// Creates an empty replica that ignores the removal of this node's last one, for a forced recovery of a group whose
+    /// later members are lost. Does nothing without such a removal.
+    pub fn override_removal(&mut self, shard: ShardId, configuration: &Configuration) {
+        let removal = self.find_removal(shard).filter(|removal| removal.is_valid());
+        // The other nodes' removals may be later ones.
+        let Some(version) = removal.map(|removal| removal.version() | ((1 << GENERATION_SHIFT) - 1)) else { return };
+        if configuration.has_member(self.context.node_id) && configuration.version() < version {
+            self.context.claims.remove(&shard);
+            self.create_replica(shard, configuration);
+            self.update_replica(shard, |replica, _| replica.override_removals(version));
+        }
     }
 
     /// Removes each replica with a [`crate::RecoveryWaitReason::Conflict`], once a file has its state. Returns their shards.

@@ -390,3 +390,19 @@ fn a_forced_recovery_continues_from_a_learner_and_a_voter_then_leads() {
         [1, 2].iter().all(|&node| cluster.get_process(node).shards[&SHARD].history.values.len() == 25)
     });
 }
+
+#[test]
+fn former_voters_can_be_forced_after_the_loss_of_the_nodes_that_replaced_them() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let configuration = cluster.map.shards[&SHARD].configuration.clone();
+    set_target(&mut cluster, SHARD, &[3, 4, 5]);
+    cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.get_status(0, SHARD).is_none());
+    (3..6).for_each(|node| cluster.stop_node(node, true));
+    for node in 0..3 {
+        cluster.update_node(node, |process, _| process.replication.override_removal(SHARD, &configuration));
+        cluster.run_for(200);
+    }
+    force_recovery(&mut cluster, 0);
+    cluster.run_until(10_000, |cluster| cluster.list_leaders(SHARD).len() == 1);
+}
