@@ -262,6 +262,10 @@ The oracle ended a range's risk once all replicas had one epoch and term. Six of
   The risk now lasts while a member's map may have such a configuration, and returns with an old disk that may have one.
 - A child that a former quorum split off was judged alone, although the real parent still covered its range. Every replica of a
   hash now counts.
+- A follower with a longer log from the lost history counted as following the new leader, until its proof started an epoch.
+
+After a second bootstrap of other nodes, the oracle ignored a damaged node that led a new epoch, and so missed its moves. It now
+takes the epoch from an undamaged voter that has caught up.
 
 An outdated quorum was sought only in the configuration of a damaged disk. A lagging replica can also win the vote of a former
 voter that was reverted to a snapshot, so its configuration counts too.

@@ -235,7 +235,10 @@ impl DurabilityOracle {
                 (status.shard_id, status.epoch, status.replica.term, status.replica.leader)
             };
             let is_following = |(_, view): &(NodeId, &ReplicaView)| {
-                view.is_caught_up(leader.status.replica.commit_index) && identify(view) == identify(leader)
+                // A longer log is from the lost history, and its proof has yet to reach the leader.
+                view.status.replica.last_index <= leader.status.replica.last_index
+                    && view.is_caught_up(leader.status.replica.commit_index)
+                    && identify(view) == identify(leader)
             };
             let has_view = |voter: &NodeId| views.iter().any(|(node_id, _)| node_id == voter);
             let voters = &leader.status.voters;
@@ -344,6 +347,10 @@ impl RangeModel {
         let is_damaged = self.damages.contains_key(&node_id);
         if is_damaged && self.risk.has_second_bootstrap {
             return Ok(());
+        }
+        // The leader of this epoch may be a damaged node, which counts only once an undamaged voter follows it.
+        if !is_damaged && is_same_shard && self.has_voter(node_id) && view.is_caught_up(self.commit_index) {
+            self.epoch = if replica.term >= self.term { view.status.epoch } else { self.epoch };
         }
         let is_latest_leader = is_same_shard && replica.is_leader && replica.term >= self.term;
         if is_latest_leader {
