@@ -363,6 +363,19 @@ fn restore_in_place_is_detected_if_the_lost_copy_logged_in_after_a_relay_restore
 }
 
 #[test]
+fn leaving_that_expired_for_everybody_holds_a_message_until_its_device_answers() {
+    let cluster = start_cluster_with_short_retention();
+    let ([admin, laptop, member], id) = create_group(&cluster);
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    laptop.publish(id, Change::RemoveMembers(vec![laptop.account_id()]));
+    wait_for_expiry();
+    admin.send_text(id, "secret").unwrap();
+    run_sync_rounds(&[&admin, &phone, &member]);
+    assert_eq!(admin.sync_once().held_count, 1);
+}
+
+#[test]
 fn link_whose_approval_the_relay_lost_completes_after_another_approval() {
     let cluster = TestCluster::start();
     let (laptop, directory) = (SdkDevice::create_account(&cluster), create_directory_path(&cluster));

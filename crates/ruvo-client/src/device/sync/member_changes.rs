@@ -152,7 +152,9 @@ pub(super) fn has_current_members(
     }
     for suspect in list_suspects(context, id, &members, gaps, context.store.group_checks().load(id)?)? {
         // One unused device of any member would otherwise hold the group for everybody after a loss on the relay.
+        // Other causes show that the member has sent something.
         let has_not_left = !suspect.may_concern_others
+            && matches!(suspect.gap.cause, GapCause::RelayLoss | GapCause::Restore | GapCause::NewDevice)
             && (suspect.gap.account_id == context.account_id()
                 || suspect.gap.list_answers(peers, suspect.gap.account_id).next().is_some());
         if !has_not_left && !is_resolved(context, id, &members, peers, suspect)? {
