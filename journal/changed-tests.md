@@ -288,7 +288,8 @@ Each was a seed of the device simulator in which the SDK's behavior was right.
 | Check | It demanded | Now |
 |---|---|---|
 | `silent_gap` | A gap in a direct conversation that was opened again after a relay restore and lost stores had erased all of its operations. That would need a permanent gap in every later conversation | Such a device must show a gap for unknown conversations. All other operations are required as before |
-| `not_supplied` | A pruned message from a device that displays only an edit which is not for the requester | That device is no supplier |
+| `not_supplied` | A pruned or damaged message from a device that displays only an edit which is not for the requester | That device is no supplier |
+| `silent_gap` | A removed member's voided message, because a restored outbox sent it again after a later add | Unless its author was certainly a member, a restored operation binds from its last upload |
 | `false_gap` | No gap right after the daily retry had released an add, whose account has a permanent gap | Another day passes after such an add |
 | `wrong_failure` | Success of a cancelled operation after a restore | It may succeed or stay cancelled |
 | `unexpected_error` | Cancellation of a message that was uploaded before a relay restore | `not_cancellable` is accepted for an operation that precedes that restore. A later change of members no longer gets that exemption |

@@ -91,7 +91,9 @@ impl Oracle<'_> {
             && !operation.is_untraceable
             && operation.acknowledged_at < time
             // A failure could not be reported to a device that no longer has the operation.
-            && (self.find_author_status(operation) == Status::Member || self.has_reachable_author(operation))
+            && (self.find_author_status(operation) == Status::Member
+                // A restored outbox may send a voided operation again, after its author was added again.
+                || self.has_reachable_author(operation) && (!operation.is_restored || operation.settled_at < time))
     }
 
     /// Whether the device of `observation` must have `operation`, or show a gap.

@@ -81,10 +81,12 @@ impl Oracle<'_> {
                     && it.settled_at == NEVER
                     && (it.number == message.number || it.action == Action::Delete(message.number))
             };
-            // An edit that is not for the account may be all that is left after pruning.
+            // An edit that is not for the account may be all that is left after pruning or damage.
             let has_readable_text = |displayed: &DisplayedMessage| {
                 let revision = &self.record.operations[displayed.revision.unwrap_or(message.number)];
-                !self.is_pruned_anywhere(message) || self.find_addressee_status(revision, account) == Status::Member
+                let is_damaged = self.record.devices.iter().any(|it| it.damaged_messages.contains(&message.number));
+                !(is_damaged || self.is_pruned_anywhere(message))
+                    || self.find_addressee_status(revision, account) == Status::Member
             };
             supplier.find_message(message).is_some_and(has_readable_text)
                 && !self.record.list_operations(message.conversation).any(is_held)
