@@ -18,7 +18,8 @@ different copies of a message that its author sent both ways.
 In a large group, thousands of receipts can follow the last message. Skipping them in one index is linear, and a second index of
 the other messages would cost each insert. Two disjoint partial indexes keep one entry per message, and a page merges two queries.
 
-The migration must read every header, because 0.1.0 recorded nothing about the flag. A damaged header therefore fails it.
+The migration must read every header, because 0.1.0 recorded nothing about the flag. One damaged header then kept
+the store from opening, so the migration first turns such headers into gaps, in a scan of its own.
 
 ## The first notification
 
@@ -66,17 +67,18 @@ installable on Linux, and Debian has no NDK. The check takes 27 s on 32 cores, a
 ## Measurements
 
 Medians of 11 `ruvo device` commands in ms, including the process's start, with an encrypted store and a local cluster. The
-build had no LTO, and the 32-core machine had a load average of 60 to 90, which the commands that sync the disk show.
+build had no LTO, and the 32-core machine had a load average of about 60.
 
 | Command | 100 messages, then 10 silent | 200,000, then 20,000 silent |
 |---|---|---|
-| `list-devices`, as a baseline | 9 | 9 |
-| `list-conversations` | 14 | 7 |
-| `history --last 50` | 12 | 9 |
-| `send --offline`, without and with `--silent` | 51, 48 | 10, 12 |
-| `fetch-notification` of a new contact | 25 | 20 |
-| `replace-recovery-key` | 67 | 18 |
-| The migration from format 5, 3 runs | 43 to 48 | 905 to 1,065 |
+| `list-devices`, as a baseline | 13 | 14 |
+| `list-conversations` | 13 | 14 |
+| `history --last 50` | 17 | 16 |
+| `send --offline`, without and with `--silent` | 21, 19 | 21, 21 |
+| `fetch-notification` of a new contact | 34 | 35 |
+| `replace-recovery-key` | 34 | 38 |
+| The migration from format 5, 3 runs | 19 to 25 | 1,586 to 1,818 |
+| The same without the scan for damage, in an earlier run | 43 to 48 | 905 to 1,065 |
 
 With the 0.1.0 program as the relay and as one device of the account, the digests were equal before and after a read marker. Its
 relay refused the old recovery key and accepted the new one, its device kept sending, and a new contact's notification was

@@ -159,3 +159,16 @@ fn migration_recognizes_silent_messages() {
     assert_eq!((conversation.unread_count, conversation.last_message.unwrap().text()), (1, Some("question")));
     assert!(conversation.digest.to_string().starts_with("6303469a5d94b5ef"), "the digest is that of version 0.1.0");
 }
+
+#[test]
+fn migration_turns_a_damaged_header_into_a_gap() {
+    let copy = tempfile::tempdir().unwrap();
+    copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-5/silent"), copy.path());
+    let path = copy.path().join(super::HEADER_FILE_NAME);
+    // The header of "question" is first.
+    fs::write(&path, [&[0; 128], &fs::read(&path).unwrap()[128..]].concat()).unwrap();
+    let mut device = ScriptedDevice::open(Store::open(&copy, Duration::ZERO).unwrap(), copy);
+    let conversation = device.device.list_conversations(1).unwrap().remove(0);
+    assert_eq!(read_texts(&mut device, conversation.id), ["+1"]);
+    assert_eq!((conversation.unread_count, conversation.has_gap), (0, true));
+}

@@ -12,6 +12,8 @@ impl History<'_> {
     /// Those are the operations of accounts that were removed and of devices that may have reissued one, and silent
     /// messages, which format 5 took for ordinary ones.
     pub fn migrate_resolutions(&mut self) -> Result<(), HistoryError> {
+        // One damaged header would otherwise fail the scans below, and the store would never open.
+        self.discard_damaged_headers()?;
         for conversation_id in self.list_conversation_ids()? {
             if conversation_id.is_group() {
                 self.resolve_subject(&Subject::Members(conversation_id))?;
