@@ -94,6 +94,7 @@ impl Replica {
 
     pub(super) fn campaign(&mut self, campaign_type: &'static [u8], context: &mut Context) {
         if !self.can_campaign()
+            || !self.passes_restart_check(self.log().last_position())
             || self.is_leader()
             || self.snapshot_receiver.is_installing()
             || context.is_shutting_down
@@ -119,7 +120,10 @@ impl Replica {
 
     pub(super) fn handle_vote_request(&mut self, from: NodeId, term: u64, request: VoteRequest, context: &mut Context) {
         let VoteRequest { last_position, is_pre_vote, is_transfer } = request;
-        if !self.recovery.permits_vote(last_position) || self.snapshot_receiver.is_installing() {
+        if !self.recovery.permits_vote(last_position)
+            || !self.passes_restart_check(last_position)
+            || self.snapshot_receiver.is_installing()
+        {
             return;
         }
         // raft-rs compares the real ends of the logs.

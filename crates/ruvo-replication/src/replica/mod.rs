@@ -14,6 +14,7 @@ mod raft_core;
 mod read_index;
 mod recovery;
 mod removal;
+mod restart_check;
 mod snapshot_receiver;
 mod snapshot_sender;
 mod split;
@@ -37,6 +38,7 @@ use self::preservation::Preservation;
 use self::raft_core::{RaftCore, Transition};
 use self::read_index::ReadQueue;
 use self::recovery::Recovery;
+use self::restart_check::RestartCheck;
 use self::snapshot_receiver::SnapshotReceiver;
 use crate::configuration::Split;
 use crate::context::Context;
@@ -91,6 +93,7 @@ pub(crate) struct Replica {
     recovery: Recovery,
     /// The replicas that must follow this one's forced recovery, until the shard has a leader.
     forced_recovery_notices: Vec<(NodeId, ForcedRecovery)>,
+    restart_check: Option<RestartCheck>,
     preservation: Preservation,
     snapshot_receiver: SnapshotReceiver,
     /// The term, the leader and `is_current` of the last [`Event::StatusChanged`].
@@ -134,6 +137,7 @@ impl Replica {
             reads: ReadQueue::default(),
             recovery: Recovery::new(hard_state.condition(), hard_state.fences),
             forced_recovery_notices: Vec::new(),
+            restart_check: None,
             preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             reported_status: None,
@@ -248,6 +252,7 @@ impl Replica {
 
     pub fn handle_peer_connected(&mut self, node: NodeId, context: &mut Context) {
         self.send_recovery_requests(context);
+        self.request_log_positions(context);
         self.run_transition(Transition::BroadcastHeartbeat, context);
         let is_first_candidate = self.membership.active.list_voters().next() == Some(node);
         if self.leader().is_none() && self.raft.role() != StateRole::Candidate && !is_first_candidate {
@@ -289,6 +294,7 @@ impl Replica {
         let (index, ticks) = self.commit_wait;
         let is_waiting = index == self.commit_index() && index < self.log().last_index();
         self.commit_wait = (self.commit_index(), if is_waiting { ticks.saturating_add(1) } else { 0 });
+        self.tick_restart_check(context);
         self.tick_recovery(context);
         self.announce_forced_recovery(context);
         self.tick_reads(context);

@@ -201,6 +201,7 @@ impl Replica {
         let RecoveryResponse { nonce, condition, last_position, target, active_configuration, recovery_id, .. } =
             response;
         self.observe_configuration(&response.committed_configuration, context);
+        self.record_log_position(from, nonce, last_position, context);
         if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
             let condition = condition.try_into().unwrap_or(ReplicaCondition::Lost);
             survey
@@ -211,6 +212,7 @@ impl Replica {
     }
 
     pub(super) fn handle_vacancy(&mut self, from: NodeId, nonce: u64, context: &mut Context) {
+        self.record_log_position(from, nonce, LogPosition::default(), context);
         if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
             survey.vacant_nodes.insert(from);
             self.evaluate_survey(context);

@@ -105,8 +105,7 @@ impl Replication {
             unfinished_flush: Some(now.instant),
         };
         for (shard, replica) in stored.replicas {
-            replication
-                .open_replica(shard, replica, |replica, context| replica.campaign_if_first_candidate(None, context));
+            replication.open_replica(shard, replica, Replica::start_restart_check);
         }
         replication.update_peers();
         Ok(replication)

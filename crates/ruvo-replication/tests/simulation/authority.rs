@@ -406,3 +406,18 @@ fn former_voters_can_be_forced_after_the_loss_of_the_nodes_that_replaced_them() 
     force_recovery(&mut cluster, 0);
     cluster.run_until(10_000, |cluster| cluster.list_leaders(SHARD).len() == 1);
 }
+
+#[test]
+fn a_reverted_voter_elects_no_log_that_lacks_the_entries_of_a_running_voter() {
+    for seed in 0..20 {
+        let mut cluster = start_cluster(seed, Options::default());
+        cluster.network.max_jitter_ms = 20;
+        let image = cluster.machines[0].disk.save_machine_image();
+        cluster.stop_node(1, true);
+        run_load(&mut cluster, 5);
+        cluster.run_for(1000);
+        cluster.stop_node(0, true);
+        cluster.machines[0].disk.restore_machine_image(&image);
+        assert_eq!(restart_and_converge(&mut cluster), (0, 25));
+    }
+}
