@@ -34,6 +34,7 @@ mod output;
 mod paths;
 mod peeks;
 mod peers;
+mod position_checks;
 mod push;
 mod queries;
 mod rate_limits;

@@ -26,6 +26,7 @@ use crate::map_store::{MapStore, set_map_confirmed};
 use crate::output::Output;
 use crate::paths::Paths;
 use crate::peer_wire::DiskLevel;
+use crate::position_checks::PositionChecks;
 use crate::push::DeferredWakeUps;
 use crate::queries::QueryUsage;
 use crate::rate_limits::RateLimiter;
@@ -87,6 +88,7 @@ pub struct Node {
     /// A moving average of the time in which other shards answer a batch.
     pub(crate) forward_answer_time: Duration,
     pub(crate) next_route_sweep_at: Instant,
+    pub(crate) position_checks: PositionChecks,
     pub(crate) submissions: Submissions,
     pub(crate) requests: Requests,
 
@@ -192,6 +194,7 @@ impl Node {
             first_hashes: Arc::new([0]),
             forward_answer_time: Duration::ZERO,
             next_route_sweep_at: now.instant,
+            position_checks: PositionChecks::new(now.instant),
             submissions: Submissions::default(),
             requests: Requests::new(rng.random()),
             connections: Connections::default(),

@@ -82,6 +82,7 @@ impl Node {
                 _ => self.send_leader_hint(source, self.find_route_key(request.shard_hash())),
             },
             Kind::Response(response) => self.handle_shard_response(response),
+            Kind::PositionCheck(check) => self.handle_position_check(source, check),
             Kind::FindLeader(find) => self.send_leader_hint(source, RouteKey(find.first_hash)),
             Kind::LeaderHint(hint) => self.handle_leader_hint(source, hint),
             Kind::Control(message) => self.handle_control_message(source, &message),

@@ -30,6 +30,7 @@ impl Node {
             self.remove_expired_routes();
         }
         self.check_streams();
+        self.send_due_position_check();
         self.check_requests();
         self.query_usage = Default::default();
         self.redirect_from_unavailable_replicas();

@@ -11,7 +11,6 @@ use crate::envelope_log::EnvelopeView;
 use crate::format::{
     BatchHeader, DestinationPosition, ForwardAck, ForwardBatch, ForwardItem, ItemResult, ReusedPosition,
 };
-use crate::history::PositionStatus;
 use crate::outbox::PendingOperation;
 use crate::partition::parse_shard_hash;
 use crate::recipients::Recipients;
@@ -65,12 +64,7 @@ impl Shard {
         if !self.range.contains_range(destination_range) {
             return Ok(());
         }
-        if let Some(DestinationPosition { epoch, position: Some(position) }) = batch.destination_position
-            && epoch == self.epoch
-            && self.check_position(position) == PositionStatus::Lost
-        {
-            self.start_epoch_after_rollback();
-        }
+        batch.destination_position.into_iter().for_each(|position| self.start_epoch_if_lost(position));
         let part_indexes = self.destination_parts.align(destination_range);
         for part_index in part_indexes.clone() {
             let reused_position = match self.destination_parts.0[part_index].1.admit_batch(source_range, &header, batch)

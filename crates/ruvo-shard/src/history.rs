@@ -4,9 +4,11 @@
 //! positions. But its next leader draws a new branch ID, so whoever saw a lost entry can prove it, and nobody else is
 //! affected. `journal/rollback-detection.md` has the alternatives.
 
+use std::collections::BTreeMap;
+
 use ruvo_protocol::wire::HistoryPosition;
 
-use crate::format::{Branch, HistoryRecord};
+use crate::format::{Branch, DestinationPosition, HistoryRecord};
 use crate::shard::{Shard, ShardEvent};
 
 /// Older branches are forgotten, once the outbox has nothing of them.
@@ -54,6 +56,22 @@ impl Shard {
             }
             None if !branches.is_empty() => PositionStatus::Unknown,
             _ => PositionStatus::Lost,
+        }
+    }
+
+    /// The position at which each destination last answered a batch, by its first hash.
+    pub fn destination_positions(&self) -> &BTreeMap<u64, DestinationPosition> {
+        &self.destination_positions
+    }
+
+    /// Whether this shard answered a batch at `answer` in its present epoch, and has lost that entry.
+    pub fn has_lost_answer(&self, answer: DestinationPosition) -> bool {
+        answer.epoch == self.epoch && answer.position.is_some_and(|it| self.check_position(it) == PositionStatus::Lost)
+    }
+
+    pub(crate) fn start_epoch_if_lost(&mut self, answer: DestinationPosition) {
+        if self.has_lost_answer(answer) {
+            self.start_epoch_after_rollback();
         }
     }
 

@@ -1,10 +1,10 @@
 //! Backup, restore and forced recovery: they may lose data, but never silently.
 
 use bytes::Bytes;
-use ruvo_cluster::LocalNode;
+use ruvo_cluster::{ClusterError, LocalNode};
 use ruvo_controller::{ClusterMap, NodeInfo};
-use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, Prekey, PublishPrekeys, ResyncReason, request, response};
+use ruvo_protocol::{AccountId, ShardId};
 use ruvo_session::test_identity::TestAccount;
 
 use crate::device::Device;
@@ -199,4 +199,31 @@ async fn restore_at_new_addresses_requires_the_backups_map() {
     recipient.allows_epoch_change = true;
     recipient.catch_up().await;
     assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
+}
+
+#[tokio::test]
+async fn idle_source_reveals_that_its_destination_was_rolled_back() {
+    let cluster = TestCluster::start_with(|options| options.node_count = 6);
+    let shard_ids = cluster.list_shard_ids();
+    let indexes = cluster.list_replicas(shard_ids[0]);
+    let is_disjoint = |&&id: &&ShardId| cluster.list_replicas(id).iter().all(|index| !indexes.contains(index));
+    let source_id = *shard_ids.iter().find(is_disjoint).unwrap();
+    let (mut recipient, mut sender) =
+        (cluster.create_device(shard_ids[0]).await, cluster.create_device(source_id).await);
+    recipient.disconnect().await;
+    let apply_to_destination = |operation: fn(&LocalNode) -> Result<(), ClusterError>| {
+        indexes.iter().for_each(|&index| operation(&cluster.nodes()[index]).unwrap());
+    };
+    apply_to_destination(LocalNode::stop);
+    apply_to_destination(LocalNode::save_disk_copy);
+    cluster.start_stopped_nodes();
+    sender.send_messages(&[recipient.account_id()], 0..1).await;
+    apply_to_destination(LocalNode::simulate_reboot);
+    apply_to_destination(LocalNode::restore_disk_copy);
+    cluster.start_stopped_nodes();
+
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    recipient.run_until(|recipient| !recipient.resyncs.is_empty()).await;
+    assert_eq!(list_resync_reasons(&recipient), [ResyncReason::EpochChanged]);
 }
