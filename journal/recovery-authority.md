@@ -26,8 +26,7 @@ On real processes, one run each: one leader and no lost message, also with the p
 - Retiring children only through the map. A controller that lost the split too left the child running, and reused its ID.
 - Map versions order only one history. A controller on old disks reuses them, so a delta omitted nodes that its shard
   rows named, and the stored map was invalid. A delta now includes those nodes.
-- Not built: a confirmation for a rebooted majority. It would stop old disks while the controller runs, and make every
-  shard wait for the controller after a power loss.
+- A rebooted majority first needed no confirmation, to keep shards independent of the controller ([relay-limits.md](relay-limits.md)).
 
 ## A stale controller
 

@@ -22,7 +22,7 @@ The build was 74aa062, and a61754e for fault 12 and a repetition of 7 to 9. Most
 | 9 | `recover-shard controller` with two empty nodes and a dead one | It reports success, but no leader is elected | Each node draws its own generation | No |
 | 10 | All disks are rolled back to before a block | The block is lost, and the blocking device's sync reports nothing | Devices do not give blocks back | No |
 | 11 | The controller is forced from a backup that precedes `set-retention` | The shorter retention returns, also on a node that had the later map | As 1 | No |
-| 12 | All clocks are ahead by 1 h for one message. After the correction, two users write 1 s apart without a sync | Those messages are not in their order of time. The next exchange is | Not traced | No |
+| 12 | All clocks are ahead by 1 h for one message. After the correction, two users write 1 s apart without a sync | Those messages are not in their order of time. The next exchange is | Both got the wrong timestamp plus 1 ([relay-limits.md](relay-limits.md)) | Without processes |
 
 `/readyz` also answers 200 on the one node with a working disk while the other two are stalled and no shard commits. `status` is
 right then.
@@ -59,7 +59,7 @@ These verdicts come from reading the changes up to 4bdf3cf.
 | The controller's planning and progress | Yes. The expected rows have `has_started` |
 | The simulator's regression tests | Yes for their bugs. Two are now limited to faults of a minority |
 | The simulator's check of lost operations | Stricter: a loss excuses only its own shard's operations. It exempts rollbacks that the disks hide |
-| The simulator's check of recipient results | **No.** Once the recipient's shard may have lost data, it accepts any report, also for later sends |
+| The simulator's check of recipient results | **No.** Once the recipient's shard may have lost data, it accepts any report, also for later sends. [Replaced](changed-tests.md) since |
 
 ## Fixes
 
@@ -75,5 +75,4 @@ No fix explains their passing runs, so the causes are still present.
 | `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` | Not every old replica stops | Seen only with the second patch |
 | A full btrfs disk | A node was down before the disk filled | 1 of 12 runs, without a log. |
 
-`Administrator::recover_shard` repeats its request on replicas whose survey the first request restarted. The replicas should follow a
-peer's forced recovery themselves. The simulator's `list_remedies` is a second implementation of the advice of `status`.
+The simulator's `list_remedies` is a second implementation of the advice of `status`.

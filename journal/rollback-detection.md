@@ -49,7 +49,7 @@ destination's last answer and returns it with the next batch.
 ## What remains
 
 - An unacknowledged operation that its sender issues again has a new ciphertext and a new incarnation. No relay can match it.
-- A source that is restored from before its last 8 branches forwards its outbox again. The destination could keep every
+- A source that is restored from before its last 1,024 branches (first 8) forwards its outbox again. The destination could keep every
   watermark for good, at 20 bytes per election of every shard in each of its checkpoints.
 - A device of version 0.1.0 sends neither a position nor its send state at login.
 
