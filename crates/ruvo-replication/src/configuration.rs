@@ -189,6 +189,11 @@ impl Configuration {
         (1..=position.index).contains(&self.entry_index) || (1..position.term).contains(&self.entry_term)
     }
 
+    /// Whether a log that ends at `position`, in no later generation, is too short to have the entry of this version.
+    pub(crate) fn follows(&self, position: LogPosition) -> bool {
+        position.index < self.entry_index && extract_generation(position.term) <= extract_generation(self.version)
+    }
+
     pub(crate) fn set_entry_position(&mut self, position: LogPosition) {
         (self.entry_index, self.entry_term) = (position.index, position.term);
     }

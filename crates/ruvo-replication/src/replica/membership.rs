@@ -172,10 +172,7 @@ impl Replica {
 
     /// Whether a log that ends at `position` is behind this one, or lacks a committed configuration of its generation.
     pub(super) fn is_outdated_log(&self, position: LogPosition) -> bool {
-        let committed = self.newest_committed_configuration();
-        position < self.log().last_position()
-            || (committed.entry_position().is_some_and(|entry| position.index < entry.index)
-                && extract_generation(position.term) <= extract_generation(committed.version()))
+        position < self.log().last_position() || self.newest_committed_configuration().follows(position)
     }
 
     /// Makes a new leader log an epoch if its generation has none, and the members if its log has older ones.

@@ -256,9 +256,12 @@ impl SurveyResult<'_> {
     /// Returns the most up-to-date log, and its node.
     pub fn find_best_log(&self, includes_learners: bool) -> Option<(NodeId, LogPosition)> {
         let committed = &self.configurations[0];
-        let candidates = self.reports.iter().filter(|&(&node, Report { active_configuration: active, .. })| {
-            if active.version() > committed.version() { active } else { committed }.has_voter(node)
-        });
+        let candidates =
+            self.reports.iter().filter(|&(&node, Report { active_configuration: active, last_position, .. })| {
+                // The voters refuse a node that only a configuration from a forked log names.
+                let is_successor = active.version() > committed.version() && !committed.follows(*last_position);
+                if is_successor { active } else { committed }.has_voter(node)
+            });
         // Of equal logs, the last one wins.
         let learners = self.learner_reports.iter().filter(|_| includes_learners && self.survey.is_upgraded);
         learners
