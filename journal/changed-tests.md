@@ -301,3 +301,16 @@ Each was a seed of the device simulator in which the SDK's behavior was right.
 | `a_forced_recovery_of_a_conflicting_group_supersedes_the_other` | Stricter: it forces one replica instead of three | The others follow |
 | Two tests of old watermarks in `rollbacks.rs` | They pass 1,024 branches instead of 8 and 0 | The number that is kept has grown |
 | The simulator's check of recipient results | Stricter: after a loss, a result has the confirmed version or says that the account is missing. A send after the recovery must agree with the account's final state | It accepted any older version, also for later sends |
+
+## The relay simulator after a loss
+
+| Check | Change | Reason |
+|---|---|---|
+| A silent rollback | Stricter: excused only in a range in which a quorum looks current on old disks | One undetected old disk excused every range |
+| An outdated quorum | Stricter: sends that completed before it must survive | It excused every loss |
+| The end of a seed | Stricter: no node may report a conflict | A conflict with a node that was shut down stayed in `status` forever |
+| The device list version in `Welcome` and `GetDeviceList` | Any version after the loss of a majority, and `Unauthenticated` for a later device | The best surviving copy was a learner's snapshot from before a link. Simulated devices do not give entries back |
+| `DeviceSuperseded` | Accepted in a range at risk for a device without a position | With feature version 1, nothing shows the shard that it has lost the start of an incarnation |
+| Idle devices | `connect` is called again once the cluster is ready | The operator's commands prolong the outage, and the documented backoff is as long as the outage |
+| The severity `EpochChange` | Its operator follows `status` too | A disk that is lost while another has yet to finish its bootstrap is a lost majority of the controller, which by design needs a command |
+| A removed node | No longer awaited if it runs with a map of another history | The operator never noted that removal |

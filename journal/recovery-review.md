@@ -72,7 +72,6 @@ No fix explains their passing runs, so the causes are still present.
 | Test | Failure | Evidence |
 |---|---|---|
 | `reinstalled_controller_waits_for_the_map_of_slow_nodes` | Two shards get no leader | 1 of 6 runs, and 0 of 8 with the second patch |
-| `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` | Not every old replica stops | Seen only with the second patch |
 | A full btrfs disk | A node was down before the disk filled | 1 of 12 runs, without a log. |
 
 The simulator's `list_remedies` is a second implementation of the advice of `status`.

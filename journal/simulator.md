@@ -135,3 +135,30 @@ At `b7f72aa`, 12 of 12,000 seeds fail. Only seed 560 has a diagnosis: old disks 
 | 4,779, 6,394, 8,974 | After a second bootstrap, the operator's model of `status` discards a surviving majority |
 | 4,776, 8,119, 11,323 | A replica of the controller has no leader |
 | 7,229, 8,639, 11,614 | A shard has no leader, a node is not ready, or it has other replicas than its map lists |
+
+## From 1 failure in 1,000
+
+Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had old disks on several nodes during moves.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Replicas differ, an outbox never empties, or a map never arrives | A reverted majority repeated a term, so Raft matched different entries | Elections skip a random number of terms. A step from the wall clock would let concurrent candidates share a term, but the reverts often fell within one second |
+| A reverted follower never catches up | A heartbeat's commit was checked by index only | It has the entry's term |
+| An intact majority is superseded | One current voter forked with former ones, and its higher terms made it the best log | A log that has passed a committed configuration without it ranks below that entry |
+| The same | Former voters started an epoch without asking their learners, or resumed with a bootstrapped disk and no confirmation | Both now ask |
+| A second history | A lagging voter elected a reverted node, although it knew of its removal | It refuses a non-member whose log is too short for that entry |
+| The controller never gets a leader | Former voters started an epoch, and its record waited 5 s. Meanwhile their configuration superseded the current replicas | The delay is gone, replicas refute such a configuration by its `move_version`, and the group adopts no target before the record |
+| Each discard is followed by another conflict | A leader without a map drew a new bootstrap ID, although its peers had adopted one | It keeps the adopted ID |
+| The same | A map that had lost the controller's move refuted the current voters | `move_version`. The first fix compared target versions, which a fork of the map reuses |
+| Peers drop all frames | An entry changed the map without its version, and frames named a recovery that it no longer had | Every change is acted on |
+| A shard waits for a voter without a replica | The controller lost the move, or only an uncommitted entry named the voter | A listed peer's request creates it, and otherwise its vacancy is an answer. Creating it for any peer could revive a second history |
+| No command helps | All replicas had skipped their split, tombstones outlived the map, or the map named former voters | Empty replicas survey, a forced recovery overrides tombstones, and the advice uses the newest voters |
+| A replica without a leader stays forever | It was from an abandoned history with a higher version than the map's | `status` names `discard-history`, which leaves a tombstone of version 0 |
+| Two shards serve one range, or a row stays pending | Rows from a fork of the map arrived after the parent's last change | A new target makes the parent report again, and each report completes its children |
+| The same | The operator forced a parent with its former range, and its empty child too | The child waits for the parent |
+| `status` advises discarding a surviving majority | Conflicts with nodes that were shut down never ended, one stop request lasted forever, and sides were ranked by size | Reports expire, the last notice counts, and a side with a majority ranks highest |
+| A superseded replica never rejoins | Its copy failed for corruption or an I/O error, and was retried forever | Only a full disk is waited for |
+| `DeviceSuperseded` without a copy | A new incarnation had no position, or a request reached another history | The position is kept, and only a login decides |
+
+On real processes, `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` failed in 2 of 7 runs. A replica first
+heard of an intermediate configuration, and then ignored the conflict notices of its old peers as those of non-members.

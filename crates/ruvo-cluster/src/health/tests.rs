@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ruvo_controller::CONTROLLER_SHARD_ID;
-use ruvo_node::{NodeStatus, ShardStatus};
+use ruvo_node::{BootstrapConflict, NodeStatus, ShardStatus};
 use ruvo_protocol::ClusterId;
 use ruvo_relay::admin::{CertificateStatus, DiskStall};
 
@@ -242,4 +242,42 @@ fn two_leaders_of_one_range_are_critical() {
     assert!(
         matches!(&descriptions[..], [description] if description.contains("node 1 leads shard 99, which overlaps"))
     );
+}
+
+/// Returns the descriptions of the node problems, after giving `foreign_ids` another history.
+fn describe_conflicts(foreign_ids: &[u32], change: impl Fn(&mut ClusterSurvey)) -> String {
+    let mut survey = build_survey(6);
+    for id in 0..6 {
+        let is_foreign = foreign_ids.contains(&id);
+        let nodes = (0..6).filter(|id| foreign_ids.contains(id) != is_foreign).map(NodeId).collect();
+        let node = &mut get_status(&mut survey, id).node;
+        node.history_id = Some(is_foreign.into());
+        node.bootstrap_conflict = Some(BootstrapConflict { nodes, is_stopped: !is_foreign });
+    }
+    change(&mut survey);
+    survey.assess_health().node_problems.iter().map(|problem| &problem.description).join("\n")
+}
+
+#[test]
+fn a_stopped_side_with_every_majority_is_kept() {
+    let description = describe_conflicts(&[5], |_| {});
+    assert!(description.contains("discard-history 5`") && !description.contains("discard-history 0"), "{description}");
+    let description = describe_conflicts(&[5], |survey| stop_nodes(survey, |id| id == 5));
+    assert!(description.contains("restart nodes 0 1 2 3 4 to"), "{description}");
+}
+
+#[test]
+fn an_unlisted_replica_is_discarded_only_if_its_range_is_served() {
+    for is_served in [false, true] {
+        let mut survey = build_survey(6);
+        let row = survey.cluster_map.controller.clone();
+        let node_id = (0..6).find(|&id| !row.has_node(NodeId(id))).unwrap();
+        let replica = ShardStatus { is_unlisted: true, ..build_shard_status(&row, NodeId(node_id)) };
+        get_status(&mut survey, node_id).node.shards.push(replica);
+        let leader = get_status(&mut survey, row.replicas[0].0).node.shards.last_mut().unwrap();
+        leader.replica.is_leader = is_served;
+        let problems = survey.assess_health().node_problems;
+        let command = format!("discard-history {node_id}`");
+        assert_eq!(problems.iter().any(|problem| problem.description.contains(&command)), is_served);
+    }
 }
