@@ -123,7 +123,7 @@ impl Replica {
 
     /// Returns the entry of a committed configuration that the log has passed without containing it. Only a quorum of
     /// old disks, in an earlier configuration, creates such a log.
-    fn find_missed_entry(&self) -> Option<LogPosition> {
+    pub(super) fn find_missed_entry(&self) -> Option<LogPosition> {
         let (committed, last_position) = (self.newest_committed_configuration(), self.log().last_position());
         committed.entry_position().filter(|&entry| {
             self.find_configuration(last_position.index).version() < committed.version()

@@ -219,8 +219,8 @@ impl Replica {
             }
             Body::Append(append) => self.handle_append(from, term, append, context),
             Body::Heartbeat(heartbeat) => {
-                if !is_member {
-                    // Old disks may have elected a leader that was removed.
+                if !is_member || self.find_missed_entry().is_some() {
+                    // Old disks may have elected a leader that was removed, or that lacks a committed configuration.
                     self.send_configuration(from, context);
                 }
                 self.handle_heartbeat(from, term, heartbeat, context);

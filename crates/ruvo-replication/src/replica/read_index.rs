@@ -146,6 +146,10 @@ impl Replica {
         if !self.has_current_epoch() || self.is_splitting() {
             return;
         }
+        // A read index is an entry of the leader's term. A forked log may have committed another one there.
+        if self.applied.position.term != self.raft.term() {
+            return;
+        }
         let (shard, applied_index) = (self.shard, self.applied.position.index);
         while let Some((_, reads)) = self.reads.confirmed.pop_front_if(|(index, _)| *index <= applied_index) {
             if reads.verifies_state {
