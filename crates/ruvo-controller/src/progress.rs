@@ -37,6 +37,15 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
 
 /// Completes the rows of the splits in `report`.
 fn record_children(map: &ClusterMap, report: &ShardReport, delta: &mut MapDelta) {
+    // A recovery from nothing may have given up the hashes of a pending row without a split. That shard is empty then.
+    let next_hash = report.configuration.last_hash.checked_add(1);
+    if let Some(row) = next_hash.map(|hash| map.find_shard(hash)).filter(|row| Some(row.first_hash) == next_hash)
+        && row.parent_version.is_some()
+        && report.children.iter().all(|(_, child)| child.first_hash != row.first_hash)
+    {
+        let empty_row = ShardInfo::new(row.shard_id, row.first_hash, report.configuration.voters.clone());
+        delta.add_group(ShardInfo { retired_ids: row.retired_ids.clone(), ..empty_row });
+    }
     for (child_id, configuration) in &report.children {
         let row = map.find_shard(configuration.first_hash);
         // The row is missing only if the controller has lost data.

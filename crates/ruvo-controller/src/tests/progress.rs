@@ -116,3 +116,10 @@ fn pending_row_takes_the_id_under_which_a_fork_of_the_map_has_split_the_shard() 
     report_parent(&mut map, 2, MIDDLE - 1, vec![(ShardId(77), build_configuration(2, MIDDLE, last_hash))]);
     assert_eq!((map.shards[1].shard_id, map.shards[1].parent_version), (ShardId(77), None));
 }
+
+#[test]
+fn pending_row_that_its_parent_gave_up_without_a_split_becomes_an_empty_shard() {
+    let (mut map, _) = plan_split();
+    report_parent(&mut map, 2, MIDDLE - 1, Vec::new());
+    assert_eq!((map.shards[1].shard_id, map.shards[1].parent_version), (CHILD_ID, None));
+}
