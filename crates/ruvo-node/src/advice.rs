@@ -164,8 +164,8 @@ impl<'a> RecoveryAdvisor<'a> {
         let mut sides = BTreeMap::<Option<u64>, (bool, BTreeSet<NodeId>)>::new();
         for status in self.statuses.values().filter(|status| status.history_id.is_some()) {
             let Some(conflict) = &status.bootstrap_conflict else { continue };
-            let (is_stopped, node_ids) = sides.entry(status.history_id).or_default();
-            *is_stopped |= conflict.is_stopped;
+            let (is_stopped, node_ids) = sides.entry(status.history_id).or_insert((true, BTreeSet::new()));
+            *is_stopped &= conflict.is_stopped;
             node_ids.insert(status.node_id);
             for &node_id in conflict.nodes.iter().filter(|node_id| !self.statuses.contains_key(node_id)) {
                 sides.entry(None).or_default().1.insert(node_id);

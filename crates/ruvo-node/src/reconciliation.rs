@@ -45,10 +45,7 @@ impl Node {
         let row = configuration.range().map_or(&map.controller, |range| map.find_shard(range.first));
         self.control.reporter.is_map_confirmed(map)
             && (row.shard_id != shard_id
-                || (!row.has_node(self.node_id)
-                    && (configuration.version() >= row.configuration_version
-                        || build_configuration(map, row).is_some_and(|listed| configuration.refutes(&listed)))
-                    && self.replication.replica_status(shard_id).leader.is_none()))
+                || (!row.has_node(self.node_id) && self.replication.replica_status(shard_id).leader.is_none()))
     }
 
     fn reconcile_replicas(&mut self) {

@@ -83,7 +83,7 @@ pub struct ShardStatus {
     /// The version of the newest configuration that it knows to be committed.
     #[serde(default)]
     pub configuration_version: u64,
-    /// Whether the node's map neither lists nor removes it, because it is from another history or ahead of the map.
+    /// Whether the node's map does not list it. If that lasts, it is from another history or ahead of the map.
     #[serde(default)]
     pub is_unlisted: bool,
     /// Whether it has paused applying for the checkpoint of a split.

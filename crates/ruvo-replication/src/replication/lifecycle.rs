@@ -107,7 +107,15 @@ impl Replication {
             self.context.emit(Event::ReplicaRequested { shard, requester: from });
         }
         let responses = match body {
-            Body::Invitation(configuration) => return self.create_empty_replica(shard, &configuration),
+            Body::Invitation(configuration) => {
+                // If both the map and a leader name this node, its tombstone is from an abandoned history.
+                if expected_version.is_some_and(|version| version <= configuration.version())
+                    && self.find_removal(shard).is_some_and(Configuration::is_valid)
+                {
+                    self.context.claims.insert(shard, ShardClaim::Removed(Configuration::default()));
+                }
+                return self.create_empty_replica(shard, &configuration);
+            }
             Body::CommittedConfiguration(configuration)
                 if expected_version.is_some_and(|version| version <= configuration.version()) =>
             {
