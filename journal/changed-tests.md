@@ -313,4 +313,5 @@ Each was a seed of the device simulator in which the SDK's behavior was right.
 | `DeviceSuperseded` | Accepted in a range at risk for a device without a position | With feature version 1, nothing shows the shard that it has lost the start of an incarnation |
 | Idle devices | `connect` is called again once the cluster is ready | The operator's commands prolong the outage, and the documented backoff is as long as the outage |
 | The severity `EpochChange` | Its operator follows `status` too | A disk that is lost while another has yet to finish its bootstrap is a lost majority of the controller, which by design needs a command |
+| The liveness timeout | A command that the operator has not run before counts as progress | Each takes 3 s, and some seeds need several in a row. A repeated one does not count |
 | A removed node | No longer awaited if it runs with a map of another history | The operator never noted that removal |

@@ -12,8 +12,8 @@ use crate::scenario::{LONG_RETENTION, Scenario};
 use crate::scheduler::{Random, Scheduler, Time};
 use crate::{CheckResult, ensure};
 
-/// How long the recovery may go without delivering an envelope, completing a send or changing the map, all of which
-/// must end. It is below the node's login timeout, which would hide a login that is never answered.
+/// How long the recovery may go without delivering an envelope, completing a send, changing the map or a new
+/// command of the operator, all of which must end. It is below the node's login timeout, which would hide a login that is never answered.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(25);
 /// Without faults, every follower has stored an entry this long after its commit.
 const REPLICATION_DELAY: Duration = Duration::from_secs(1);
@@ -154,7 +154,7 @@ impl Simulation {
     ) -> CheckResult {
         let (mut progress_count, mut deadline) = (None, Time::ZERO);
         while let Some(obstacle) = find_obstacle(self)? {
-            let count = ["envelopes", "completed_sends"]
+            let count = ["envelopes", "completed_sends", "distinct_remedies"]
                 .iter()
                 .flat_map(|&name| self.scheduler.counters.get(name))
                 .sum::<u64>()

@@ -345,7 +345,8 @@ impl RangeModel {
             self.damages.remove(&node_id);
         }
         let is_damaged = self.damages.contains_key(&node_id);
-        if is_damaged && self.risk.has_second_bootstrap {
+        let is_intact_voter = |id| self.has_voter(id) && !self.damages.contains_key(&id);
+        if is_damaged && self.risk.has_second_bootstrap && !is_majority(&view.status.voters, is_intact_voter) {
             return Ok(());
         }
         // The leader of this epoch may be a damaged node, which counts only once an undamaged voter follows it.

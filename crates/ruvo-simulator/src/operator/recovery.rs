@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ruvo_controller::{ClusterMap, ShardInfo};
-use ruvo_node::{HistoryConflict, NodeStatus, RecoveryAdvisor};
+use ruvo_node::{HistoryConflict, Node, NodeStatus, RecoveryAdvisor};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::RecoveryScope;
 
@@ -26,6 +26,7 @@ enum Remedy {
 pub struct RecoveryOperator {
     /// Since when the status has named each command.
     request_times: BTreeMap<Remedy, Time>,
+    followed_remedies: BTreeSet<Remedy>,
 }
 
 impl RecoveryOperator {
@@ -50,6 +51,7 @@ impl RecoveryOperator {
             }
             tracing::debug!(?remedy, "following the status");
             self.request_times.remove(&remedy);
+            scheduler.add_count("distinct_remedies", self.followed_remedies.insert(remedy.clone()).into());
             follow_remedy(remedy, cluster, scheduler)?;
         }
         Ok(())
@@ -89,7 +91,9 @@ fn follow_remedy(remedy: Remedy, cluster: &mut Cluster, scheduler: &mut Schedule
 /// Returns the newest map that is from another history than the node, if there is one.
 fn find_other_history(node_id: NodeId, cluster: &Cluster) -> Option<&ClusterMap> {
     let own_id = cluster.hosts[node_id.0 as usize].process.as_ref()?.node.status().history_id?;
-    let maps = cluster.list_maps().filter(|map| map.find_history_id().is_some_and(|id| id != own_id));
+    let members = cluster.hosts.iter().filter(|host| host.membership == Membership::Member);
+    let nodes = members.flat_map(|host| &host.process).map(|process| &process.node);
+    let maps = nodes.filter(|node| node.status().history_id.is_some_and(|id| id != own_id)).map(Node::cluster_map);
     maps.max_by_key(|map| map.version)
 }
 
