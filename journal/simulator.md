@@ -158,6 +158,9 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | The same | The operator forced a parent with its former range, and its empty child too | The child waits for the parent |
 | `status` advises discarding a surviving majority | Conflicts with nodes that were shut down never ended, one stop request lasted forever, and sides were ranked by size | Reports expire, the last notice counts, and a side with a majority ranks highest |
 | A superseded replica never rejoins | Its copy failed for corruption or an I/O error, and was retried forever | Only a full disk is waited for |
+| A snapshot never completes | The WAL outgrew its retention during each transfer | Each such restart doubles the retention |
+| A forked follower counts as current | It had applied past the read index, in its own history | A read needs an applied entry of the leader's term |
+| A node neither leaves nor rejoins a shard | An uncommitted configuration or a tombstone from an abandoned history had the higher version | The first counts as unlisted. The map and an invitation together override the second |
 | `DeviceSuperseded` without a copy | A new incarnation had no position, or a request reached another history | The position is kept, and only a login decides |
 
 On real processes, `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` failed in 2 of 7 runs. A replica first

@@ -47,6 +47,8 @@ pub(super) struct Follower {
     pub snapshot: Option<OutgoingSnapshot>,
     /// It was offered a snapshot, and has neither caught up nor fallen silent since.
     pub is_rebuilding: bool,
+    /// How often the log was compacted past its snapshot during this rebuild.
+    pub snapshot_restart_count: u32,
     pub silent_ticks: u32,
     /// Whether the messages of the last proposal or read waited for other traffic.
     pub is_deferred: bool,
@@ -109,7 +111,7 @@ impl Replica {
             candidates.min_by_key(|(_, follower)| follower.stable_ticks == 0)
         } else if leadership.overloaded_ticks >= STABLE_TICKS {
             list_candidates().find(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
-        } else if self.has_rebuilding_follower() || active.list_next_voters().next().is_some() {
+        } else if self.count_snapshot_restarts().is_some() || active.list_next_voters().next().is_some() {
             // A new leader would start the snapshot again, or delay the change of voters.
             None
         } else {
@@ -183,6 +185,7 @@ impl Replica {
             let sent_index = if follower.is_deferred { follower.requested_index.max(matched_index) } else { u64::MAX };
             follower.required_index = follower.required_index.max(commit_index.min(sent_index));
             follower.is_rebuilding &= !is_stable && follower.silent_ticks < IDLE_TIMEOUT_TICKS;
+            follower.snapshot_restart_count *= u32::from(follower.is_rebuilding);
             follower.stable_ticks = if is_stable { follower.stable_ticks.saturating_add(1) } else { 0 };
         }
         leadership.deferral.tick();
@@ -314,11 +317,10 @@ impl Replica {
         self.run_transition(Transition::SendFetchedEntries { node, first_index, entries }, context);
     }
 
-    pub(super) fn has_rebuilding_follower(&self) -> bool {
-        self.leadership
-            .iter()
-            .flat_map(|leadership| leadership.followers.values())
-            .any(|follower| follower.is_rebuilding)
+    /// Returns the highest `snapshot_restart_count` of a follower that is rebuilding, if there is one.
+    pub(super) fn count_snapshot_restarts(&self) -> Option<u32> {
+        let followers = self.leadership.iter().flat_map(|leadership| leadership.followers.values());
+        followers.filter(|follower| follower.is_rebuilding).map(|follower| follower.snapshot_restart_count).max()
     }
 
     pub(super) fn find_follower(&mut self, node: NodeId) -> Option<&mut Follower> {

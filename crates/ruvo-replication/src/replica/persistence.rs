@@ -20,6 +20,8 @@ const MAX_HELD_MESSAGES: usize = 256;
 /// Multiplies the retention limits for a follower that receives a snapshot or catches up after one. Otherwise a
 /// transfer that outlasts the limits would start again forever.
 const REBUILD_RETENTION_FACTOR: usize = 8;
+/// Each snapshot that outlasts the retained WAL doubles that, up to this many times.
+const MAX_RETENTION_DOUBLING_COUNT: u32 = 3;
 
 /// A commit index that no entry has carried to the WAL for this long is written by itself. After a restart it is the only
 /// proof that the last entries were committed, in case the other replicas lose them.
@@ -198,8 +200,11 @@ impl Replica {
         let is_older_than = |record, distance_bytes| storage.wal.count_bytes_from(record) > distance_bytes;
         let log = self.raft.log();
 
-        let factor = if self.has_rebuilding_follower() { REBUILD_RETENTION_FACTOR } else { 1 };
-        let max_wal_bytes = options.max_retained_wal_bytes.saturating_mul(factor as u64);
+        let restart_count = self.count_snapshot_restarts();
+        let factor = if restart_count.is_some() { REBUILD_RETENTION_FACTOR } else { 1 };
+        // The other shards fill the WAL too, so without more of it, each transfer would end as the last one did.
+        let wal_factor = factor << restart_count.unwrap_or(0).min(MAX_RETENTION_DOUBLING_COUNT);
+        let max_wal_bytes = options.max_retained_wal_bytes.saturating_mul(wal_factor as u64);
         let max_entry_count = options.max_retained_entry_count.saturating_mul(factor);
         let mut index = log.find_last_old_index(|record| is_older_than(record, max_wal_bytes));
         if budgets.retained_entry_count > max_entry_count {

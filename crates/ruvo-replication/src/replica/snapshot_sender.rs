@@ -108,6 +108,7 @@ impl Replica {
         if chunk.checkpoint.position.index < base_index {
             // The log after the snapshot exceeded the retention limit, so the follower could not continue from it.
             let lost_position = snapshot.offer.lost_position;
+            self.find_follower(node).into_iter().for_each(|follower| follower.snapshot_restart_count += 1);
             self.offer_new_snapshot(node, lost_position, context);
         } else {
             self.send_now(node, Body::SnapshotChunk(Box::new(chunk)), context);

@@ -270,6 +270,23 @@ fn a_snapshot_that_outlasts_the_retention_limit_completes() {
 }
 
 #[test]
+fn a_snapshot_that_outlasts_the_raised_limit_completes_at_a_later_attempt() {
+    let options = Options {
+        checkpoint_distance_bytes: 2 << 10,
+        max_retained_wal_bytes: 4 << 10,
+        snapshot_chunk_bytes: 2 << 10,
+        snapshot_bytes_per_second: 8 << 10,
+        ..Options::default()
+    };
+    let mut cluster = start_cluster(1, options);
+    run_load(&mut cluster, 1000);
+    wipe_node(&mut cluster, 2);
+    cluster.start_node(2);
+    run_load(&mut cluster, 1000);
+    assert!(cluster.get_status(2, SHARD).unwrap().is_current);
+}
+
+#[test]
 fn appends_that_arrive_while_a_snapshot_is_installed_are_not_acknowledged() {
     let mut cluster = start_cluster(1, Options { max_retained_entry_count: 4, ..Options::default() });
     let last_index = cluster.get_status(2, SHARD).unwrap().last_index;
