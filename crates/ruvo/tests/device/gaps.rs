@@ -376,6 +376,27 @@ fn leaving_that_expired_for_everybody_holds_a_message_until_its_device_answers()
 }
 
 #[test]
+fn recovered_account_shows_a_gap_in_a_group_that_a_former_member_reveals_later() {
+    let cluster = TestCluster::start();
+    let former_member = SdkDevice::create_account(&cluster);
+    let (lost, key) = SdkDevice::create_recoverable_account(&cluster);
+    // The recovery record of the backup names no correspondent.
+    lost.sync_once();
+    back_up_relay(&cluster);
+    let id = lost.upload(lost.create_group(&[former_member.account_id()])).conversation_id;
+    lost.publish(id, Change::RemoveMembers(vec![former_member.account_id()]));
+    lost.send(id, "the only copy");
+    former_member.sync_once();
+    restore_relay(&cluster);
+    let recovered = SdkDevice::recover_account(&cluster, &key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered]);
+
+    run_sync_rounds(&[&former_member, &recovered]);
+    assert!(recovered.has_gap(id));
+}
+
+#[test]
 fn link_whose_approval_the_relay_lost_completes_after_another_approval() {
     let cluster = TestCluster::start();
     let (laptop, directory) = (SdkDevice::create_account(&cluster), create_directory_path(&cluster));

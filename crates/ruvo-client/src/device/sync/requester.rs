@@ -137,7 +137,7 @@ impl HistorySync {
         let lost_ids = context.store.gaps().list_unrecoverable()?;
         for &id in complete_ids.intersection(&lost_ids).filter(|id| id.is_group()) {
             let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
-            if members.iter().any(|member| member.account_id == peer.account_id) {
+            if peer.account_id == context.account_id() || members.iter().any(|it| it.account_id == peer.account_id) {
                 context.store.gaps().delete_unrecoverable(id)?;
             }
         }
