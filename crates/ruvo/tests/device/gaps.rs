@@ -180,6 +180,23 @@ fn answer_of_a_former_member_does_not_end_the_hold_of_a_recovered_admin() {
 }
 
 #[test]
+fn answer_of_a_former_member_does_not_end_the_hold_of_a_restored_admin() {
+    let cluster = TestCluster::start();
+    let [admin, former_member, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let id = admin.upload(admin.create_group(&[former_member.account_id()])).conversation_id;
+    let restored = admin.copy(&cluster);
+    admin.publish(id, Change::RemoveMembers(vec![former_member.account_id()]));
+    admin.publish(id, Change::AddMembers(vec![member.account_id()]));
+    run_sync_rounds(&[&admin, &former_member, &member]);
+    run_sync_rounds(&[&restored, &former_member]);
+    restored.send_text(id, "held").unwrap();
+    assert_eq!(restored.sync_once().held_count, 1);
+
+    run_sync_rounds(&[&restored, &former_member, &member]);
+    assert_converged(&[&restored, &member], id, &["held"]);
+}
+
+#[test]
 fn member_leaves_a_group_whose_admin_it_blocks() {
     let cluster = TestCluster::start();
     let [admin, blocker, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
