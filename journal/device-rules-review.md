@@ -43,6 +43,9 @@ Not tried: forks of a process or of a device list, lost one-time keys, 16 lost d
 | 3 | A 0.1.0 device is added after a title was overwritten | It shows a gap until it upgrades |
 | 6 | A held message is cancelled, and an earlier backup is restored | It is delivered |
 
+The first three rows and the last are fixed since, and a blocked admin holds operations only after a change of members
+([sync-gaps.md](sync-gaps.md#a-blocked-members-leaving)). The hold with two members stays, because no answer confirms its own author.
+
 Minor: a cancelled value stays in its author's files; only the sending device marks a message to a deleted account as failed;
 a device that has revoked itself still returns receipts.
 

@@ -64,11 +64,6 @@ Seeds 0 to 7,499 are not clean. These failed when this was written, and a seed r
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 1202, 4368 and 11 others | `silent_conversation` | In 1202, a recovered account shows no gap for a group without other members |
-| 5323 | `leak` | A block hides that a member without the admin role has left, and causes no hold |
-| 1834, 3043, 5418, 5745 | `leak` | In the first two, a restored or recovered device writes to a group that all members have left |
 | 1070 | `wrong_failure` | An admin that blocks another removes it, and voids an acknowledged promotion |
 | 1362 | `deleted_text` | Both accounts were restored twice, and the gap closed |
 | 6755, 4066 | `delivery_order`, `delayed_by_outage` | Not diagnosed |
-| 2784, 4818, 5901 | `false_gap` | Not diagnosed |
-| 136 with `--all-features` | `not_supplied` | A device that pruned a message shows its later edit, and cannot supply the original |
