@@ -182,9 +182,9 @@ fn a_node_that_is_reverted_to_a_longer_log_of_an_earlier_epoch_catches_up_from_i
     }
     (0..3).for_each(|node| cluster.start_node(node));
     cluster.run_for(5000);
-    cluster.stop_node(1, true);
+    cluster.stop_node(1, false);
     cluster.machines[1].disk.restore_machine_image(&image);
-    cluster.start_node(1);
+    cluster.start_node_without_map(1);
     cluster.run_until(5000, |cluster| cluster.is_converged());
 }
 
@@ -203,7 +203,7 @@ fn a_lagging_voter_that_knows_of_a_removal_does_not_elect_the_reverted_node() {
     cluster.start_node(2);
     cluster.start_node_without_map(1);
     cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).is_none());
-    assert!(cluster.list_leaders(SHARD).is_empty());
+    assert_eq!(cluster.get_process(1).replication.counters().won_election_count, 0);
 }
 
 #[test]
