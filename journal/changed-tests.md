@@ -199,6 +199,7 @@ leave its child intact, where it retired it. The random faults force a recovery 
 | `wrong_failure` accepts the failure of an operation in a restored outbox whose author has since lost its role, unless another device certainly has the first copy | The only copy can no longer be sent, so its failure is true. `failed_but_shown` still applies |
 | `not_cancellable` is accepted for any operation that was created before a relay restore. Before, that was any change of members in such a seed, and no message | Sync can return a message whose acknowledgement the restore lost |
 | Stricter: `wrong_failure` covers held operations, edits, deletes, and acknowledged adds and promotions | A voided add passed because it was reported as failed |
+| Stricter: `wrong_failure` covers acknowledged removals and demotions | Their failure was always accepted |
 | Stricter: `endless_hold` | A hold always has a gap, so `dead_end` could not report it |
 | Stricter: an account's gap must close also after blocks and expiry | It was checked only without any loss |
 | A new member must show conversation state that raced with its add only once all devices are online | Neither the writer nor the admin had the other's operation, so nothing that the member has received shows it |

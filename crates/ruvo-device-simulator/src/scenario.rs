@@ -35,10 +35,12 @@ pub enum Feature {
     LargeGroup,
     /// A bit of a stored text flips.
     Damage,
+    /// Most actions change a group's members, and most members are admins.
+    Churn,
 }
 
 /// The probability that a seed has each feature. A seed with few reaches states that a uniform mix rarely does.
-const FEATURE_PROBABILITIES: [(Feature, f64); 14] = [
+const FEATURE_PROBABILITIES: [(Feature, f64); 15] = [
     (Feature::Membership, 0.7),
     (Feature::Block, 0.3),
     (Feature::Prune, 0.25),
@@ -53,6 +55,7 @@ const FEATURE_PROBABILITIES: [(Feature, f64); 14] = [
     (Feature::Clock, 0.3),
     (Feature::LargeGroup, 0.01),
     (Feature::Damage, 0.15),
+    (Feature::Churn, 0.1),
 ];
 
 /// The fixed parameters of one seed.

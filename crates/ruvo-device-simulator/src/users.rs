@@ -60,7 +60,7 @@ enum Activity {
 }
 
 /// Each activity's usual weight, and the feature that it needs.
-const ACTIVITIES: [(Activity, u32, Option<Feature>); 31] = [
+const ACTIVITIES: [(Activity, u32, Option<Feature>); 32] = [
     (Activity::OpenDirect, 4, None),
     (Activity::CreateGroup, 2, None),
     (Activity::Send, 36, None),
@@ -74,6 +74,7 @@ const ACTIVITIES: [(Activity, u32, Option<Feature>); 31] = [
     (Activity::Close, 5, None),
     (Activity::Wait, 3, None),
     (Activity::ChangeMembers, 16, Some(Feature::Membership)),
+    (Activity::ChangeMembers, 100, Some(Feature::Churn)),
     (Activity::Block, 4, Some(Feature::Block)),
     (Activity::Prune, 3, Some(Feature::Prune)),
     (Activity::Link, 4, Some(Feature::Link)),

@@ -154,11 +154,17 @@ impl Oracle<'_> {
             && self.is_durable(change)
             && match change.action {
                 Action::CreateGroup(_) => true,
-                Action::Remove(account) if account == change.account => true,
-                // Only an admin that was promoted earlier can remove another.
-                Action::Remove(account) if self.may_be_admin(account, change) => self.is_unchallenged_creator(change),
+                Action::Remove(account) => self.may_end_roles(change, account),
                 _ => self.has_admin_author(change),
             }
+    }
+
+    /// Whether the author of `change` certainly had the right to remove or demote `account`.
+    pub(super) fn may_end_roles(&self, change: &Operation, account: AccountNumber) -> bool {
+        // Only an admin that was promoted earlier can remove another.
+        account == change.account
+            || self.is_unchallenged_creator(change)
+            || !self.may_be_admin(account, change) && self.has_admin_author(change)
     }
 
     pub(super) fn has_admin_author(&self, change: &Operation) -> bool {

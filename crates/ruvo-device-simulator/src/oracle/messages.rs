@@ -96,14 +96,17 @@ impl Oracle<'_> {
                 Action::Add(_) | Action::Promote(_) => {
                     operation.acknowledged_at != NEVER && self.has_admin_author(operation)
                 }
-                Action::Remove(_) | Action::Demote(_) => false,
+                Action::Remove(account) | Action::Demote(account) => {
+                    operation.acknowledged_at != NEVER && self.may_end_roles(operation, account)
+                }
                 _ => true,
             }
     }
 
     /// Whether a restored outbox may have had the only copy of `operation` after its author had lost a role.
     fn is_reissued_too_late(&self, operation: &Operation) -> bool {
-        let needs_admin = matches!(operation.action, Action::Add(_) | Action::Promote(_));
+        let needs_admin =
+            matches!(operation.action, Action::Add(_) | Action::Remove(_) | Action::Promote(_) | Action::Demote(_));
         self.may_lack_first_copy(operation)
             && (self.precedes_failure(&Action::Remove(operation.account), operation)
                 || needs_admin && self.precedes_failure(&Action::Demote(operation.account), operation))
