@@ -146,6 +146,7 @@ impl History<'_> {
         let mut failures = Vec::new();
         for (index, Record { handle, header, .. }) in records.iter().enumerate() {
             let result = match self.find_sealed_copy(header)? {
+                Some(copy) if pass.membership.is_voided(&copy.header) => Err(pass.describe_voiding(header)),
                 Some(copy) => Ok(Some(copy.header.payload.clone()).filter(|_| !is_overwritten(&copy))),
                 None if cancelled_handles.contains(handle) => Ok(pass.build_cancellation(header)),
                 None if self.was_undone(header)? => {
@@ -316,6 +317,16 @@ impl Pass {
             let role = removals.iter().map(|removal| removal.role).min().unwrap_or(Role::Member);
             let account_ids: Vec<_> = removals.iter().map(|removal| removal.account_id).collect();
             author.plan_change(MemberChange::Remove(role), &account_ids)
+        }
+    }
+
+    /// Returns why `header` fails if its sealed copy is voided.
+    fn describe_voiding(&self, header: &Header) -> HistoryError {
+        let Self { conversation_id, account_id, .. } = *self;
+        if header.payload.is_membership_operation() {
+            HistoryError::NotAdmin { conversation_id, account_id }
+        } else {
+            HistoryError::NotMember { conversation_id, account_id }
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ruvo_protocol::AccountId;
 
-use super::{Grant, Membership, Node, list_new_roles};
+use super::{Authority, Grant, Membership, Node, list_new_roles};
 use crate::{Dot, Header, OperationId, Role, Stream};
 
 /// The operations to evaluate again, besides those that lack a membership operation. It has cutoffs for each affected
@@ -52,19 +52,31 @@ impl Membership {
     /// Returns the changes of members by `author` that had an effect in `old` and have none now.
     pub fn list_voided_changes(&self, old: &Self, author: AccountId) -> Vec<OperationId> {
         let is_voided = |&(old_index, node): &(usize, &Node)| {
-            let (payload, index) = (node.payload(), self.node_indexes.get(&node.id));
-            index.is_some_and(|&index| match list_new_roles(payload).next() {
-                Some(_) => old.current.is_effective[old_index] && !self.current.is_effective[index],
-                None => {
-                    payload.action.is_provisional()
-                        && old.current.is_in_force[old_index]
-                        && !self.current.is_in_force[index]
-                }
-            })
+            self.node_indexes
+                .get(&node.id)
+                .is_some_and(|&index| self.is_voided_change(index) && !old.is_voided_change(old_index))
         };
         let nodes = old.nodes.iter().enumerate();
         let nodes = nodes.filter(|(_, node)| node.author() == author && node.is_published());
         nodes.filter(is_voided).map(|(_, node)| node.payload().identity.id).collect()
+    }
+
+    /// Whether the stored operation `header` has no effect, because its author had lost a role.
+    pub fn is_voided(&self, header: &Header) -> bool {
+        if header.payload.is_membership_operation() {
+            self.node_indexes.get(&header.compute_membership_id()).is_some_and(|&index| self.is_voided_change(index))
+        } else {
+            self.check_authority(header) == Authority::Denied
+        }
+    }
+
+    /// Whether the operation at `index` is a grant or a provisional removal without an effect.
+    fn is_voided_change(&self, index: usize) -> bool {
+        let payload = self.nodes[index].payload();
+        match list_new_roles(payload).next() {
+            Some(_) => !self.current.is_effective[index],
+            None => payload.action.is_provisional() && !self.current.is_in_force[index],
+        }
     }
 }
 

@@ -362,3 +362,17 @@ fn removed_account_is_a_correspondent_until_a_cutoff_is_complete() {
     run_maintenance(&mut admin, id, 20);
     assert_eq!(admin.open_history().list_correspondents().unwrap(), []);
 }
+
+#[test]
+fn restored_operations_fail_if_their_uploaded_copies_are_voided() {
+    let ([mut creator, mut admin], id) = create_group(2);
+    admin.receive(&creator.publish(id, Change::AddAdmins(derive_account_ids([1])), 10));
+    let changes = [Change::Send(Content::from_text("voided")), Change::AddMembers(derive_account_ids([2]))];
+    let handles = changes.map(|change| create_pending(&mut admin, id, change));
+    let mut restored = restore_backup(&admin, 1, &handles);
+    restored.receive(&creator.publish(id, build_removal(1), 20));
+    restored.receive(&handles.map(|handle| admin.seal(handle, 30).operation));
+
+    let failures = restored.open_history().update_pending_operations(id).unwrap();
+    assert_eq!(failures.iter().map(|failure| failure.0).collect::<Vec<_>>(), handles);
+}
