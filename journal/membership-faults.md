@@ -23,7 +23,7 @@ and blocks its thread. A limit of 30 s was too low: two large groups with a rela
 | `wrong_failure` of a message | A relay's loss opened gaps only for members, so the cutoff of a removal in progress counted as complete | It also opens one for each former member without a complete cutoff |
 | `wrong_members` | A group that was known only by a private operation showed no members and no gap | A group without its creation has a gap |
 | `wrong_failure` of a promotion | A redundant change was sealed as a no-op, which a restored backup took for a cancellation | It is sealed as an empty change |
-| `hidden_message`, found with `churn` | A restored outbox repeated its voided first copy, and was acknowledged without a failure | It fails |
+| `hidden_message`, found with `--churn` | A restored outbox repeated its voided first copy, and was acknowledged without a failure | It fails |
 
 I first read the reused dot as a fault of the removal in the same trace. The `conflict` event at the time of sealing showed the cause.
 

@@ -46,6 +46,9 @@ struct Arguments {
     /// Give every seed all features instead of a sample. Large groups stay rare, because they are slow.
     #[arg(long)]
     all_features: bool,
+    /// Make most actions changes of members, in every seed with that feature instead of a tenth.
+    #[arg(long)]
+    churn: bool,
     /// Generate no other features than these.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Feature>,
@@ -104,7 +107,8 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     let is_allowed = |feature: &Feature| {
         (arguments.only.is_empty() || arguments.only.contains(feature)) && !arguments.without.contains(feature)
     };
-    let scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
+    let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
+    scenario.has_churn |= arguments.churn;
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
     let mut users = Users::new(scenario, directory);
     users.run();

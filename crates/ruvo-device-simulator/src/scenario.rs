@@ -35,12 +35,10 @@ pub enum Feature {
     LargeGroup,
     /// A bit of a stored text flips.
     Damage,
-    /// Most actions change a group's members, and most members are admins.
-    Churn,
 }
 
 /// The probability that a seed has each feature. A seed with few reaches states that a uniform mix rarely does.
-const FEATURE_PROBABILITIES: [(Feature, f64); 15] = [
+const FEATURE_PROBABILITIES: [(Feature, f64); 14] = [
     (Feature::Membership, 0.7),
     (Feature::Block, 0.3),
     (Feature::Prune, 0.25),
@@ -55,7 +53,6 @@ const FEATURE_PROBABILITIES: [(Feature, f64); 15] = [
     (Feature::Clock, 0.3),
     (Feature::LargeGroup, 0.01),
     (Feature::Damage, 0.15),
-    (Feature::Churn, 0.1),
 ];
 
 /// The fixed parameters of one seed.
@@ -72,6 +69,8 @@ pub struct Scenario {
     pub online_probability: f64,
     pub retention: Duration,
     pub node_count: u32,
+    /// Whether most actions change a group's members, and most members become admins.
+    pub has_churn: bool,
 }
 
 impl Scenario {
@@ -89,6 +88,7 @@ impl Scenario {
             online_probability: *[0.1, 0.4, 0.8].choose(&mut random).expect("the array is not empty"),
             retention: if features.contains(&Feature::Expiry) { SHORT_RETENTION } else { LONG_RETENTION },
             node_count: if features.contains(&Feature::Outage) { 4 } else { 1 },
+            has_churn: random.random_bool(0.1) && features.contains(&Feature::Membership),
             features,
         }
     }

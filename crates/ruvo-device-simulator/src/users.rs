@@ -60,7 +60,7 @@ enum Activity {
 }
 
 /// Each activity's usual weight, and the feature that it needs.
-const ACTIVITIES: [(Activity, u32, Option<Feature>); 32] = [
+const ACTIVITIES: [(Activity, u32, Option<Feature>); 31] = [
     (Activity::OpenDirect, 4, None),
     (Activity::CreateGroup, 2, None),
     (Activity::Send, 36, None),
@@ -74,7 +74,6 @@ const ACTIVITIES: [(Activity, u32, Option<Feature>); 32] = [
     (Activity::Close, 5, None),
     (Activity::Wait, 3, None),
     (Activity::ChangeMembers, 16, Some(Feature::Membership)),
-    (Activity::ChangeMembers, 100, Some(Feature::Churn)),
     (Activity::Block, 4, Some(Feature::Block)),
     (Activity::Prune, 3, Some(Feature::Prune)),
     (Activity::Link, 4, Some(Feature::Link)),
@@ -132,6 +131,8 @@ impl Users {
         let mut weights = Vec::new();
         for (activity, weight, feature) in ACTIVITIES {
             if feature.is_none_or(|feature| self.scenario.has_feature(feature)) {
+                let has_churn = self.scenario.has_churn && matches!(activity, Activity::ChangeMembers);
+                let weight = if has_churn { 100 } else { weight };
                 weights.push((activity, weight * self.choose(&[1, 1, 2, 3])));
             }
         }

@@ -12,7 +12,6 @@ use crate::monitor::{self, STATE_KEY};
 use crate::record::{
     AccountNumber, Action, Conversation, ConversationNumber, DeviceNumber, NEVER, Operation, View, format_text,
 };
-use crate::scenario::Feature;
 use crate::system::{self, Time};
 use crate::world;
 
@@ -193,9 +192,7 @@ impl Users {
         match view.members.get(&subject) {
             None => Some(Action::Add(subject)),
             Some(_) if subject == account && self.random.random_bool(0.7) => None,
-            Some(false) if self.scenario.has_feature(Feature::Churn) && self.random.random_bool(0.6) => {
-                Some(Action::Promote(subject))
-            }
+            Some(false) if self.scenario.has_churn && self.random.random_bool(0.6) => Some(Action::Promote(subject)),
             Some(_) if self.random.random_bool(0.65) => Some(Action::Remove(subject)),
             Some(true) => Some(Action::Demote(subject)),
             Some(false) => Some(Action::Promote(subject)),
