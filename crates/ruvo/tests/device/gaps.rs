@@ -316,12 +316,14 @@ fn correspondent_closes_the_gap_of_a_revoked_devices_undecryptable_message() {
     let phone = laptop.link_device(&cluster);
     let id = laptop.open_conversation(&friend);
     run_sync_rounds(&[&phone, &laptop, &friend]);
+    laptop.send(id, "shares the key");
+    phone.sync_once();
     let phone = phone.corrupt_store("DELETE FROM inbound_megolm_sessions");
     laptop.send(id, "undecryptable");
     laptop.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
 
     run_sync_rounds(&[&phone, &friend]);
-    assert_converged(&[&phone], id, &["undecryptable"]);
+    assert_converged(&[&phone], id, &["shares the key", "undecryptable"]);
     assert_eq!(list_causes(&phone), []);
 }
 
