@@ -23,3 +23,8 @@ not merged, and that the node ID and not the amount of damage chooses between th
 
 On real processes, with 205 queued envelopes: a flipped bit in each node's WAL lost none. A flipped bit at a different offset
 of each value log lost fewer than 40, and `ResyncRequired` named exactly those.
+
+A review then flipped a bit in each metadata file. Without the manifest's salt, salvage silently read no WAL record, and reported
+empty shards as loaded. A header's CRC is affine in the salt, so the first header now yields an equivalent one. Damage to fjall's own
+keyspace made the whole store unreadable, although that keyspace has only a name and options, so a new store now gets the old tables
+and journals. A damaged list of tables is not rebuilt: only the journals are read then.

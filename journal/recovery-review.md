@@ -22,7 +22,7 @@ The build was 74aa062, and a61754e for fault 12 and a repetition of 7 to 9. Most
 | 9 | `recover-shard controller` with two empty nodes and a dead one | It reports success, but no leader is elected | Each node draws its own generation | No |
 | 10 | All disks are rolled back to before a block | The block is lost, and the blocking device's sync reports nothing | Devices do not give blocks back | No |
 | 11 | The controller is forced from a backup that precedes `set-retention` | The shorter retention returns, also on a node that had the later map | As 1 | No |
-| 12 | All clocks are ahead by 1 h for one message. After the correction, two users write 1 s apart without a sync | Those messages are not in their order of time. The next exchange is | Both got the wrong timestamp plus 1 ([relay-limits.md](relay-limits.md)) | Without processes |
+| 12 | All clocks are ahead by 1 h for one message. After the correction, two users write 1 s apart without a sync | Those messages are not in their order of time. The next exchange is | Both got the wrong timestamp plus 1 ([relay-limits.md](relay-limits.md)) | Partly: a writer that lacks the first message still precedes it |
 
 `/readyz` also answers 200 on the one node with a working disk while the other two are stalled and no shard commits. `status` is
 right then.

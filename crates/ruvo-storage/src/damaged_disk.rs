@@ -9,7 +9,6 @@ use bytes::Bytes;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OsDirectory};
 use crate::metadata::Manifest;
-use crate::options::StorageOptions;
 use crate::storage::STORE_NAME;
 use crate::store::{CountedStore, FjallCopy, StoreView, create_read_only_view};
 use crate::wal::{WalPosition, visit_valid_records};
@@ -28,10 +27,9 @@ impl DamagedDisk {
     /// Opens `directory`. It copies the store's journals to `scratch_directory`, without their damaged batches.
     pub fn open(directory: &Path, scratch_directory: &Path) -> Result<Self> {
         let store_path = directory.join(STORE_NAME);
-        let engine = FjallCopy::open(&store_path, scratch_directory, &StorageOptions::default())?;
-        let engine = engine.ok_or_else(|| StorageError::io("open", store_path, std::io::ErrorKind::NotFound))?;
+        let (engine, has_all_tables) = FjallCopy::open_damaged(&store_path, scratch_directory)?;
         let directory = Arc::new(OsDirectory { path: directory.to_owned(), uses_direct_io: false, _lock: None });
-        let has_all_commits = CountedStore::read_counts(&*engine).is_ok();
+        let has_all_commits = has_all_tables && CountedStore::read_counts(&*engine).is_ok();
         Ok(Self { store: create_read_only_view(engine, directory.clone()), directory, has_all_commits })
     }
 
@@ -72,13 +70,10 @@ impl DamagedDisk {
         Ok(is_complete)
     }
 
-    /// Visits the valid WAL records in order, also those after a damaged one. Without a valid manifest there are none.
+    /// Visits the valid WAL records in order, also those after a damaged one or with a damaged manifest.
     pub fn visit_wal_records(&self, visit: impl FnMut(WalPosition, Bytes) -> Result<()>) -> Result<()> {
-        match Manifest::read(&*self.directory) {
-            Ok(Some(manifest)) => visit_valid_records(&*self.directory, &manifest, visit),
-            Ok(None) => Ok(()),
-            Err(error) => check_damage(error).map(drop),
-        }
+        let manifest = Manifest::read(&*self.directory).or_else(|error| check_damage(error).map(|_| None))?;
+        visit_valid_records(&*self.directory, manifest.map(|manifest| manifest.wal_salt), visit)
     }
 
     fn find_first_key(&self, start: &[u8], end: &[u8]) -> Result<KeyProbe> {

@@ -38,6 +38,10 @@ fn damage_files(directory: &Path, path_part: &str) -> usize {
 
 /// Returns whether the store was complete, the number of keys that it lost, and the number of lost WAL records.
 fn salvage_after_damage(memtable_bytes: u64, value_length: usize, path_part: &str) -> (bool, u32, u32) {
+    salvage_after(memtable_bytes, value_length, |directory| assert!(damage_files(directory, path_part) > 0))
+}
+
+fn salvage_after(memtable_bytes: u64, value_length: usize, damage_disk: impl FnOnce(&Path)) -> (bool, u32, u32) {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let data_directory = directory.path().join("data");
     let options = StorageOptions { memtable_bytes, wal_reserve_bytes: 0, ..StorageOptions::default() };
@@ -51,7 +55,7 @@ fn salvage_after_damage(memtable_bytes: u64, value_length: usize, path_part: &st
         storage.wal.append(&[build_value(first_number + 50, 100)]).unwrap();
     }
     drop(storage);
-    assert!(damage_files(&data_directory, path_part) > 0);
+    damage_disk(&data_directory);
 
     let disk = DamagedDisk::open(&data_directory, directory.path()).unwrap();
     let (mut numbers, mut record_count) = (Vec::new(), 0);
@@ -86,4 +90,23 @@ fn damaged_table_loses_only_one_block() {
     let (is_complete, lost_key_count, _) = salvage_after_damage(16 << 10, 400, "tables");
     // A block of 16 KiB has about 40 of these values.
     assert!(!is_complete && (1..=45).contains(&lost_key_count), "{lost_key_count} keys were lost");
+}
+
+#[test]
+fn damaged_metadata_loses_nothing_unless_it_lists_tables() {
+    let salvage = |memtable_bytes, path: &str| {
+        salvage_after(memtable_bytes, 400, |directory| {
+            let mut contents = fs::read(directory.join(path)).unwrap();
+            contents[20] ^= 1;
+            fs::write(directory.join(path), contents).unwrap();
+        })
+    };
+    for path in ["manifest", "store/keyspaces/0/current", "store/keyspaces/0/tables/0"] {
+        for memtable_bytes in [16 << 10, 8 << 20] {
+            assert_eq!(salvage(memtable_bytes, path), (true, 0, 0), "{path}");
+        }
+    }
+    assert_eq!(salvage(8 << 20, "store/keyspaces/1/current"), (true, 0, 0));
+    // The journal still has every commit, but nothing proves that.
+    assert_eq!(salvage(16 << 10, "store/keyspaces/1/current"), (false, 0, 0));
 }

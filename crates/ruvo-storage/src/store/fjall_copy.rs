@@ -9,15 +9,18 @@ use bytes::Bytes;
 use fjall::{Database, KeyspaceCreateOptions};
 use tempfile::TempDir;
 
-use super::fjall::{FjallSnapshot, KEYSPACE_NAME, convert_error, open_database};
+use super::fjall::{FjallSnapshot, FjallStore, KEYSPACE_NAME, convert_error, open_database};
 use super::fjall_files::{find_used_length, parse_journal_id};
 use super::fjall_journal::select_valid_batches;
 use super::{ScanVisitor, StoreView};
+use crate::damaged_disk::check_damage;
 use crate::error::{Result, StorageError};
 use crate::options::StorageOptions;
 
 /// The directories whose files fjall never modifies.
 const IMMUTABLE_DIRECTORY_NAMES: [&str; 2] = ["tables", "blobs"];
+/// The directory of [`KEYSPACE_NAME`]. The other keyspace has only its name and its options.
+const DATA_KEYSPACE_PATH: &str = "keyspaces/1";
 
 /// A store's engine, in a temporary directory.
 pub(crate) struct FjallCopy {
@@ -36,15 +39,48 @@ impl FjallCopy {
         if !store_path.try_exists().map_err(|error| StorageError::io("stat", store_path, error))? {
             return Ok(None);
         }
-        let directory = tempfile::tempdir_in(scratch_directory)
-            .and_then(|directory| copy_files(store_path, directory.path()).map(|()| directory))
-            .map_err(|error| StorageError::io("copy the store's journals to", scratch_directory, error))?;
+        let directory = create_directory(scratch_directory)?;
+        copy_files(store_path, directory.path(), |_| true).map_err(|error| convert_copy_error(&directory, error))?;
+        Self::open_copy(store_path, directory, options).map(Some)
+    }
+
+    /// Opens the store at `store_path`. If its metadata is damaged, a new store gets its journals and tables, or else only
+    /// its journals. Also returns whether no table was left out.
+    pub fn open_damaged(store_path: &Path, scratch_directory: &Path) -> Result<(Arc<dyn StoreView>, bool)> {
+        let error = match Self::open(store_path, scratch_directory, &StorageOptions::default()) {
+            Ok(Some(engine)) => return Ok((engine, true)),
+            Ok(None) => return Err(StorageError::io("open", store_path, io::ErrorKind::NotFound)),
+            Err(error) => check_damage(error)?,
+        };
+        tracing::warn!(%error, "replacing the store's damaged metadata");
+        Self::rebuild(store_path, scratch_directory, true).map(|engine| (engine, true)).or_else(|error| {
+            tracing::warn!(error = %check_damage(error)?, "reading only the store's journals");
+            let tables = fs::read_dir(store_path.join(DATA_KEYSPACE_PATH).join("tables"));
+            let has_no_table = tables.is_ok_and(|mut entries| entries.next().is_none());
+            Ok((Self::rebuild(store_path, scratch_directory, false)?, has_no_table))
+        })
+    }
+
+    fn rebuild(store_path: &Path, scratch_directory: &Path, includes_tables: bool) -> Result<Arc<dyn StoreView>> {
+        let (directory, options) = (create_directory(scratch_directory)?, StorageOptions::default());
+        // The copy links to this store's tables, so both need the same lifetime.
+        let new_path = directory.path().join("new");
+        drop(FjallStore::open(new_path.clone(), &options)?);
+        let is_kept =
+            |path: &Path| parse_journal_id(path).is_some() || (includes_tables && path.starts_with(DATA_KEYSPACE_PATH));
+        copy_files(&new_path, directory.path(), |path| !is_kept(path))
+            .and_then(|()| copy_files(store_path, directory.path(), is_kept))
+            .map_err(|error| convert_copy_error(&directory, error))?;
+        Self::open_copy(store_path, directory, &options)
+    }
+
+    fn open_copy(store_path: &Path, directory: TempDir, options: &StorageOptions) -> Result<Arc<dyn StoreView>> {
         let convert = |error| convert_error("open", store_path, error);
         // Without workers, nothing is flushed or compacted.
         let database = open_database(directory.path(), options, 0).map_err(convert)?;
         let keyspace = database.keyspace(KEYSPACE_NAME, KeyspaceCreateOptions::default).map_err(convert)?;
         let snapshot = FjallSnapshot { snapshot: database.snapshot(), keyspace, path: store_path.into() };
-        Ok(Some(Arc::new(Self { snapshot, _database: database, _directory: directory })))
+        Ok(Arc::new(Self { snapshot, _database: database, _directory: directory }))
     }
 }
 
@@ -58,13 +94,26 @@ impl StoreView for FjallCopy {
     }
 }
 
-fn copy_files(store_path: &Path, copy_path: &Path) -> io::Result<()> {
+fn create_directory(scratch_directory: &Path) -> Result<TempDir> {
+    tempfile::tempdir_in(scratch_directory)
+        .map_err(|error| StorageError::io("create a directory in", scratch_directory, error))
+}
+
+fn convert_copy_error(directory: &TempDir, error: io::Error) -> StorageError {
+    StorageError::io("copy the store's journals to", directory.path(), error)
+}
+
+/// Copies the files whose paths within the store satisfy `is_included`.
+fn copy_files(store_path: &Path, copy_path: &Path, is_included: impl Fn(&Path) -> bool) -> io::Result<()> {
     let store_path = std::path::absolute(store_path)?;
     for entry in walkdir::WalkDir::new(&store_path).min_depth(1) {
         let entry = entry?;
         let source = entry.path();
-        let target = copy_path.join(source.strip_prefix(&store_path).expect("an entry is below the root"));
-        if entry.file_type().is_dir() {
+        let relative_path = source.strip_prefix(&store_path).expect("an entry is below the root");
+        let target = copy_path.join(relative_path);
+        if !is_included(relative_path) {
+            continue;
+        } else if entry.file_type().is_dir() {
             fs::create_dir(target)?;
         } else if source.parent().is_some_and(|path| IMMUTABLE_DIRECTORY_NAMES.iter().any(|name| path.ends_with(name)))
         {

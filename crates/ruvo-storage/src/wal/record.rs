@@ -109,6 +109,24 @@ impl Header {
     }
 }
 
+/// Returns a salt with which `header` is valid at `position`. The checksum is affine in the salt, so every other header
+/// of that WAL is then valid too.
+pub(super) fn derive_salt(header: &[u8; HEADER_BYTES], position: WalPosition) -> u64 {
+    let (fields, checksum) = header.split_last_chunk().expect("a header ends with its checksum");
+    let compute_checksum = |salt| u32::from_le_bytes(compute_header_checksum(salt, position, fields));
+    // Gaussian elimination over GF(2). Each row has a change of the checksum, and the salt bits that cause it.
+    let build_row = |bit: u32| (compute_checksum(1 << bit) ^ compute_checksum(0), 1_u64 << bit);
+    let mut rows = Vec::from_iter((0..u32::BITS).map(build_row));
+    let mut solution = (u32::from_le_bytes(*checksum) ^ compute_checksum(0), 0);
+    while let Some((change, salt_bits)) = rows.pop() {
+        let pivot = change & change.wrapping_neg();
+        for row in rows.iter_mut().chain([&mut solution]).filter(|row| row.0 & pivot != 0) {
+            *row = (row.0 ^ change, row.1 ^ salt_bits);
+        }
+    }
+    solution.1
+}
+
 fn compute_payload_offset(payload_length: usize) -> usize {
     HEADER_BYTES + payload_length.div_ceil(BLOCK_BYTES) * CHECKSUM_BYTES
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::WalPosition;
-use super::record::{ALIGNMENT_BYTES, HEADER_BYTES, Header};
+use super::record::{ALIGNMENT_BYTES, HEADER_BYTES, Header, derive_salt};
 use super::segments::{Segment, parse_segment_name};
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::damaged_disk::check_damage;
@@ -143,19 +143,21 @@ impl RecoveredLog {
     }
 }
 
-/// Visits the valid records in order, and searches for the next header after damage.
+/// Visits the valid records in order, and searches for the next header after damage. Without `salt`, the first header
+/// of the first segment determines it.
 pub(crate) fn visit_valid_records(
     directory: &dyn Directory,
-    manifest: &Manifest,
+    mut salt: Option<u64>,
     mut visit: impl FnMut(WalPosition, Bytes) -> Result<()>,
 ) -> Result<()> {
     for name in directory.list_names()? {
         let Some(segment) = parse_segment_name(&name) else { continue };
         let Some(file) = directory.open_file_for_reading(&name)? else { continue };
         let bytes = file.read_at(0, file.read_length()? as usize).or_else(|error| check_damage(error).map(|_| None))?;
-        for (position, header) in
-            find_headers(&bytes.unwrap_or_default(), manifest.wal_salt, WalPosition { segment, offset: 0 })
-        {
+        let (bytes, start) = (bytes.unwrap_or_default(), WalPosition { segment, offset: 0 });
+        let Some(first_header) = bytes.first_chunk() else { continue };
+        let salt = *salt.get_or_insert_with(|| derive_salt(first_header, start));
+        for (position, header) in find_headers(&bytes, salt, start) {
             if let Some(payload) = header.read_payload(&*file, position.offset, 0..header.payload_length)? {
                 visit(position, payload)?;
             }
