@@ -9,7 +9,7 @@ use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
     SdkDevice, assert_converged, create_directory_path, list_files, run_sync_rounds,
-    start_cluster_with_short_retention, wait_for_expiry, wait_for_trim,
+    start_cluster_with_short_retention, start_unfinalized_cluster, wait_for_expiry, wait_for_trim,
 };
 
 fn list_causes(device: &SdkDevice) -> Vec<GapCause> {
@@ -237,6 +237,20 @@ fn blocked_members_leaving_holds_a_message_although_no_admin_has_synced() {
     run_sync_rounds(&[&admin, &blocker, &blocked]);
     assert_eq!(admin.read_texts(id), ["secret"]);
     assert!(blocked.read_texts(id).is_empty());
+}
+
+#[test]
+fn without_the_relays_counts_each_message_waits_for_one_answer_across_sessions() {
+    let (cluster, _owner) = start_unfinalized_cluster();
+    let ([admin, mut blocker, blocked], id) = create_group(&cluster);
+    blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+    for text in ["first", "second"] {
+        blocker.send_text(id, text).unwrap();
+        assert_eq!(blocker.sync_once().held_count, 1);
+        admin.sync_once();
+        blocker = blocker.restart();
+        assert_eq!(blocker.sync_once().pending_count, 0);
+    }
 }
 
 #[test]

@@ -101,11 +101,14 @@ impl GapTable<'_> {
         self.0.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE cause != ?)", [GapCause::Block as u8])
     }
 
-    /// Records the relay's `send_count` for the block of `account_id`. `None` is an unknown count, which differs from all.
+    /// Records the relay's `send_count` for the block of `account_id`. Without a count, it stores the negated last position
+    /// of the outbox, so that each new entry counts as a change, but a new session does not.
     pub fn record_withheld_changes(&self, account_id: AccountId, send_count: Option<u64>, seen_at: u64) -> Result<()> {
         let sql = "INSERT INTO withheld_changes (account_id, send_count, seen_at) VALUES (?1, ?2, ?3)
-                   ON CONFLICT DO UPDATE SET send_count = ?2, seen_at = ?3 WHERE send_count != ?2 OR ?2 = -1";
-        self.0.execute(sql, (account_id.0, send_count.map_or(-1, u64::cast_signed), seen_at)).map(drop)
+                   ON CONFLICT DO UPDATE SET send_count = ?2, seen_at = ?3
+                   WHERE ?2 < send_count OR (?2 > send_count AND ?2 > 0)";
+        let send_count = send_count.map_or(-self.0.outbox().find_last_position()?, u64::cast_signed);
+        self.0.execute(sql, (account_id.0, send_count, seen_at)).map(drop)
     }
 
     /// Returns when the device last learned that the block of `account_id` may have withheld a change of members.
