@@ -29,6 +29,20 @@ block gave only `Poisoned`, and telling it from an I/O error took a scan of the 
 
 The cost is more use of fjall's hidden API, which is why its version is pinned.
 
+## A disk that fills faster than it is measured
+
+The test of a backlog failed in some runs, more often on an idle machine. The log went from the normal level to 0 free bytes in one
+reading: three nodes wrote more than the margin of 300 MiB in the 500 ms between two. The checkpoint that would free the trimmed
+envelopes then waits for space for good.
+
+| Reading | Runs that never recovered | Free MiB 2 s after the first refusal |
+|---|---|---|
+| Every 500 ms | 3 of 9 | 0 to 274 |
+| **Every 25 ms, reported early when an eighth of the free space is gone** | 0 of 18 | 223 to 349 |
+
+Reporting every reading would multiply the messages to the peers by 20. If another program takes the last block, trims still free nothing
+until an operator frees some space.
+
 ## One full disk among three
 
 The independent check noticed that full disks in one zone stop all sends, although every shard has a majority with space.

@@ -14,7 +14,7 @@ use crate::peer_wire::{DiskLevel, peer_message};
 const DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl Node {
-    /// Reports the space of the data directory's file system. Call it about once per second.
+    /// Reports the space of the data directory's file system. Call it about once per second, and when it falls quickly.
     pub fn handle_disk_space(&mut self, available_bytes: u64, total_bytes: u64) {
         let min_free_bytes = self.options.min_free_disk_bytes.min(total_bytes / 5);
         let level = if available_bytes < min_free_bytes / 2 {

@@ -23,9 +23,12 @@ use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener};
 use crate::{ConfigError, RelayConfig, TlsConfigError};
 
-const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(500);
+/// A fast disk must not fill the margin of `node.min_free_disk_bytes` between two readings.
+const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(25);
+/// One in this many readings is reported, and any that is an eighth below the last report. The node tells its peers of each.
+const ROUNDS_PER_SPACE_REPORT: u64 = 20;
 /// The size of the store is read at one in this many of those intervals.
-const ROUNDS_PER_STORE_SIZE: u64 = 20;
+const ROUNDS_PER_STORE_SIZE: u64 = 400;
 
 /// Why a node did not start or stopped.
 #[derive(Debug, thiserror::Error)]
@@ -200,13 +203,19 @@ fn forward_admin_request(request: AdminRequest, control_sender: &WakingSender<Co
 
 fn spawn_disk_monitor(data_directory: PathBuf, control_sender: WakingSender<ControlMessage>) -> io::Result<()> {
     spawn_thread("disk-monitor", move || {
+        let mut reported_bytes = 0;
         for round in 0_u64.. {
             if round % ROUNDS_PER_STORE_SIZE == 0 {
                 control_sender.send(ControlMessage::StoreSize(read_store_size(&data_directory)));
             }
+            let is_due = round % ROUNDS_PER_SPACE_REPORT == 0;
             match read_disk_space(&data_directory) {
-                Ok(space) => drop(control_sender.send(ControlMessage::DiskSpace(space))),
-                Err(error) => tracing::warn!(%error, "cannot read the free disk space"),
+                Ok(space) if is_due || space.available_bytes < reported_bytes / 8 * 7 => {
+                    reported_bytes = space.available_bytes;
+                    control_sender.send(ControlMessage::DiskSpace(space));
+                }
+                Err(error) if is_due => tracing::warn!(%error, "cannot read the free disk space"),
+                _ => {}
             }
             std::thread::sleep(DISK_SPACE_INTERVAL);
         }

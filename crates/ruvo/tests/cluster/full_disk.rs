@@ -125,5 +125,9 @@ async fn disk_that_a_backlog_fills_recovers_when_the_backlog_is_trimmed() {
     recipient.disconnect().await;
     sender.send_messages(&[recipient.account_id()], message_count..message_count + 10).await;
     recipient.assert_received(sender.account_id(), 0..message_count + 10).await;
+    // On a disk without any space, the checkpoint that frees the trimmed envelopes could not be written.
+    for node in cluster.nodes() {
+        assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("a write waits for space"));
+    }
     check_and_remove_nodes(&cluster);
 }
