@@ -11,21 +11,21 @@ The build was 74aa062, and a61754e for fault 12 and a repetition of 7 to 9. Most
 
 | | Scenario | Result | Likely cause | Fix verified |
 |---|---|---|---|---|
-| 1 | The former nodes get a backup from before the move, while the others are paused for 12 s | Two clusters acknowledge sends, also after the pause. `status` is critical and names no command | The stale controller's map gets the wall clock as its version, and the current nodes adopt it | No |
-| 2 | The former nodes are removed, and reboot with old disks | They acknowledge a send that never arrives, without a gap. `status` is healthy | No node contacts a removed one | No |
-| 3 | The same without the removal | They acknowledge a send before they detect the conflict. `discard-history` and a sync repair it | To them it is a power loss | No |
-| 4 | A forced recovery from a backup that precedes a split. The abandoned node returns | Its replica of the child stays without a leader, and the node is not ready | Nothing retires that replica | No |
-| 5 | One disk from another bootstrap, and one empty disk, in 6 nodes | Two intact nodes stop serving, also after the foreign node has stopped | The empty node counts as the foreign node's peer | No |
-| 6 | The foreign node is removed | `status` still advises `discard-history` for it | The list of foreign nodes is never pruned | No |
-| 7 | As 1, with two old disks, one empty disk and no operator's command | As 1 | As 1 | No |
-| 8 | A node restarts during the conflict of 3 | It exits, since its stored map is invalid | A delta was applied to a forked map with the same version | No |
-| 9 | `recover-shard controller` with two empty nodes and a dead one | It reports success, but no leader is elected | Each node draws its own generation | No |
-| 10 | All disks are rolled back to before a block | The block is lost, and the blocking device's sync reports nothing | Devices do not give blocks back | No |
-| 11 | The controller is forced from a backup that precedes `set-retention` | The shorter retention returns, also on a node that had the later map | As 1 | No |
-| 12 | All clocks are ahead by 1 h for one message. After the correction, two users write 1 s apart without a sync | Those messages are not in their order of time. The next exchange is | Both got the wrong timestamp plus 1 ([relay-limits.md](relay-limits.md)) | Partly: a writer that lacks the first message still precedes it |
+| 1 | The former nodes get a backup from before the move, while the others are paused for 12 s | Two clusters acknowledge sends, also after the pause. `status` is critical and names no command | The stale controller's map gets the wall clock as its version, and the current nodes adopt it | Yes, after the pause. The stale side serves during it |
+| 2 | The former nodes are removed, and reboot with old disks | They acknowledge a send that never arrives, without a gap. `status` is healthy | No node contacts a removed one | Yes while a node of the controller runs; see 19 |
+| 3 | The same without the removal | They acknowledge a send before they detect the conflict. `discard-history` and a sync repair it | To them it is a power loss | Partly: they still serve while the current nodes are paused |
+| 4 | A forced recovery from a backup that precedes a split. The abandoned node returns | Its replica of the child stays without a leader, and the node is not ready | Nothing retires that replica | Yes |
+| 5 | One disk from another bootstrap, and one empty disk, in 6 nodes | Two intact nodes stop serving, also after the foreign node has stopped | The empty node counts as the foreign node's peer | Yes. The empty node still adopts the foreign ID, and needs `discard-history` |
+| 6 | The foreign node is removed | `status` still advises `discard-history` for it | The list of foreign nodes is never pruned | Yes |
+| 7 | As 1, with two old disks, one empty disk and no operator's command | As 1 | As 1 | As 1 |
+| 8 | A node restarts during the conflict of 3 | It exits, since its stored map is invalid | A delta was applied to a forked map with the same version | Yes |
+| 9 | `recover-shard controller` with two empty nodes and a dead one | It reports success, but no leader is elected | Each node draws its own generation | Yes; see 13 |
+| 10 | All disks are rolled back to before a block | The block is lost, and the blocking device's sync reports nothing | Devices do not give blocks back | Yes |
+| 11 | The controller is forced from a backup that precedes `set-retention` | The shorter retention returns, also on a node that had the later map | As 1 | Yes |
+| 12 | All clocks are ahead by 1 h for one message. After the correction, two users write 1 s apart without a sync | Those messages are not in their order of time. The next exchange is | Both got the wrong timestamp plus 1 ([relay-limits.md](relay-limits.md)) | Yes if both have the first message. A writer that lacks it still precedes it |
 
 `/readyz` also answers 200 on the one node with a working disk while the other two are stalled and no shard commits. `status` is
-right then.
+right then. In the second review, that node was not ready.
 
 Faults 1, 2, 3, 7 and 8 share one condition: a controller whose replicas were all replaced can still form a quorum from its old
 disks, and only a version number orders its map and the real one.
@@ -74,4 +74,72 @@ No fix explains their passing runs, so the causes are still present.
 | `reinstalled_controller_waits_for_the_map_of_slow_nodes` | Two shards get no leader | 1 of 6 runs, and 0 of 8 with the second patch |
 | A full btrfs disk | A node was down before the disk filled | 1 of 12 runs, without a log. |
 
-The simulator's `list_remedies` is a second implementation of the advice of `status`.
+## Second review
+
+Another model, which wrote none of the code either, filled in the column "Fix verified" and tried those faults' neighbors. It ran
+3 to 9 processes with default settings, on a72c124 and 1d3ec06, and followed the commands that `status` names. Each scenario ran
+once or twice.
+
+| | Scenario | Result | Cause | Fix verified |
+|---|---|---|---|---|
+| 13 | Two of three disks are empty or bootstrapped, and the third node is down. Only the controller is forced. The third returns intact | `status` advises discarding the only copy, and `salvage` then refuses it. With bootstrapped disks the cluster is healthy, without any account | The forced controller draws a new `bootstrap_id`, and the advice ranks a side that serves above one that has data | No |
+| 14 | A shard awaits a node that runs, but is in a conflict or has no replica yet | `status` says to start that node "with an empty disk if necessary", also if it has the only copy | The advice does not check whether the node has answered | No |
+| 15 | The former nodes are bootstrapped again and get one account. One current node returns before the others | `status` advises discarding the current node | The number of nodes decides, although only one side's map lists the other | No |
+| 16 | Every replica of the controller or of a shard is empty | `status` does not name `recover-shard`, although no salvage or backup may exist | The text omits it. The simulator's operator runs it all the same | No |
+| 17 | One bit of each node's manifest is flipped | `salvage` reports the shards as loaded, and ignores the intact WAL. Every account is lost | The manifest has the WAL's salt | No |
+| 18 | One bit of the store's metadata is flipped on each node | `salvage` fails, although the journal and the WAL are intact | The store does not open | No |
+| 19 | Removed nodes reboot with old disks while the controller's nodes are paused and three other nodes run | They acknowledge sends, and `status` never shows a conflict. The senders' next sync delivered them | Only the controller's nodes contact removed ones | No |
+| 20 | The former nodes get a backup of version 0.1.0, serve, and are discarded, before or after `finalize-upgrade` | Their devices get `device_superseded` without a copy. Their sends are missing without a gap, until `resume` | That side has feature version 1 | No |
+| 21 | A power loss during a rolling upgrade, while the controller's nodes have version 0.1.0 | 6 of 12 shards wait for a confirmation that it cannot give | The first survey starts before the map's feature version is set | No |
+| 22 | The same with one lost disk. Or a former voter with version 0.1.0 is still in the map's row | Shards wait, in the second case until that node was upgraded. `status` names no upgrade | That version neither confirms nor reports a missing replica | No |
+
+### What held
+
+| Subject | Scenarios |
+|---|---|
+| Power loss | 80 of a zone or of all 6 nodes, during drains and splits. 64 also had an empty, old or bootstrapped disk, and 32 were in runs with a rolling upgrade. 79 recovered without an operator, and one is fault 22. No acknowledged message was missing |
+| The controller is paused or down | Rebooted majorities acknowledge nothing, also with disks from before a split or a drain, and resume or name a command when it returns |
+| Lost majorities | 11 seeds of 5 rounds, each with 2 or 3 of 5 disks empty, old, restored or bootstrapped. No message was missing without a gap. One seed ended in fault 16 |
+| Forced recoveries | Of the controller alone, twice on different majorities, from a learner's log, and of each shard of a conflict's stale side. The superseded replicas are in files |
+| Refutation | A stale backup is refuted by one current node, and also before `finalize-upgrade` |
+| Salvage | Damage to the WAL, the store's journal or the owner file on all nodes lost no message |
+
+Not tried: load, partitions, failed syncs, swapped disks, snapshots of memory, `salvage --incomplete`, five controller replicas and alerts.
+
+### Changed tests and the simulator's oracle
+
+These verdicts come from reading the changes from 4360997 to 6e37232.
+
+| Change | As strict |
+|---|---|
+| Recipient results after a loss | Stricter. A report of a missing account is still unchecked for sends during the risk |
+| A silent rollback is excused for each range, and no conflict may remain at the end | Stricter |
+| Sends that completed before an outdated quorum must survive | Stricter, but short of the rule. A send that the intact majority acknowledges during the risk is still optional. Old disks are excused even while the controller runs, although they now need its confirmation |
+| A risk lasts while a map, an old disk or a longer log has the lost history, and a lagging replica can start one | **No**: each lengthens the time in which a range's sends are optional, and its leaders and deletions are unchecked. Each is a documented limit, but no check requires a risk to end |
+| Any device list version, and `Unauthenticated` for a linked device | Weaker, and allowed: only after a lost majority. It lasts for the rest of the seed, so a second regression passes |
+| `DeviceSuperseded` for a device without a position | **No.** Rule 5 says that the sender continues, and this is fault 20. It tests the missing position instead of the feature version, so it would also excuse the bug that 9d6d7f2 fixed |
+| `connect` is called again once the cluster is ready | Yes for safety. These seeds no longer check that an idle device reconnects by itself |
+| The operator follows `status` in the severity `EpochChange` | Yes for data. **No** for P7: it runs any named command, not only the controller's recovery beside a bootstrap |
+| A new command counts as progress | Yes. Only distinct ones count |
+| A removed node with another history is not awaited | **No.** Nothing checks that it stops, which is faults 2 and 19 |
+| The operator shares the advice of `status` | Stricter, except for fault 16. It acts only on a connected cluster, so it cannot find fault 15, and it never forces a controller that awaits a node, as in 13 |
+| A leader's epoch counts once an undamaged voter follows it | Yes |
+| `fork_shard` and its test use machine snapshots | Yes, with the new test that rebooted disks never lead |
+| One forced replica instead of three, and 1,024 branches | Stricter, and as strict |
+| An early time in `Welcome`, `OtherBootstrap`, the operator's steps, and the IDs of children | Yes, for the documented rules |
+| The setup of two conflict tests, and the routing tests' intermediate node | Yes. No assertion changed |
+
+The simulator runs one build, so it cannot find faults 21 and 22.
+
+### Limits that a design could avoid
+
+[relay-limits.md](relay-limits.md) judges every limit. The review agrees, except for these.
+
+| Limit | Evidence or design |
+|---|---|
+| Former voters serve until a current node reaches them | Any current node has their addresses (fault 19). And old disks from after `add-node` list the current nodes, but a rebooted controller does not wait for them |
+| With more than about 10 former nodes, one can serve until its turn | Contacts from all nodes would raise that bound with the cluster's size |
+| A removed node that exits leaves no conflict in `status` | It knows that it has served, and could report that to the node that stopped it |
+| A device that lacks a message from a wrong clock writes before it | That message waits in its mailbox, and the relay knows its time. Only concurrent messages are affected, until the next sync |
+| A repeated term, at 1 in 4,096 | A wider random part, or a random ID in each leader's first entry |
+| One dead node of the controller stops every shard after a power loss | It costs only time. But if every other node answers without a newer map, the shards have nearly the same evidence |
