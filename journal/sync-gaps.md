@@ -184,6 +184,9 @@ although it may hide that the account has left, after which no change of members
 | `silent_gap` in a group that a recovered account found late | Losses were recorded only for the groups known when the own gap closed | A later group with own operations is recorded too |
 | `false_gap` that came and went daily | Two own devices were complete by each other's answers, and each new answer withdrew the last | Completions are kept |
 | `false_gap` after a revocation or a restore | Only the author was asked for an undecryptable message | The gap is widened to the account |
+| `false_gap` with an unrelated account | The fix for the recovered author applied to every requester for good | After the own gap closes, it applies only to requesters that know the group |
+| `false_gap` after a reissue | A removed member returned the first copy without its withheld content | The content is taken from the stored copy |
+| `not_supplied` in a large group | Only authors and admins were asked for a hole, and the device was both | It asks four members a day |
 | `not_supplied` after pruning | A device displayed an edit, which a new device could not without the original's text | An edited message awaits no content |
 
 Wrong steps:

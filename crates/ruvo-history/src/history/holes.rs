@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use ruvo_protocol::AccountId;
 
 use super::History;
+use crate::merge::Subject;
 use crate::version_vector::subtract;
-use crate::{ConversationId, HistoryError, Lane, Record, Status, VersionVector};
+use crate::{ConversationId, Header, HistoryError, Lane, Record, Status, VersionVector};
 
 /// What is missing of, or for, one account's operations in a conversation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,19 +51,32 @@ impl History<'_> {
         Ok(holes.into_values().collect())
     }
 
-    /// Whether a message, an edit or a delete of the local account lacks its view, so that sync cannot serve it.
-    pub fn has_own_operation_without_view(&mut self) -> Result<bool, HistoryError> {
-        let (account_id, mut is_found) = (self.local_account_id(), false);
+    /// Returns the groups in which a shared operation of the local account lacks its view, so that sync cannot serve it.
+    pub fn list_groups_with_unservable_operations(&mut self) -> Result<BTreeSet<ConversationId>, HistoryError> {
+        let (account_id, mut group_ids) = (self.local_account_id(), BTreeSet::new());
         for group in self.list_conversations()?.into_iter().filter(|it| it.id.is_group() && it.has_gap) {
             self.scan_waiting(group.id, |_, record| {
-                let payload = &record.header.payload;
-                is_found |= record.resolution.lacks_membership
-                    && payload.lane == Lane::Message
-                    && payload.identity.author == account_id;
+                if record.resolution.lacks_membership && record.header.payload.identity.author == account_id {
+                    group_ids.insert(group.id);
+                }
                 Ok(())
             })?;
         }
-        Ok(is_found)
+        Ok(group_ids)
+    }
+
+    /// Returns the content of a stored copy of the operation `header`, whose supplier may have had only the header.
+    pub fn find_content_of_copy(&self, header: &Header) -> Result<Option<Bytes>, HistoryError> {
+        let payload = &header.payload;
+        if payload.content_hash.is_none() {
+            return Ok(None);
+        }
+        let records = self.load_subject(&Subject::from_payload(payload))?;
+        let is_copy = |it: &&Record| {
+            (it.header.payload.identity, it.header.payload.content_hash) == (payload.identity, payload.content_hash)
+        };
+        let copy = records.iter().filter(|record| record.has_content).find(is_copy);
+        Ok(copy.map(|copy| self.load_content(copy)).transpose()?.flatten())
     }
 
     /// Returns the dots of the operations that are stored without the content that they await.

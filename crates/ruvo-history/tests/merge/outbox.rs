@@ -189,6 +189,16 @@ fn reissued_only_copy_goes_to_a_member_that_was_added_before_its_upload() {
 }
 
 #[test]
+fn reissued_copy_has_the_content_of_the_header_that_was_sealed_first() {
+    let ([mut author, _], id) = create_group(2);
+    let handle = create_pending(&mut author, id, Change::Send(Content::from_text("text")));
+    let first_copy = author.seal(handle, 10).operation;
+    author.local_device.incarnation += 1;
+    author.open_history().reissue(handle).unwrap();
+    assert_eq!(author.open_history().find_content_of_copy(&first_copy.header).unwrap(), first_copy.content);
+}
+
+#[test]
 fn restored_backup_does_not_send_what_the_device_cancelled_after_the_backup() {
     let ([mut admin, _], id) = create_group(2);
     let message = admin.send_text(id, "sent", 10);

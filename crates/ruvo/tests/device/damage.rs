@@ -39,6 +39,22 @@ fn damaged_content_is_a_gap_until_sync_supplies_it() {
 }
 
 #[test]
+fn only_admin_of_a_large_group_gets_its_damaged_message_from_a_member() {
+    let cluster = TestCluster::start();
+    let admin = SdkDevice::create_account(&cluster);
+    let members = [(); 32].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&members.each_ref().map(|it| it.account_id()))).conversation_id;
+    admin.send(group_id, "pay 100");
+    let admin = damage_file(admin, "contents", b"100");
+    assert!(admin.read_texts(group_id).is_empty());
+
+    for device in [&admin].into_iter().chain(&members).chain([&admin]) {
+        device.sync_once();
+    }
+    assert_converged(&[&admin], group_id, &["pay 100"]);
+}
+
+#[test]
 fn supplier_finds_its_damaged_content_and_repairs_both_devices() {
     let cluster = TestCluster::start();
     let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));

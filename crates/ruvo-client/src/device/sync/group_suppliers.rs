@@ -19,6 +19,9 @@ const MAX_SMALL_GROUP_MEMBER_COUNT: usize = 32;
 /// The devices that are named for one gap in one day, although they do not offer the whole group.
 const MAX_PARTIAL_SUPPLIER_COUNT: usize = 3;
 
+/// The members of a large group that are asked besides its admins, which may be offline. Each day has others.
+const DAILY_SUPPLIER_COUNT: usize = 4;
+
 /// A device that supplied only its own operations of a group.
 struct Offer {
     device: DeviceAddress,
@@ -59,8 +62,34 @@ impl HistorySync {
         Ok(())
     }
 
+    /// Asks some `members` of the group `id` for what is missing since `opened_at`, if it is large.
+    pub(super) fn name_daily_suppliers(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        id: ConversationId,
+        members: &[Member],
+        opened_at: u64,
+    ) -> Result<()> {
+        if is_small_group(members) {
+            return Ok(());
+        }
+        let day = (compute_past_time(context, 0) / RETRY_INTERVAL_MS) as usize;
+        let own_index = members.partition_point(|member| member.account_id < context.account_id());
+        let first_index = own_index + day * DAILY_SUPPLIER_COUNT;
+        let suppliers = context.store.group_suppliers().load(id)?;
+        for member in (first_index..first_index + DAILY_SUPPLIER_COUNT).map(|index| members[index % members.len()]) {
+            for device in resolve_peers(context, member.account_id)?.unwrap_or_default() {
+                if suppliers.get(&device).is_none_or(|&requested_at| requested_at <= opened_at) {
+                    self.name_supplier(context, peers, id, device)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Asks `device` for the operations of all authors of the group `id`.
-    pub(super) fn name_supplier(
+    fn name_supplier(
         &mut self,
         context: &mut Context,
         peers: &mut Peers,
@@ -143,7 +172,7 @@ pub(super) fn list_suppliers(members: &[Member]) -> impl Iterator<Item = Account
     members.iter().filter(move |member| is_small || member.is_admin).map(|member| member.account_id)
 }
 
-pub(super) fn is_small_group(members: &[Member]) -> bool {
+fn is_small_group(members: &[Member]) -> bool {
     members.len() <= MAX_SMALL_GROUP_MEMBER_COUNT
 }
 

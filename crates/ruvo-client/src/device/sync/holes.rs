@@ -28,7 +28,7 @@ impl HistorySync {
     }
 
     /// Asks the own account, the authors and the admins or the direct peer. If the holes remain after an answer or a
-    /// timeout, it also asks the other members of a small group.
+    /// timeout, it also asks the other members of a small group, or some of a large one.
     fn ask_about_holes(&mut self, context: &mut Context, id: ConversationId, holes: &[HoleRow]) -> Result<()> {
         let Some(opened_at) = holes.iter().map(|row| row.opened_at).max() else { return Ok(()) };
         let mut peers = context.store.sync_peers().load_all()?;
@@ -41,6 +41,14 @@ impl HistorySync {
                 .iter()
                 .any(|(device, peer)| peer.answered_at > opened_at && account_ids.contains(&device.account_id));
         if is_answered || opened_at < compute_past_time(context, ANSWER_TIMEOUT_MS) {
+            // An ordinary member's answer would offer the group.
+            if members.iter().all(|member| {
+                member.is_admin
+                    || member.account_id == context.account_id()
+                    || !account_ids.contains(&member.account_id)
+            }) {
+                self.name_daily_suppliers(context, &mut peers, id, &members, opened_at)?;
+            }
             account_ids.extend(list_suppliers(&members));
         }
         for account_id in account_ids {

@@ -5,18 +5,15 @@ use std::collections::BTreeSet;
 use ruvo_history::{Action, ConversationId, Member, OperationHandle};
 use ruvo_protocol::AccountId;
 
-use super::group_suppliers::{is_small_group, list_suppliers};
+use super::group_suppliers::list_suppliers;
 use super::holes::update_holes;
-use super::{HistorySync, RETRY_INTERVAL_MS, advance_sync_clock, compute_past_time, resolve_peers};
+use super::{HistorySync, advance_sync_clock, resolve_peers};
 use crate::device::context::Context;
 use crate::device::outbox::load_header;
 use crate::store::tables::conversation_gaps::GroupCheck;
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
 use crate::{GapCause, Result};
-
-/// The members of a large group that are asked besides its admins, which may be offline. Each day has others.
-const WITNESS_COUNT: usize = 4;
 
 /// A gap or a hole that may hide a change of members.
 #[derive(Clone, Copy)]
@@ -120,20 +117,7 @@ impl HistorySync {
             let devices = resolve_peers(context, account_id)?.unwrap_or_default();
             self.start_outdated_exchanges(context, peers, &devices, opened_at)?;
         }
-        if is_small_group(members) {
-            return Ok(());
-        }
-        let day = (compute_past_time(context, 0) / RETRY_INTERVAL_MS) as usize;
-        let first_index = members.partition_point(|member| member.account_id < own_account_id) + day * WITNESS_COUNT;
-        let suppliers = context.store.group_suppliers().load(id)?;
-        for member in (first_index..first_index + WITNESS_COUNT).map(|index| members[index % members.len()]) {
-            for device in resolve_peers(context, member.account_id)?.unwrap_or_default() {
-                if suppliers.get(&device).is_none_or(|&requested_at| requested_at <= opened_at) {
-                    self.name_supplier(context, peers, id, device)?;
-                }
-            }
-        }
-        Ok(())
+        self.name_daily_suppliers(context, peers, id, members, opened_at)
     }
 }
 

@@ -36,10 +36,12 @@ impl HistorySync {
     }
 }
 
-/// Returns what a device of `requester` is told. It has asked for all authors of `named_group_ids`.
+/// Returns what a device of `requester` is told. It knows `known_ids`, and has asked for all authors of
+/// `named_group_ids`.
 pub(super) fn report_gaps(
     context: &mut Context,
     requester: AccountId,
+    known_ids: &BTreeSet<ConversationId>,
     named_group_ids: &BTreeSet<ConversationId>,
 ) -> Result<ReportedGaps> {
     let own_account_id = context.account_id();
@@ -53,7 +55,7 @@ pub(super) fn report_gaps(
         )?;
         ReportedGaps { complete_group_ids, supplied_account_ids, ..report }
     } else {
-        report_to_correspondent(context, requester, named_group_ids)?
+        report_to_correspondent(context, requester, known_ids, named_group_ids)?
     };
     let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
     Ok(ReportedGaps { device_list_version, ..report })
@@ -110,6 +112,7 @@ fn list_complete_groups(context: &mut Context, max_count: usize) -> Result<Vec<b
 fn report_to_correspondent(
     context: &mut Context,
     requester: AccountId,
+    known_ids: &BTreeSet<ConversationId>,
     named_group_ids: &BTreeSet<ConversationId>,
 ) -> Result<ReportedGaps> {
     let (own_account_id, own_gap) = (context.account_id(), context.progress.own_gap);
@@ -123,7 +126,10 @@ fn report_to_correspondent(
             report.is_restored |= is_own && own_gap.is_restored;
         }
     }
-    if context.history.run(&context.store, |history| history.has_own_operation_without_view())? {
+    // Without their members, any requester may be in these groups. Once the own gap is closed, that may be for good.
+    let group_ids = context.history.run(&context.store, |history| history.list_groups_with_unservable_operations())?;
+    let has_own_gap = gaps.iter().any(|gap| gap.account_id == own_account_id);
+    if group_ids.iter().any(|id| has_own_gap || known_ids.contains(id)) {
         report.account_ids.push(own_account_id.to_bytes());
     }
     report.account_ids.sort();

@@ -63,7 +63,11 @@ impl HistorySync {
         peer: DeviceAddress,
         batch: OperationBatch,
     ) -> Result<()> {
-        let operations: Vec<_> = parse_operations(batch).into_iter().map(|operation| (peer, operation)).collect();
+        let mut operations: Vec<_> = parse_operations(batch).into_iter().map(|operation| (peer, operation)).collect();
+        for operation in operations.iter_mut().flat_map(|entry| &mut entry.1).filter(|it| it.content.is_none()) {
+            operation.content =
+                context.history.run(&context.store, |history| history.find_content_of_copy(&operation.header))?;
+        }
         accept::refresh_author_lists(context, &operations)?;
         self.apply_supplied_operations(context, operations)
     }
