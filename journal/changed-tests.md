@@ -316,3 +316,14 @@ Each was a seed of the device simulator in which the SDK's behavior was right.
 | The severity `EpochChange` | Its operator follows `status` too | A disk that is lost while another has yet to finish its bootstrap is a lost majority of the controller, which by design needs a command |
 | The liveness timeout | A command that the operator has not run before counts as progress | Each takes 3 s, and some seeds need several in a row. A repeated one does not count |
 | A removed node | No longer awaited if it runs with a map of another history | The operator never noted that removal |
+
+## A second cluster in the simulator
+
+Two of 85,500 seeds failed because a majority of a former controller kept its old disks, and confirmed an epoch for a shard with one
+old copy. The rules permit that controller, and it cannot know of later nodes. The oracle now puts a range at risk when such a
+leader's map is from the first bootstrap, has a recorded recovery, and lacks a majority of the current voters. What was complete
+before must still survive. Eight other seeds looked the same, and were the product's fault: one bootstrapped disk beside two empty
+ones started a controller.
+
+In one seed, a device used a fork that was still at feature version 1, and returned with a cursor without a position. That is the
+stated limit of that version, so earlier operations for such an account are no longer required.

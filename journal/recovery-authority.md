@@ -52,6 +52,7 @@ wall clock, the current nodes adopted it, and both sides acknowledged sends with
   returning node's map had brought its row back, and it started an epoch inside its parent's range. Nodes now create no replica
   for such a row, and the controller retires it. At first nodes also retired their replicas by the map alone, and a parent's row from a
   lost history then superseded an intact child. A leader that had only observed such a row reported it, with the same result.
+- With only the controller's nodes contacting former ones, removed nodes served while those three were paused. Three others now do too.
 - A recovery rewrote the retention along with the rows. It now has its own version, which peers exchange on connecting.
 - The simulator's oracle still excuses losses in a range with a quorum of old disks.
 

@@ -1,6 +1,6 @@
 //! Reaches drained, dead and removed nodes before they serve from old disks.
 //!
-//! Their maps may list no current node, so they cannot ask. The controller's nodes contact them instead, and a node that
+//! Their maps may list no current node, so they cannot ask. A few current nodes contact them instead, and a node that
 //! has rebooted leaves time for that before its first login.
 
 use std::time::{Duration, Instant};
@@ -13,6 +13,8 @@ use crate::peer_wire::{Removal, peer_message::Kind};
 
 /// Several control intervals, and the transport's longest backoff.
 const CONTACT_DELAY: Duration = Duration::from_secs(1);
+/// The nodes without a replica of the controller that contact former nodes too, since the controller may be down.
+const SUBSTITUTE_COUNT: usize = 3;
 
 pub struct FormerNodes {
     /// Selects the next node to contact.
@@ -32,7 +34,10 @@ impl Node {
     /// Contacts one node for each call, so that the traffic does not grow with their number.
     pub(crate) fn contact_former_node(&mut self) {
         let map = &self.cluster_map;
-        let Some(replica_index) = map.controller.replicas.iter().position(|&id| id == self.node_id) else { return };
+        let replica_index = map.controller.replicas.iter().position(|&id| id == self.node_id);
+        let substitutes = map.nodes.iter().filter(|node| node.is_active() && !map.controller.has_node(node.node_id));
+        let substitute_index = substitutes.take(SUBSTITUTE_COUNT).position(|node| node.node_id == self.node_id);
+        let Some(replica_index) = replica_index.or(substitute_index) else { return };
         let nodes = Vec::from_iter(map.nodes.iter().filter(|node| !node.is_active() && node.node_id != self.node_id));
         if nodes.is_empty() || self.conflicts.is_stopped() {
             return;

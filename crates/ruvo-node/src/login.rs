@@ -199,8 +199,12 @@ impl Node {
             };
             let has_incarnation = (listed_device.sends.incarnation, listed_device.sends.epoch) == (incarnation, epoch);
             // The incarnation that the shard has may be one that the device replaced in the lost entries.
-            let replaced_incarnation =
-                if is_rolled_back { listed_device.sends.incarnation } else { pending.login.replaced_incarnation };
+            let (replaced_incarnation, predecessor_incarnation) =
+                if is_rolled_back && listed_device.sends.predecessor_incarnation != incarnation {
+                    (listed_device.sends.incarnation, pending.login.replaced_incarnation)
+                } else {
+                    (pending.login.replaced_incarnation, 0)
+                };
             pending.replaced_active_incarnation |= is_rolled_back
                 && ![0, incarnation].contains(&replaced_incarnation)
                 && listed_device.sends.epoch == epoch;
@@ -210,7 +214,7 @@ impl Node {
             let keys = shard.read_login_keys(device, incarnation)?;
             pending.verify(&keys.signing_key).and(active_result)?;
             if !has_incarnation && !is_peek_only {
-                let start = StartIncarnation { replaced_incarnation };
+                let start = StartIncarnation { replaced_incarnation, predecessor_incarnation };
                 self.send_login_request(connection_id, shard_request::Kind::StartIncarnation(start));
                 return Ok(());
             }

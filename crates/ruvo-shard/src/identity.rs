@@ -12,7 +12,7 @@ use crate::authorization::{build_revoked_error, build_superseded_error, build_un
 use crate::format::shard_request::Kind;
 use crate::format::{
     DeviceListRecord, ExpiringRecord, KeyRecord, MailboxRecord, OneTimeKeyRecord, Origin, RedeemToken, SendState,
-    ShardRequest, StoreLinkRecord,
+    ShardRequest, StartIncarnation, StoreLinkRecord,
 };
 use crate::keys::{Table, build_record_expiry_key};
 use crate::mailbox::Mailbox;
@@ -161,7 +161,7 @@ impl Shard {
                 self.append_device_list(device?.account_id, entry, append.fallback_key)?;
             }
             Kind::StartIncarnation(start) => {
-                self.start_incarnation(device?, origin.incarnation, start.replaced_incarnation, has_account_log)?;
+                self.start_incarnation(device?, origin.incarnation, start, has_account_log)?;
             }
             Kind::RedeemToken(redeem) => self.redeem_token(device?.account_id, &redeem)?,
             Kind::PublishPrekeys(publish) => self.publish_prekeys(device?, origin.incarnation, publish)?,
@@ -293,7 +293,7 @@ impl Shard {
         &mut self,
         address: DeviceAddress,
         incarnation: u64,
-        replaced: u64,
+        StartIncarnation { replaced_incarnation: replaced, predecessor_incarnation }: StartIncarnation,
         has_account_log: bool,
     ) -> RequestResult<()> {
         let account = self.accounts.modify(address.account_id).map_err(Storage)?;
@@ -305,7 +305,13 @@ impl Shard {
                 return Err(build_superseded_error(sends.incarnation).into());
             }
             let incarnation_number = if has_account_log { sends.compute_next_number(replaced, self.epoch) } else { 0 };
-            let state = SendState { incarnation, incarnation_number, epoch: self.epoch, ..SendState::default() };
+            let state = SendState {
+                incarnation,
+                incarnation_number,
+                predecessor_incarnation,
+                epoch: self.epoch,
+                ..SendState::default()
+            };
             let ended_state = std::mem::replace(&mut **sends, state);
             self.log_incarnation_end(address, &ended_state, false).map_err(Storage)?;
             self.events.push(ShardEvent::DevicesChanged { account_id: address.account_id });

@@ -261,6 +261,7 @@ impl Devices {
             final_epoch: 0,
             exists_at_end: false,
             risk: Risk::default(),
+            has_unverifiable_cursor: false,
             has_devices: token_expiry_ms.is_some(),
             mailboxes: BTreeMap::new(),
             blocks: BTreeMap::new(),

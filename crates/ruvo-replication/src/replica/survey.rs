@@ -202,6 +202,8 @@ impl SurveyResult<'_> {
         }
 
         let is_controller = configuration.range().is_none();
+        // One bootstrapped disk beside empty ones is more likely a forgotten flag than a new cluster.
+        let is_new_cluster = has_bootstrapped_majority && !has_started;
         let is_confirmed = confirmation.is_some() && self.survey.elapsed_ticks < CONFIRMATION_LIFETIME_TICKS;
         // A bootstrapped disk may replace one that knew of a move, and the rest of its majority may be old.
         let may_have_moved =
@@ -213,9 +215,9 @@ impl SurveyResult<'_> {
         } else if is_controller && has_lost_majority && generation > extract_generation(best_position.term) {
             // An operator has started this generation on another replica, and it has no entry yet.
             catch_up(false)
-        } else if is_controller && has_lost_majority && is_bootstrapped && !has_started && !is_confirmed {
+        } else if is_controller && has_lost_majority && is_bootstrapped && is_new_cluster && !is_confirmed {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
-        } else if is_controller && has_lost_majority && (!is_confirmed || (is_bootstrapped && has_started)) {
+        } else if is_controller && has_lost_majority && (!is_confirmed || (is_bootstrapped && !is_new_cluster)) {
             Decision::Wait(RecoveryWaitReason::LostController)
         } else if starts_generation && !(is_confirmed && self.survey.may_start_generation) {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)

@@ -42,7 +42,7 @@ fn incarnations_are_listed_only_if_none_is_unknown() {
     shard.apply(account.build_send(1, &[&account], "first"));
     let replace_incarnation = |shard: &mut TestShard, replaced_incarnation| {
         let origin = Origin { incarnation: replaced_incarnation + 1, ..account.build_origin() };
-        let start = StartIncarnation { replaced_incarnation };
+        let start = StartIncarnation { replaced_incarnation, predecessor_incarnation: 0 };
         assert_eq!(shard.request(origin.clone(), Kind::StartIncarnation(start)), None);
         shard.write_checkpoint();
         shard.restart();

@@ -45,7 +45,9 @@ fn a_one_time_key_is_issued_once_despite_retries_and_restores() {
 fn a_replaced_incarnation_can_neither_send_nor_return() {
     let (account, recipient) = (TestAccount::new(1), TestAccount::new(2));
     let mut shard = TestShard::new(HashRange::FULL, &[&account, &recipient]);
-    let start = |replaced_incarnation| Kind::StartIncarnation(StartIncarnation { replaced_incarnation });
+    let start = |replaced_incarnation| {
+        Kind::StartIncarnation(StartIncarnation { replaced_incarnation, predecessor_incarnation: 0 })
+    };
     let new_origin = Origin { incarnation: 8, ..account.build_origin() };
     assert_eq!(get_error_code(shard.request(new_origin.clone(), start(0))), Some(ErrorCode::DeviceSuperseded));
     assert_eq!(shard.request(new_origin, start(INCARNATION)), None);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_controller::{ClusterMap, REPLICA_COUNT};
 use ruvo_node::ShardStatus;
-use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId, extract_generation};
 use ruvo_replication::ReplicaCondition;
 
 use crate::scheduler::Time;
@@ -31,6 +31,8 @@ pub struct ReplicaView {
     pub status: ShardStatus,
     /// The range of its newest committed configuration.
     pub range: HashRange,
+    /// The last node in the node's map, if that is from the first bootstrap and its controller has recorded a recovery.
+    pub last_confirmed_id: Option<NodeId>,
 }
 
 /// What no design can prevent in one range.
@@ -345,6 +347,13 @@ impl RangeModel {
             self.damages.remove(&node_id);
         }
         let is_damaged = self.damages.contains_key(&node_id);
+        // A majority of a former controller has kept its old disks, and knows nothing of the current voters.
+        let is_unaware = view.last_confirmed_id.is_some_and(|last_id| self.has_majority(|id| id > last_id));
+        if is_unaware && replica.is_leader && extract_generation(replica.term) > extract_generation(self.term) {
+            self.set_loss_time(Time::MAX, "an outdated controller");
+            self.risk.is_undetectable = true;
+            return Ok(());
+        }
         let is_intact_voter = |id| self.has_voter(id) && !self.damages.contains_key(&id);
         if is_damaged && self.risk.has_second_bootstrap && !is_majority(&view.status.voters, is_intact_voter) {
             return Ok(());

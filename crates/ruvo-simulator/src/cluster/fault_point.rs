@@ -131,6 +131,9 @@ impl Cluster {
     pub(super) fn monitor_replicas(&mut self, node_id: NodeId) -> CheckResult {
         let Some(process) = &self.hosts[node_id.0 as usize].process else { return Ok(()) };
         let (shards, point) = (process.node.status().shards, self.armed_point.map(|(point, _)| point));
+        let map = process.node.cluster_map();
+        let is_confirmed = !map.recoveries.is_empty() && map.find_bootstrap_id() == self.first_bootstrap_id;
+        let last_confirmed_id = map.nodes.last().map(|node| node.node_id).filter(|_| is_confirmed);
         let (mut views, mut is_reached) = (Vec::with_capacity(shards.len()), false);
         for status in shards {
             // A majority that goes back in time may repeat a term.
@@ -138,7 +141,7 @@ impl Cluster {
                 self.monitor.check_leader(node_id, &status)?;
             }
             is_reached |= self.monitor.record_status(node_id, &status, point);
-            views.extend(status.range.map(|range| ReplicaView { status, range }));
+            views.extend(status.range.map(|range| ReplicaView { status, range, last_confirmed_id }));
         }
         let count_hashes = |view: &ReplicaView| (view.range.last - view.range.first) as f64;
         let hash_share = views.iter().map(count_hashes).sum::<f64>() / u64::MAX as f64;

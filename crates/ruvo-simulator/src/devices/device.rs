@@ -256,6 +256,7 @@ impl Device {
         );
 
         let account = &mut context.ledger.accounts[self.mailbox.account_index];
+        account.has_unverifiable_cursor |= welcome.position.is_none() && account.risk.loss_time == Some(Time::MAX);
         let epoch = welcome.epoch;
         if is_recovered_epoch(epoch) {
             ensure!(context.may_change_epoch, "the epoch changed, although no data could be lost");

@@ -56,6 +56,8 @@ pub struct AccountModel {
     pub exists_at_end: bool,
     /// What the faults so far may have done to the home shard.
     pub risk: Risk,
+    /// Whether a device logged in to a history of feature version 1 during a risk, so that its cursor has no position.
+    pub has_unverifiable_cursor: bool,
     /// False for an account that never signs up.
     pub has_devices: bool,
     pub mailboxes: BTreeMap<DeviceIndex, MailboxModel>,
@@ -278,6 +280,7 @@ impl Ledger {
                 let destination = &self.accounts[key.account_index];
                 let may_destination_lose = destination.may_have_lost(sent_ms);
                 let is_on_surviving_majority = !destination.risk.has_lost_majority
+                    && !destination.has_unverifiable_cursor
                     && model
                         .recipients
                         .iter()

@@ -58,6 +58,24 @@ impl Device {
         Self::new(self.config.clone(), self.connector.clone(), self.credentials.clone())
     }
 
+    /// Returns the device as it would log in with `incarnation`, from a position that its shard has lost.
+    pub fn clone_after_rollback(&self, incarnation: u64, replaced_incarnation: u64) -> Self {
+        let position = Some(wire::HistoryPosition { branch_id: 1, index: u64::MAX });
+        let credentials = Credentials { incarnation, replaced_incarnation, position, ..self.credentials.clone() };
+        Self::new(self.config.clone(), self.connector.clone(), credentials)
+    }
+
+    /// Connects, and returns the first event that ends the login.
+    pub async fn attempt_login(&mut self) -> Event {
+        self.session.connect(Instant::now());
+        loop {
+            let event = tokio::time::timeout(TIMEOUT, self.driver.next_event(&mut self.session)).await.unwrap();
+            if matches!(event, Event::LoggedIn(_) | Event::Stopped(_)) {
+                return event;
+            }
+        }
+    }
+
     pub fn account_id(&self) -> AccountId {
         self.credentials.identity.account_id
     }

@@ -6,6 +6,7 @@ use ruvo_controller::{ClusterMap, NodeInfo};
 use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, Prekey, PublishPrekeys, ResyncReason, request, response};
 use ruvo_protocol::{AccountId, ShardId};
 use ruvo_session::test_identity::TestAccount;
+use ruvo_session::{Event, StopReason};
 
 use crate::device::Device;
 use crate::fixture::{TestCluster, run_command, run_successfully, wait_for_value};
@@ -226,4 +227,18 @@ async fn idle_source_reveals_that_its_destination_was_rolled_back() {
     recipient.catch_up().await;
     recipient.run_until(|recipient| !recipient.resyncs.is_empty()).await;
     assert_eq!(list_resync_reasons(&recipient), [ResyncReason::EpochChanged]);
+}
+
+#[tokio::test]
+async fn delayed_login_from_before_a_rollback_does_not_replace_its_successor() {
+    let cluster = TestCluster::start();
+    let device =
+        Device::sign_up(cluster.client_config(), TestAccount::new(cluster.allocate_account_seed(ShardId(0)))).await;
+    assert!(matches!(device.clone_after_rollback(2, 1).attempt_login().await, Event::LoggedIn(_)));
+
+    let event = device.clone_after_rollback(1, 0).attempt_login().await;
+    assert!(
+        matches!(event, Event::Stopped(StopReason::Refused(ref error)) if error.current_incarnation == 2),
+        "{event:?}"
+    );
 }

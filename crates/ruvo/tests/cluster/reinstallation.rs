@@ -2,6 +2,7 @@
 
 use ruvo_controller::ShardInfo;
 use ruvo_protocol::wire::ResyncReason;
+use ruvo_replication::RecoveryWaitReason;
 use ruvo_session::test_identity::TestAccount;
 
 use crate::device::Device;
@@ -103,4 +104,17 @@ fn reinstalled_controller_waits_for_the_map_of_slow_nodes() {
 fn recover_as_advised(cluster: &TestCluster, shard: &str) {
     cluster.wait_for_advice(&format!("run `ruvo admin recover-shard {shard}`"));
     cluster.run_admin(&["recover-shard", shard]);
+}
+
+#[test]
+fn one_bootstrapped_disk_beside_empty_ones_starts_no_controller() {
+    let cluster = TestCluster::start();
+    cluster.apply_to_nodes(|node| node.wipe_disk()).unwrap();
+    bootstrap_node_again(&cluster.nodes()[0]);
+    cluster.apply_to_nodes(|node| node.start()).unwrap();
+    wait_until("the bootstrapped replica to wait for an operator", || {
+        let shards = cluster.get_node_state(0).map(|node| node.shards).unwrap_or_default();
+        shards.iter().any(|it| it.replica.recovery_wait_reason == Some(RecoveryWaitReason::LostController))
+    });
+    assert!((0..3).all(|index| cluster.get_node_state(index).is_none_or(|it| it.replication.won_election_count == 0)));
 }
