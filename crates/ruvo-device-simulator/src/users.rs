@@ -215,6 +215,7 @@ impl Users {
             Activity::RestoreRelay => self.restore_relay(),
             Activity::ToggleNodes => self.toggle_nodes(),
             Activity::SendDuringOutage => self.send_during_outage(device),
+            Activity::Damage if self.random.random() => self.damage_header(device),
             Activity::Damage => self.damage_text(device),
             Activity::SetClock => self.set_clock(device),
             Activity::SkipTime => {

@@ -246,6 +246,20 @@ impl Users {
         self.record.borrow_mut().devices[device].damaged_messages.insert(number);
     }
 
+    /// Flips a bit in the last header that contains the ID of an operation: its own, or that of an edit or a delete.
+    pub(super) fn damage_header(&mut self, device: DeviceNumber) {
+        self.close_device(device);
+        let path = self.get_directory(device).join("headers");
+        let mut bytes = fs::read(&path).expect("a store has a file of headers");
+        let find_id = |operation: &Operation| Some((memchr::memmem::rfind(&bytes, &operation.id.0)?, operation.number));
+        let ids: Vec<_> = self.record.borrow().operations.iter().filter_map(find_id).collect();
+        let Some(&(offset, number)) = ids.choose(&mut self.random) else { return };
+        self.log_action(device, format_args!("has a flipped bit in the header of #{number}"));
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).expect("a store can be written");
+        self.record.borrow_mut().devices[device].damaged_messages.insert(number);
+    }
+
     pub(super) fn set_clock(&mut self, device: DeviceNumber) {
         let offset_s: i64 = self.choose(&[0, 300, 3_600, 100 * 86_400, 3_000 * 86_400]) * self.choose(&[-1, 1]);
         self.log_action(device, format_args!("has a clock error of {offset_s} s"));
