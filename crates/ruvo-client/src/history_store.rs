@@ -81,6 +81,11 @@ impl<'a> SqliteHistoryStore<'a> {
         self.operations.borrow_mut().query_records(&sql, parameters, limit)
     }
 
+    /// Repairs the damaged headers of the operations in the outbox from their second copies, and returns their number.
+    pub(crate) fn restore_headers(&mut self) -> Result<usize, StoreError> {
+        self.operations.get_mut().restore_headers()
+    }
+
     fn find_conversation_key(&self, conversation_id: ConversationId) -> Result<Option<i64>, StoreError> {
         self.keys.borrow_mut().find_conversation(conversation_id)
     }

@@ -195,10 +195,12 @@ pub fn observe_device(client: &Client, record: &Record, device: DeviceNumber, st
 
 pub fn read_view(client: &Client, record: &Record, id: ConversationId) -> Result<View> {
     let messages = client.read_messages(id, Direction::Forward, None, 1 << 20)?;
-    // Reading a damaged message opens a gap.
-    let Conversation { direct_peer, has_gap, has_private_gap, digest, .. } = client.get_conversation(id)?;
     let parse_value = |bytes: &[u8]| parse_text(bytes).expect("a device shows a text that no user wrote");
     let read_state = |scope| Ok(client.get_state(id, scope, STATE_KEY)?.map(|value| parse_value(&value))) as Result<_>;
+    let (conversation_state, account_state) = (read_state(StateScope::Conversation)?, read_state(StateScope::Account)?);
+    let members = client.list_members(id)?.iter().map(|it| (record.find_account(it.account_id), it.is_admin)).collect();
+    // Reading anything that is damaged opens a gap.
+    let Conversation { direct_peer, has_gap, has_private_gap, digest, .. } = client.get_conversation(id)?;
     let describe_message = |message: Message| DisplayedMessage {
         number: record.message_numbers[&message.id],
         revision: message.text().map(|text| parse_value(text.as_bytes())),
@@ -209,10 +211,10 @@ pub fn read_view(client: &Client, record: &Record, id: ConversationId) -> Result
         has_gap,
         has_private_gap,
         digest,
-        members: client.list_members(id)?.iter().map(|it| (record.find_account(it.account_id), it.is_admin)).collect(),
+        members,
         messages: messages.into_iter().map(describe_message).collect(),
-        conversation_state: read_state(StateScope::Conversation)?,
-        account_state: read_state(StateScope::Account)?,
+        conversation_state,
+        account_state,
     })
 }
 

@@ -51,6 +51,8 @@ pub struct Device {
     /// Whether its user has stopped using it for good.
     pub is_lost: bool,
     pub was_restored: bool,
+    /// Whether a header was damaged, which may have been the only copy of any operation.
+    pub has_damaged_header: bool,
     /// Whether it was restored in place, and has not logged in since.
     pub has_undetected_restore: bool,
     /// When its last successful sync began.

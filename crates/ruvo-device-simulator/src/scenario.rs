@@ -35,6 +35,9 @@ pub enum Feature {
     LargeGroup,
     /// A bit of a stored text flips.
     Damage,
+    /// A bit of a stored header flips.
+    #[value(skip)]
+    HeaderDamage,
 }
 
 /// The probability that a seed has each feature. A seed with few reaches states that a uniform mix rarely does.

@@ -57,10 +57,11 @@ enum Activity {
     SkipTime,
     SendDuringOutage,
     Damage,
+    DamageHeader,
 }
 
 /// Each activity's usual weight, and the feature that it needs.
-const ACTIVITIES: [(Activity, u32, Option<Feature>); 31] = [
+const ACTIVITIES: [(Activity, u32, Option<Feature>); 32] = [
     (Activity::OpenDirect, 4, None),
     (Activity::CreateGroup, 2, None),
     (Activity::Send, 36, None),
@@ -90,6 +91,7 @@ const ACTIVITIES: [(Activity, u32, Option<Feature>); 31] = [
     (Activity::ToggleNodes, 4, Some(Feature::Outage)),
     (Activity::SendDuringOutage, 4, Some(Feature::Outage)),
     (Activity::Damage, 3, Some(Feature::Damage)),
+    (Activity::DamageHeader, 8, Some(Feature::HeaderDamage)),
     (Activity::SetClock, 3, Some(Feature::Clock)),
     (Activity::SkipTime, 1, Some(Feature::Clock)),
 ];
@@ -215,7 +217,7 @@ impl Users {
             Activity::RestoreRelay => self.restore_relay(),
             Activity::ToggleNodes => self.toggle_nodes(),
             Activity::SendDuringOutage => self.send_during_outage(device),
-            Activity::Damage if self.random.random() => self.damage_header(device),
+            Activity::DamageHeader => self.damage_header(device),
             Activity::Damage => self.damage_text(device),
             Activity::SetClock => self.set_clock(device),
             Activity::SkipTime => {

@@ -87,12 +87,17 @@ impl HistoryAccess {
         self.run(store, |history| history.discard_damaged_contents(&handles))
     }
 
-    /// Turns all operations with a damaged header into missing ones, and returns whether there were any. It needs a
-    /// transaction.
+    /// Restores the damaged headers that have a copy, turns the other operations with one into missing ones, and returns
+    /// whether there were any. It needs a transaction.
     pub fn discard_damaged_headers(&mut self, store: &Store) -> Result<bool> {
-        let header_count = self.run(store, |history| history.discard_damaged_headers())?;
-        tracing::warn!(header_count, "the store is corrupt; sync fetches the operations with damaged headers again");
-        Ok(header_count > 0)
+        let restored_count = SqliteHistoryStore::new(store).restore_headers().map_err(HistoryError::from)?;
+        let removed_count = self.run(store, |history| history.discard_damaged_headers())?;
+        tracing::warn!(
+            restored_count,
+            removed_count,
+            "stored headers are damaged; sync fetches the removed ones again"
+        );
+        Ok(restored_count + removed_count > 0)
     }
 
     /// Records that an operation of the control lane was added, with which every direct conversation starts.

@@ -98,20 +98,21 @@ impl Oracle<'_> {
     /// Whether an operation that may be addressed to the device may be missing, and no device can supply it.
     fn may_lack_operation(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
         let account = self.get_account(observation);
-        self.record.list_operations(conversation).any(|operation| {
-            let is_missing = match operation.action {
-                Action::Send => {
-                    operation.failed_at == NEVER
-                        && observation.find_message(operation).is_none()
-                        && (!observation.earlier_messages.contains(&operation.number)
-                            || self.record.devices[observation.device].damaged_messages.contains(&operation.number))
-                }
-                // An edit is erased with its message.
-                Action::Edit { message, .. } if self.is_pruned_anywhere(&self.record.operations[message]) => true,
-                _ => !self.is_durable(operation),
-            };
-            is_missing && self.find_addressee_status(operation, account) != Status::NonMember
-        })
+        self.record.devices[observation.device].has_damaged_header
+            || self.record.list_operations(conversation).any(|operation| {
+                let is_missing = match operation.action {
+                    Action::Send => {
+                        operation.failed_at == NEVER
+                            && observation.find_message(operation).is_none()
+                            && (!observation.earlier_messages.contains(&operation.number)
+                                || self.record.devices[observation.device].damaged_messages.contains(&operation.number))
+                    }
+                    // An edit is erased with its message.
+                    Action::Edit { message, .. } if self.is_pruned_anywhere(&self.record.operations[message]) => true,
+                    _ => !self.is_durable(operation),
+                };
+                is_missing && self.find_addressee_status(operation, account) != Status::NonMember
+            })
     }
 
     fn is_pruned_anywhere(&self, message: &Operation) -> bool {
@@ -144,8 +145,10 @@ impl Oracle<'_> {
             || self.final_observations.iter().any(is_witness)
     }
 
-    /// Whether no device of `account` was lost or restored.
+    /// Whether no device of `account` was lost or restored, or had a damaged header.
     pub(super) fn has_all_devices(&self, account: AccountNumber) -> bool {
-        self.record.devices.iter().all(|device| device.account != account || !device.is_lost && !device.was_restored)
+        self.record.devices.iter().all(|device| {
+            device.account != account || !device.is_lost && !device.was_restored && !device.has_damaged_header
+        })
     }
 }

@@ -83,7 +83,10 @@ impl Users {
         world::run_as(device, function).inspect_err(|error| {
             self.log_action(device, format_args!("gets {}: {error}", error.code()));
             world::increment_counter(&format!("errors.{}", error.code()));
-            if !EXPECTED_ERROR_CODES.contains(&error.code()) {
+            // The call has found that the message's header is damaged.
+            let is_explained =
+                error.code() == "unknown_message" && self.record.borrow().devices[device].has_damaged_header;
+            if !EXPECTED_ERROR_CODES.contains(&error.code()) && !is_explained {
                 self.record.borrow_mut().report_violation("unexpected_error", device, format_args!("{error:?}"));
             }
         })
@@ -257,7 +260,7 @@ impl Users {
         self.log_action(device, format_args!("has a flipped bit in the header of #{number}"));
         bytes[offset] ^= 1;
         fs::write(path, bytes).expect("a store can be written");
-        self.record.borrow_mut().devices[device].damaged_messages.insert(number);
+        self.record.borrow_mut().devices[device].has_damaged_header = true;
     }
 
     pub(super) fn set_clock(&mut self, device: DeviceNumber) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{Content, ConversationId, HistoryError, OperationHandle, Record, RemovedRecord, StoreError};
+use crate::{Content, ConversationId, HistoryError, OperationHandle, Record, RemovedRecord, StoreError, Stream};
 
 impl History<'_> {
     /// Erases the contents of `handles`, which are among [`Changes::damaged_handles`](super::Changes::damaged_handles).
@@ -50,6 +50,16 @@ impl History<'_> {
         removed_records.iter().try_for_each(|removed| self.rank_dot(removed.conversation_id, removed.dot))?;
         self.flush()?;
         Ok(removed_records.len())
+    }
+
+    /// Returns the streams of the conversation `id` that still lack an operation whose header was damaged.
+    pub fn list_damaged_streams(&mut self, id: ConversationId) -> Result<Vec<Stream>, HistoryError> {
+        if self.load_conversation(id)?.state.incomplete_stream_count == 0 {
+            return Ok(Vec::new());
+        }
+        let mut streams = self.list_streams(id, None)?;
+        streams.retain(|(_, state)| state.has_hole_through(state.last_removed_counter));
+        Ok(streams.into_iter().map(|(stream, _)| stream).collect())
     }
 
     /// Whether the own operation `handle` names a membership operation that damage has removed. Its recipients are then

@@ -1,6 +1,7 @@
 //! Computes the placement of an own operation: its dot and previous counters at creation, and the rest when it is sealed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
@@ -59,7 +60,7 @@ impl History<'_> {
             let audience = wire::Payload { audience: wire::Payload::from(payload).audience, ..Default::default() };
             let audience_hash = Bytes::from_owner(compute_short_hash([&audience.encode_to_vec()[..]]));
             if self.load_stream(conversation_id, stream)?.last_audience_hash != audience_hash {
-                let recipients = self.compute_recipients(payload)?;
+                let recipients = self.compute_known_recipients(payload)?;
                 self.change_recipients(conversation_id, &recipients, &mut placement)?;
                 self.edit_stream(conversation_id, stream)?.last_audience_hash = audience_hash;
             }
@@ -73,7 +74,7 @@ impl History<'_> {
         let conversation_id = last.header.payload.conversation_id;
         let mut counters = self.load_addressed_counters(conversation_id, last.header.placement.counter)?;
         for run in records.chunk_by(|a, b| a.header.payload.audience == b.header.payload.audience).rev() {
-            let recipients = self.compute_recipients(&run[0].header.payload)?;
+            let recipients = self.compute_known_recipients(&run[0].header.payload)?;
             counters.extend(recipients.iter().map(|&id| (id, run[0].header.find_previous_counter(id))));
         }
         counters.retain(|_, counter| *counter > 0);
@@ -107,6 +108,15 @@ impl History<'_> {
             placement.cutoff.truncate(max_dot_count);
         }
         Ok(placement)
+    }
+
+    /// Like [`Self::compute_recipients`], but an operation has none if damage has removed a part of its view. It is then
+    /// addressed again, or fails, before it is sealed.
+    fn compute_known_recipients(&mut self, payload: &Payload) -> Result<Arc<[AccountId]>, HistoryError> {
+        match self.compute_recipients(payload) {
+            Err(HistoryError::MissingMembership { .. }) => Ok(Arc::default()),
+            result => result,
+        }
     }
 
     /// Sets the previous counters of an operation whose `recipients` may differ from its predecessor's.

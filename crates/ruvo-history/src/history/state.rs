@@ -230,7 +230,11 @@ impl StreamState {
 
     /// Whether a counter through [`Self::last_known_counter`] is missing.
     pub fn has_hole(&self) -> bool {
-        let end = self.known.last().map_or(0, |last| *last.start() - 1).max(self.last_removed_counter);
+        self.has_hole_through(self.known.last().map_or(0, |last| *last.start() - 1).max(self.last_removed_counter))
+    }
+
+    /// Whether a counter from 1 through `end` is missing.
+    pub fn has_hole_through(&self, end: u64) -> bool {
         end > 0 && self.known.gaps(&(1..=end)).any(|hole| self.omitted.gaps(&hole).next().is_some())
     }
 

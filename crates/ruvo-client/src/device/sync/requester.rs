@@ -203,6 +203,8 @@ fn describe_conversation(
     has_own_gap: bool,
     asks_all_authors: bool,
 ) -> Result<ConversationVersion, HistoryError> {
+    let has_own_gap = has_own_gap
+        || history.list_damaged_streams(conversation_id)?.iter().any(|stream| stream.device.account_id == requester);
     let mut vector = history.get_version_vector(conversation_id, responder)?;
     let mut awaited_contents = history.list_awaited_contents(conversation_id)?;
     if !asks_all_authors && select_filter(history, conversation_id, requester, responder, false)? != SyncFilter::All {

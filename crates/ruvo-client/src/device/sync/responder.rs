@@ -8,7 +8,7 @@ use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, SyncCursor, VersionVecto
 use ruvo_protocol::{DeviceAddress, Schema};
 
 use super::group_suppliers::select_filter;
-use super::report::report_gaps;
+use super::report::{report_damage, report_gaps};
 use super::{HistorySync, Reachability, check_reachability};
 use crate::crypto::outbound_megolm;
 use crate::device::context::Context;
@@ -112,7 +112,8 @@ impl HistorySync {
                     Transfer::Conversation(transfer, cursor) => {
                         next_cursor = self.send_page(context, uplink, peer, transfer, cursor)?;
                     }
-                    Transfer::Completion(complete) => {
+                    Transfer::Completion(mut complete) => {
+                        report_damage(context, peer.account_id, complete.gaps.get_or_insert_default())?;
                         uplink.send_olm_message(context, peer, device_message::Kind::SyncComplete(complete))?;
                     }
                 }

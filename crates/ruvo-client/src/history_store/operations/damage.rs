@@ -12,6 +12,24 @@ use crate::history_store::header_item::{decode_header, encode_header};
 pub const REMOVED_LOCATION: i64 = 0;
 
 impl Operations<'_> {
+    /// Writes each damaged header that has an intact copy to the file again, and returns their number.
+    pub fn restore_headers(&mut self) -> Result<usize, StoreError> {
+        let sql = select_records!("history_operations AS operation JOIN history_header_copies USING (handle)");
+        let mut restored_count = 0;
+        for row in self.database.query_rows(sql, (), usize::MAX, StoredRow::parse)? {
+            if self.read_first_copy(&row)?.is_none()
+                && let Some(header) = self.read_header(&row)?
+            {
+                self.erase_header(row.handle)?;
+                let location = encode_header(&header, |parts| self.store.headers.borrow_mut().append(parts));
+                let sql = "UPDATE history_operations SET header_location = ? WHERE handle = ?";
+                self.database.execute(sql, (location.map_err(StoreError::new)?.0, row.handle.0))?;
+                restored_count += 1;
+            }
+        }
+        Ok(restored_count)
+    }
+
     pub fn remove_damaged_records(&mut self) -> Result<Vec<RemovedRecord>, StoreError> {
         self.flush()?;
         let mut statement = self.database.prepare(select_records!("history_operations AS operation"))?;
@@ -33,15 +51,18 @@ impl Operations<'_> {
 
     /// Returns `None` if every copy of the header is damaged.
     pub(super) fn read_header(&self, row: &StoredRow) -> Result<Option<Header>, StoreError> {
-        let header = match self.store.headers.borrow().read(row.header_location) {
-            Err(Error::CorruptStore { .. }) => None,
-            result => decode_header(result.map_err(StoreError::new)?),
-        };
-        if header.is_some() {
-            return Ok(header);
+        if let Some(header) = self.read_first_copy(row)? {
+            return Ok(Some(header));
         }
         let sql = "SELECT item FROM history_header_copies WHERE handle = ?";
         Ok(self.database.query_bytes(sql, [row.handle.0])?.and_then(decode_header))
+    }
+
+    fn read_first_copy(&self, row: &StoredRow) -> Result<Option<Header>, StoreError> {
+        match self.store.headers.borrow().read(row.header_location) {
+            Err(Error::CorruptStore { .. }) => Ok(None),
+            result => result.map(decode_header).map_err(StoreError::new),
+        }
     }
 
     fn remove_record(&mut self, row: &StoredRow) -> Result<RemovedRecord, StoreError> {
