@@ -114,8 +114,13 @@ impl History<'_> {
         if !membership.was_added(account_id) || membership.has_role(account_id, Role::Member) {
             return Ok(false);
         }
-        let mut lanes = BTreeSet::new();
-        lanes.extend(self.list_streams(id, None)?.iter().filter(|entry| entry.1.has_hole()).map(|entry| entry.0.lane));
+        let streams = self.list_streams(id, None)?;
+        // It could read an operation whose header is damaged, which may even be its add.
+        if streams.iter().any(|(_, state)| state.has_hole_through(state.last_removed_counter)) {
+            return Ok(false);
+        }
+        let mut lanes: BTreeSet<_> =
+            streams.iter().filter(|entry| entry.1.has_hole()).map(|entry| entry.0.lane).collect();
         let mut has_buffered_add = false;
         self.scan_waiting(id, |_, Record { header, resolution, .. }| {
             if resolution.status.is_buffered() {

@@ -31,7 +31,7 @@ pub struct Traffic {
     /// The percentage that are messages, of 20 to 380 bytes. Of the others, three quarters are edits and the rest deletes.
     #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u32).range(1..=100))]
     message_percent: u32,
-    /// The senders never receive, so with 8 in each group the cluster stores 12 KB per operation.
+    /// Each sender applies its mailbox before it sends, so this multiplies the CPU time of generating the backlog.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=50))]
     senders_per_group: u8,
     /// Further groups, each with one sender and one message.

@@ -156,6 +156,48 @@ fn damaged_removal_holds_the_group_until_sync_supplies_it() {
 }
 
 #[test]
+fn member_whose_second_add_is_damaged_shows_a_gap_and_regains_the_group() {
+    let cluster = TestCluster::start();
+    let [admin, phone] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[phone.account_id()])).conversation_id;
+    admin.publish(group_id, Change::RemoveMembers(vec![phone.account_id()]));
+    let add = admin.upload(admin.submit(group_id, Change::AddMembers(vec![phone.account_id()])));
+    run_sync_rounds(&[&admin, &phone]);
+
+    let phone = damage_file(phone, "headers", &add.operation_id.0[8..]);
+    assert_eq!((phone.list_members(group_id).unwrap().len(), phone.has_gap(group_id)), (1, true));
+    run_sync_rounds(&[&phone, &admin]);
+    assert_eq!((phone.list_members(group_id).unwrap().len(), phone.has_gap(group_id)), (2, false));
+}
+
+#[test]
+fn supplier_that_finds_a_damaged_header_closes_no_gap() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    let message_id = friend.send(conversation_id, "pay 100");
+    run_sync_rounds(&[&phone, &friend]);
+    let phone = damage_file(phone, "headers", &message_id.0[8..]);
+
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    assert!(laptop.read_texts(conversation_id).is_empty() && laptop.has_gap(conversation_id));
+    run_sync_rounds(&[&laptop, &phone, &friend]);
+    assert_converged(&[&laptop, &phone, &friend], conversation_id, &["pay 100"]);
+}
+
+#[test]
+fn header_that_is_damaged_in_the_outbox_is_sent() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = phone.open_conversation(&friend);
+    let message_id = phone.send_text(conversation_id, "pay 100").unwrap().operation_id;
+    let phone = damage_file(phone, "headers", &message_id.0[8..]);
+    run_sync_rounds(&[&phone, &friend]);
+    assert_converged(&[&phone, &friend], conversation_id, &["pay 100"]);
+}
+
+#[test]
 fn device_regains_everything_after_all_of_its_headers_are_zeroed() {
     let cluster = TestCluster::start();
     let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
