@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
 use ruvo_node::{HistoryConflict, NodeStatus, RecoveryAdvisor, RecoveryWait};
-use ruvo_protocol::ShardId;
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
 use ruvo_replication::RecoveryScope;
 
 use super::ClusterSurvey;
@@ -41,6 +41,11 @@ impl ClusterSurvey {
                 "it is new or may have lost data, and waits for node {awaited_id}, which may have a newer map. Start that \
                  node, or run {command}"
             ),
+            RecoveryWait::UnconfirmedMap if self.cluster_map.feature_version < BRANCH_FEATURE_VERSION => {
+                "it may have lost data, and waits for the controller to confirm its range. A node of version 0.1.0 \
+                 cannot do that: upgrade the controller's nodes and the shard's"
+                    .to_owned()
+            }
             RecoveryWait::UnconfirmedMap => {
                 "it is new or may have lost data, and waits for the controller to confirm its range".to_owned()
             }

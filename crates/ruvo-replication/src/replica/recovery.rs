@@ -142,7 +142,7 @@ impl Replica {
     }
 
     /// Starts the running survey again, if there is one.
-    pub(super) fn restart_survey(&mut self, context: &mut Context) {
+    pub fn restart_survey(&mut self, context: &mut Context) {
         if self.recovery.survey.is_some() {
             self.start_survey(None, context);
         }

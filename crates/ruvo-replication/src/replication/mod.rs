@@ -249,7 +249,10 @@ impl Replication {
 
     /// Restricts the log to the entries that `feature_version` has. It is initially [`FEATURE_VERSION`].
     pub fn set_feature_version(&mut self, feature_version: u32) {
-        self.context.feature_version = feature_version;
+        if std::mem::replace(&mut self.context.feature_version, feature_version) != feature_version {
+            // A survey follows the rules of the version at its start.
+            self.update_all_replicas(Replica::restart_survey);
+        }
     }
 
     /// Transfers every leadership to another replica, and accepts no more. The node otherwise continues to work.
