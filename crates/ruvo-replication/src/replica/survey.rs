@@ -288,7 +288,9 @@ impl SurveyResult<'_> {
     /// Returns the log to continue from. No commit has counted a learner's, so it matters only if the voters lost entries.
     fn find_source(&self) -> Option<(NodeId, LogPosition)> {
         let (_, voter_position) = self.find_best_log(false)?;
-        self.find_best_log(self.may_lack_entries(voter_position))
+        // A forced recovery may have chosen a learner's log, although the voters have only rebooted.
+        let awaits_learner = self.could_commit_alone(|report| report.target.is_some_and(|it| it > voter_position));
+        self.find_best_log(awaits_learner || self.may_lack_entries(voter_position))
     }
 
     /// Lists the other nodes to which the group may have moved in forgotten entries. A majority that has only rebooted,

@@ -392,6 +392,22 @@ fn a_forced_recovery_continues_from_a_learner_and_a_voter_then_leads() {
 }
 
 #[test]
+fn a_forced_recovery_of_rebooted_voters_continues_from_a_rebooted_learner() {
+    let mut cluster = start_cluster_with_learner(1);
+    cluster.stop_node(1, false);
+    cluster.propose(SHARD, 10);
+    cluster.run_for(500);
+    [0, 3].into_iter().for_each(|node| cluster.stop_node(node, true));
+    for node in 1..4 {
+        cluster.machines[node].disk.reboot();
+        cluster.start_node(node);
+    }
+    cluster.run_for(3000);
+    assert_eq!(force_recovery(&mut cluster, 1).source, NodeId(3));
+    cluster.run_until(5000, |cluster| matches!(cluster.list_leaders(SHARD)[..], [1 | 2]));
+}
+
+#[test]
 fn former_voters_can_be_forced_after_the_loss_of_the_nodes_that_replaced_them() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
