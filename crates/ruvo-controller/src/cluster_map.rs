@@ -120,7 +120,8 @@ pub struct ShardInfo {
     /// The nodes of abandoned targets. They may have become members, until the shard reports the present target as met.
     #[serde(default, skip_serializing_if = "is_default")]
     pub cancelled_nodes: Vec<NodeId>,
-    /// The version of the map in which the result of [`Self::get_desired_replicas`] last changed.
+    /// The version of the map in which the result of [`Self::get_desired_replicas`] last changed, or a higher number if
+    /// the shard has met a target of an abandoned map.
     #[serde(default, skip_serializing_if = "is_default")]
     pub target_version: u64,
     /// Whether the shard has yet to report this range. It is then the parent or the child of a split.

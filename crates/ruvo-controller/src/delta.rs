@@ -133,7 +133,8 @@ impl MapDelta {
 
     /// Asks `group` to have the voters `desired`, in that order of preference.
     pub(crate) fn set_target(&mut self, group: &ShardInfo, desired: Vec<NodeId>) {
-        let mut changed_group = ShardInfo { target_version: self.version, ..group.clone() };
+        let target_version = self.version.max(group.target_version + 1);
+        let mut changed_group = ShardInfo { target_version, ..group.clone() };
         let is_cancelled = |node_id: &NodeId| !desired.contains(node_id) && !group.replicas.contains(node_id);
         changed_group.cancelled_nodes = group.list_nodes().filter(is_cancelled).collect();
         changed_group.set_replicas(group.replicas.clone(), desired);

@@ -13,7 +13,9 @@ pub fn record_progress(map: &ClusterMap, group: &ShardInfo, report: &ShardReport
         if group.configuration.is_empty() && group.parent_version.is_none() && !group.has_started {
             delta.add_group(ShardInfo { has_started: true, ..group.clone() });
         } else if has_met_other_target(group, &report.configuration) || covers_other_child(map, group, report) {
-            delta.set_target(group, group.get_desired_replicas().clone());
+            // The shard ignores every version up to the one it has met, which an abandoned map may have set far ahead.
+            let target_version = report.configuration.met_target_version.unwrap_or(group.target_version);
+            delta.set_target(&ShardInfo { target_version, ..group.clone() }, group.get_desired_replicas().clone());
         }
         if group.shard_id != CONTROLLER_SHARD_ID && report.configuration.version == group.configuration_version {
             // A node's older map has brought back the rows of splits that a recovery of the shard undid.

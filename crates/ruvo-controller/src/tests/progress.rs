@@ -111,6 +111,27 @@ fn parent_that_covers_the_child_of_a_fork_gets_a_new_target() {
 }
 
 #[test]
+fn targets_outrank_one_that_the_shard_has_met_in_an_abandoned_map() {
+    let (mut map, met_version) = (build_map(3, 3, 1), 1_800_000_000_000);
+    map.shards[0].has_started = true;
+    let configuration = ConfigurationReport {
+        met_target_version: Some(met_version),
+        voters: [2, 1, 0].map(NodeId).into(),
+        ..build_configuration(1, 0, map.find_range(0).last)
+    };
+    let report = ShardReport { shard_id: ShardId(0), configuration, children: Vec::new(), load: None, stored_bytes: 0 };
+    let mut delta = MapDelta::start(&map);
+    record_progress(&map, &map.shards[0], &report, &mut delta);
+    map.apply_delta(delta);
+    assert_eq!(map.shards[0].target_version, met_version + 1);
+
+    let mut delta = MapDelta::start(&map);
+    delta.set_target(&map.shards[0], [1, 2, 0].map(NodeId).into());
+    map.apply_delta(delta);
+    assert_eq!(map.shards[0].target_version, met_version + 2);
+}
+
+#[test]
 fn pending_row_takes_the_id_under_which_a_fork_of_the_map_has_split_the_shard() {
     let (mut map, last_hash) = plan_split();
     report_parent(&mut map, 2, MIDDLE - 1, vec![(ShardId(77), build_configuration(2, MIDDLE, last_hash))]);
