@@ -327,3 +327,6 @@ ones started a controller.
 
 In one seed, a device used a fork that was still at feature version 1, and returned with a cursor without a position. That is the
 stated limit of that version, so earlier operations for such an account are no longer required.
+| The device list version in a send's result | Any version after the loss of a majority, as in `Welcome` | The same snapshot from before a link |
+| The final drain | The device's later sessions subscribe too | A late proof of a rollback ended a session before its acknowledgement, and a send-only session acknowledges nothing |
+| The least snapshot rate | 256 of the largest bodies a second, instead of the smallest | A transfer of 12.4 MB ran at its limit of 381 kB/s for 32 s |

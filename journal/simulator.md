@@ -161,6 +161,8 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | A snapshot never completes | The WAL outgrew its retention during each transfer | Each such restart doubles the retention |
 | A forked follower counts as current | It had applied past the read index, in its own history | A read needs an applied entry of the leader's term |
 | A node neither leaves nor rejoins a shard | An uncommitted configuration or a tombstone from an abandoned history had the higher version | The first counts as unlisted. The map and an invitation together override the second |
+| A forced recovery never gets a leader | It chose a rebooted learner's log. The voters had only rebooted, so the learner compared their targets with their own logs | Learners' logs count once a majority has a target beyond the voters' logs |
+| A move never starts, and the map changes forever | The shard had met a target of an abandoned controller, whose versions start at the wall time. Each new target was higher by 1 | The next target's version exceeds the met one, whatever the map's version is |
 | `DeviceSuperseded` without a copy | A new incarnation had no position, or a request reached another history | The position is kept, and only a login decides |
 
 On real processes, `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` failed in 2 of 7 runs. A replica first

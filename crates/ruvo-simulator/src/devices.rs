@@ -206,6 +206,8 @@ impl Devices {
             let device = &mut self.devices[index];
             let Some(process) = device.process.as_ref().filter(|_| !device.store.record.is_drained) else { continue };
             if process.final_check_id.is_none() {
+                // A late proof of a rollback ends the session, and its successor must acknowledge the envelopes too.
+                device.store.credentials.subscribe = true;
                 let check_id = device.check_mailbox(&mut self.ledger);
                 device.process.iter_mut().for_each(|process| process.final_check_id = check_id);
             }

@@ -290,9 +290,8 @@ impl Scenario {
         replication.max_retained_wal_bytes = random.draw_size(2 << 10..=1 << 20);
         replication.max_retained_entry_count = random.draw_size(8..=8_192) as usize;
         replication.snapshot_chunk_bytes = random.draw_size(256..=256 << 10);
-        // A state of 1,000 bodies must take seconds to transfer, not minutes.
-        replication.snapshot_bytes_per_second =
-            random.draw_size(256 << 10..=16 << 20).max(self.body_bytes.start() * 256);
+        // A state of 1,000 bodies in each of several mailboxes must transfer within the liveness timeout.
+        replication.snapshot_bytes_per_second = random.draw_size(256 << 10..=16 << 20).max(self.body_bytes.end() * 256);
         replication.max_incoming_snapshot_count = 1 + random.draw_index(3);
         NodeConfig { node_id, cluster_map: self.cluster_map.clone(), options }
     }

@@ -358,13 +358,14 @@ impl Ledger {
             let is_reported_deleted = reports.clone().any(|report| report.is_deleted);
             let versions: Vec<_> = reports.map(|report| report.device_list_version).collect();
             recipient.is_reported_existing = Some(versions != [0]);
+            let min_version = account.limit_min_version(recipient.min_version);
             let is_right = match versions[..] {
                 [_] if is_reported_deleted => account.deletion.is_some(),
-                // Every disk image has the whole device list. `check_reported_existence` decides whether it was lost.
+                // `check_reported_existence` decides whether the account was lost.
                 [0] if account.risk.loss_time.is_some() => true,
-                [] => account.has_devices && recipient.min_version <= recipient.named_version,
+                [] => account.has_devices && min_version <= recipient.named_version,
                 [version] => {
-                    (recipient.min_version..=account.requested_version()).contains(&version)
+                    (min_version..=account.requested_version()).contains(&version)
                         && (version == 0 || version > recipient.named_version)
                 }
                 _ => false,
