@@ -187,6 +187,7 @@ although it may hide that the account has left, after which no change of members
 | `false_gap` with an unrelated account | The fix for the recovered author applied to every requester for good | After the own gap closes, it applies only to requesters that know the group |
 | `false_gap` after a reissue | A removed member returned the first copy without its withheld content | The content is taken from the stored copy |
 | `not_supplied` in a large group | Only authors and admins were asked for a hole, and the device was both | It asks four members a day |
+| `silent_gap` after an expiry during a link | The own gap grew, but kept the correspondents that it had read before | It reads the recovery record again |
 | `not_supplied` after pruning | A device displayed an edit, which a new device could not without the original's text | An edited message awaits no content |
 
 Wrong steps:

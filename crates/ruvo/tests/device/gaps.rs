@@ -430,6 +430,23 @@ fn recovered_account_shows_a_gap_in_a_group_that_a_former_member_reveals_later()
 }
 
 #[test]
+fn expiry_during_a_link_makes_the_device_read_the_correspondents_again() {
+    let cluster = start_cluster_with_short_retention();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    phone.sync_once();
+    let id = laptop.open_conversation(&friend);
+    laptop.send(id, "the only copy");
+    laptop.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+    wait_for_expiry();
+    run_sync_rounds(&[&phone]);
+
+    friend.open_conversation(&phone);
+    run_sync_rounds(&[&friend, &phone]);
+    assert!(friend.has_gap(id));
+}
+
+#[test]
 fn link_whose_approval_the_relay_lost_completes_after_another_approval() {
     let cluster = TestCluster::start();
     let (laptop, directory) = (SdkDevice::create_account(&cluster), create_directory_path(&cluster));

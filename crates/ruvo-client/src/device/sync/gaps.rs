@@ -133,7 +133,7 @@ impl HistorySync {
     /// Records that operations of any author may be missing.
     pub(super) fn open_unbounded_gap(&mut self, context: &mut Context, cause: GapCause) -> Result<()> {
         let own_gap = &mut context.progress.own_gap;
-        (own_gap.is_unbounded, own_gap.asks_correspondents, own_gap.has_read_record) = (true, true, false);
+        (own_gap.is_unbounded, own_gap.asks_correspondents) = (true, true);
         context.store.sync_peers().void_awaited_answers(None)?;
         let gap = GapRow { is_unbounded: true, ..GapRow::new(context.account_id(), cause, start_gap(context, cause)?) };
         if cause == GapCause::RelayLoss {
@@ -191,7 +191,8 @@ impl HistorySync {
     pub(super) fn open_gap(&mut self, context: &mut Context, gap: GapRow) -> Result<()> {
         if context.store.gaps().insert(gap)? {
             if gap.account_id == context.account_id() && gap.device_index.is_none() {
-                context.progress.own_gap.has_shared_operations = false;
+                let own_gap = &mut context.progress.own_gap;
+                (own_gap.has_shared_operations, own_gap.has_read_record) = (false, false);
             }
             // The account may have started a conversation that no device of this one knows.
             context.invalidate_recovery_record();
