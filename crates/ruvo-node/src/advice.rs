@@ -25,7 +25,8 @@ pub struct RecoveryAdvisor<'a> {
 #[allow(missing_docs)]
 pub enum HistoryConflict {
     /// They descend from different bootstraps or recoveries of the controller.
-    Cluster { node_ids: Vec<NodeId> },
+    /// The voters in `unreachable_ids` have not answered, and may change which side that is.
+    Cluster { node_ids: Vec<NodeId>, unreachable_ids: Vec<NodeId> },
     /// The nodes of the other history no longer answer, and a restart makes `stopped_ids` forget them.
     SilentNodes { silent_ids: Vec<NodeId>, stopped_ids: Vec<NodeId> },
     /// Other nodes have continued the shard without the entries of these replicas.
@@ -54,8 +55,8 @@ pub enum RecoveryWait {
     UnconfirmedReboot,
     /// The controller has lost a majority of its disks.
     LostController,
-    /// The answer of another voter, since the disk of `node_id` may be old.
-    Voter { node_id: NodeId, awaited_id: NodeId },
+    /// The answer of another voter, since the disk of `node_id` may be old. `is_running` if that voter has a status.
+    Voter { node_id: NodeId, awaited_id: NodeId, is_running: bool },
     /// The answer of a node that the map has removed or lost.
     UnlistedNode { awaited_id: NodeId },
 }
@@ -85,7 +86,7 @@ impl<'a> RecoveryAdvisor<'a> {
         if let Some(conflict) = &status.bootstrap_conflict {
             let node_ids = self.select_discarded_side()?;
             return if node_ids.iter().any(|node_id| self.statuses.contains_key(node_id)) {
-                Some(HistoryConflict::Cluster { node_ids })
+                Some(HistoryConflict::Cluster { node_ids, unreachable_ids: self.list_unreachable_voters() })
             } else {
                 let is_stopped = |it: &&&NodeStatus| it.bootstrap_conflict.as_ref().is_some_and(|it| it.is_stopped);
                 let stopped_ids = self.statuses.values().filter(is_stopped).map(|it| it.node_id).collect();
@@ -121,7 +122,9 @@ impl<'a> RecoveryAdvisor<'a> {
         let Some(reason) = replicas().find_map(|(_, replica)| replica.recovery_wait_reason) else {
             let waits = replicas().filter_map(|(node_id, replica)| Some((node_id, replica.waiting_for?)));
             return waits.min().map(|(node_id, awaited_id)| match self.map.has_member(awaited_id) {
-                true => RecoveryWait::Voter { node_id, awaited_id },
+                true => {
+                    RecoveryWait::Voter { node_id, awaited_id, is_running: self.statuses.contains_key(&awaited_id) }
+                }
                 false => RecoveryWait::UnlistedNode { awaited_id },
             });
         };
@@ -158,8 +161,16 @@ impl<'a> RecoveryAdvisor<'a> {
         newer_replicas.max_by_key(|it| it.configuration_version).map_or(&group.replicas, |it| &it.voters)
     }
 
-    /// Selects a side that has no shard's majority, or else one that has stopped, has no data or is the smallest. The nodes without a status count as one empty side, so
-    /// that no serving node is discarded in their favor.
+    /// Lists the members without a status that are voters of a replica on a node with a bootstrap conflict.
+    fn list_unreachable_voters(&self) -> Vec<NodeId> {
+        let replicas = self.statuses.values().filter(|it| it.bootstrap_conflict.is_some()).flat_map(|it| &it.shards);
+        let voters = BTreeSet::from_iter(replicas.flat_map(|it| it.voters.iter().copied()));
+        voters.into_iter().filter(|&id| self.map.has_member(id) && !self.statuses.contains_key(&id)).collect()
+    }
+
+    /// Selects a side that has no data, or else one that has no shard's majority, does not know the other side's nodes,
+    /// has stopped or is the smallest. The nodes without a status count as one empty side, so that no serving node is
+    /// discarded in their favor.
     fn select_discarded_side(&self) -> Option<Vec<NodeId>> {
         let mut sides = BTreeMap::<Option<u64>, (bool, BTreeSet<NodeId>)>::new();
         for status in self.statuses.values().filter(|status| status.history_id.is_some()) {
@@ -184,7 +195,8 @@ impl<'a> RecoveryAdvisor<'a> {
             };
             let has_majority = replicas()
                 .any(|it| it.voters.iter().filter(|id| has_copy(it.shard_id, id)).count() * 2 > it.voters.len());
-            (has_majority, !is_stopped, replicas().next().is_some(), statuses().count())
+            let knows_other_side = !statuses().flat_map(|it| &it.bootstrap_conflict).any(|it| it.has_unknown_node);
+            (replicas().next().is_some(), has_majority, knows_other_side, !is_stopped, statuses().count())
         };
         let has_two_sides = sides.len() > 1;
         let side = sides.into_iter().min_by_key(|&(history_id, (is_stopped, _))| rank_side(history_id, is_stopped));

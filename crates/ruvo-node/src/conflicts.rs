@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use ruvo_controller::ClusterMap;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_storage::{Storage, StorageError};
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,9 @@ pub struct BootstrapConflict {
     pub nodes: Vec<NodeId>,
     /// Whether this node has stopped serving in their favor.
     pub is_stopped: bool,
+    /// Whether one of `nodes` is absent from this node's map, which then is from before that node was added.
+    #[serde(default)]
+    pub has_unknown_node: bool,
 }
 
 /// What [`Node::discard_conflicting_history`] gives up. Files in the data directory keep it.
@@ -86,10 +90,11 @@ impl Conflicts {
             || self.foreign_nodes.values().any(|node| node.has_requested_stop && !(node.is_listed && is_larger_side))
     }
 
-    pub fn describe(&self) -> Option<BootstrapConflict> {
+    pub fn describe(&self, map: &ClusterMap) -> Option<BootstrapConflict> {
         let nodes =
             Vec::from_iter(self.foreign_nodes.keys().copied().chain(self.stale_recoveries.list_conflicting_nodes()));
-        (!nodes.is_empty()).then(|| BootstrapConflict { nodes, is_stopped: self.is_stopped() })
+        let has_unknown_node = nodes.iter().any(|&node_id| map.find_node(node_id).is_none());
+        (!nodes.is_empty()).then(|| BootstrapConflict { nodes, is_stopped: self.is_stopped(), has_unknown_node })
     }
 
     /// Marks the disk for the quarantine and returns an error, once an operator's request is due.
@@ -105,7 +110,7 @@ impl Conflicts {
 impl Node {
     /// Gives up the data that conflicts with that of other nodes, so that this node can rejoin them.
     pub fn discard_conflicting_history(&mut self) -> DiscardedHistory {
-        if self.conflicts.describe().is_some() {
+        if self.conflicts.describe(&self.cluster_map).is_some() {
             self.conflicts.discard_at.get_or_insert(self.now.instant + DISCARD_DELAY);
             return DiscardedHistory::Disk;
         }
@@ -155,7 +160,7 @@ impl Node {
             !is_removed(node_id) && (is_stopped || self.now.instant < node.last_frame_at + REPORT_LIFETIME)
         });
         conflicts.peers.retain(|&node_id| !is_removed(node_id));
-        if conflicts.describe().is_none() || self.now.instant < conflicts.next_notice_at {
+        if conflicts.describe(&self.cluster_map).is_none() || self.now.instant < conflicts.next_notice_at {
             return;
         }
         conflicts.next_notice_at = self.now.instant + NOTICE_INTERVAL;

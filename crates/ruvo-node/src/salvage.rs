@@ -19,11 +19,16 @@ pub fn salvage_disk(
     incomplete_shards: &BTreeSet<ShardId>,
 ) -> Result<Vec<SalvagedReplica>, NodeError> {
     let NodeConfig { node_id, mut cluster_map, .. } = config;
-    for value in [storage.store.get(MAP_KEY)?, source.store().get(MAP_KEY).unwrap_or_default()].into_iter().flatten() {
+    if let Some(value) = storage.store.get(MAP_KEY)? {
         let delta = decode_stored_delta(&value)?;
         if cluster_map.is_from_other_bootstrap(&delta) {
             return Err(NodeError::OtherBootstrap);
         }
+        cluster_map.apply_delta(delta);
+    }
+    // A disk that `discard-history` has quarantined may have the only copy of a shard, and a map that no longer applies.
+    let source_delta = source.store().get(MAP_KEY).unwrap_or_default().map(|value| decode_stored_delta(&value));
+    if let Some(delta) = source_delta.transpose()?.filter(|delta| !cluster_map.is_from_other_bootstrap(delta)) {
         cluster_map.apply_delta(delta);
     }
     set_map_confirmed(&*storage.store, false)?;

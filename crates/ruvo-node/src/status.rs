@@ -197,7 +197,7 @@ impl Node {
             map_version: self.cluster_map.version,
             is_map_unconfirmed: !self.map_store.is_confirmed,
             history_id: self.cluster_map.find_history_id().or(self.output.bootstrap_id),
-            bootstrap_conflict: self.conflicts.describe(),
+            bootstrap_conflict: self.conflicts.describe(&self.cluster_map),
             awaited_node: self.confirmations.find_awaited_node(&self.cluster_map),
             leader_count: self.replicas.values().filter(|replica| replica.is_leader).count(),
             connection_count: self.connections.by_id.len(),

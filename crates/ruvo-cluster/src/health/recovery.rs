@@ -8,6 +8,9 @@ use ruvo_replication::RecoveryScope;
 
 use super::ClusterSurvey;
 
+const EMPTY_REPLICAS_ADVICE: &str = "every replica is empty. Mount the disks, run `ruvo admin salvage` on damaged ones, or \
+    restore a backup; if the cluster is new, its nodes were started before `ruvo relay --bootstrap`";
+
 impl ClusterSurvey {
     pub(crate) fn create_advisor(&self) -> RecoveryAdvisor<'_> {
         RecoveryAdvisor::new(&self.cluster_map, self.statuses.values().flatten().map(|status| &status.node))
@@ -16,17 +19,16 @@ impl ClusterSurvey {
     pub(super) fn describe_recovery_wait(&self, shard: &ShardInfo, advisor: &RecoveryAdvisor<'_>) -> Option<String> {
         let command = format!("`ruvo admin recover-shard {}`", format_shard_argument(shard.shard_id));
         Some(match advisor.find_recovery_wait(shard)? {
+            RecoveryWait::EmptyReplicas if shard.shard_id == CONTROLLER_SHARD_ID => {
+                format!("{EMPTY_REPLICAS_ADVICE}. Otherwise start every node and run {command}, which rebuilds the map")
+            }
             RecoveryWait::EmptyReplicas => {
-                "every replica is empty. Mount the disks, run `ruvo admin salvage` on damaged ones, or restore a backup; \
-                 if the cluster is new, its nodes were started before `ruvo relay --bootstrap`"
-                    .to_owned()
+                format!("{EMPTY_REPLICAS_ADVICE}. `ruvo admin recover-shard SHARD` instead gives up a shard's data")
             }
             RecoveryWait::Conflict => "its replicas have conflicting histories".to_owned(),
             RecoveryWait::LostSplit { child_id } => {
                 let result = match advisor.select_recovery_scope(shard.shard_id) {
-                    RecoveryScope::OwnRange => {
-                        "resumes only this shard from that copy"
-                    }
+                    RecoveryScope::OwnRange => "resumes only this shard from that copy",
                     RecoveryScope::FormerRange => "returns the whole former range to that copy",
                 };
                 format!(
@@ -61,7 +63,11 @@ impl ClusterSurvey {
             RecoveryWait::UnlistedNode { awaited_id } => format!(
                 "waiting for node {awaited_id}, which the map does not list. Start it if it exists, or run {command}"
             ),
-            RecoveryWait::Voter { node_id, awaited_id } => format!(
+            RecoveryWait::Voter { node_id, awaited_id, is_running: true } => format!(
+                "waiting for node {awaited_id}, since the disk of node {node_id} may be old. Node {awaited_id} runs: \
+                 resolve its own problem first, or check its peer port"
+            ),
+            RecoveryWait::Voter { node_id, awaited_id, is_running: false } => format!(
                 "waiting for node {awaited_id}, since the disk of node {node_id} may be old. Start node {awaited_id}, \
                  with an empty disk if necessary, or see `ruvo admin recover-shard --help`"
             ),
@@ -71,12 +77,20 @@ impl ClusterSurvey {
 
 /// Describes how the data of the node with `status` conflicts with that of others, if it does.
 pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'_>) -> Option<String> {
+    let format_conflict = || {
+        let node_ids = status.bootstrap_conflict.iter().flat_map(|conflict| &conflict.nodes).sorted().dedup().join(" ");
+        format!("conflict with nodes {node_ids}, which are from another bootstrap or recovery of the controller")
+    };
     Some(match advisor.find_conflict(status)? {
-        HistoryConflict::Cluster { node_ids } => format!(
-            "conflict with nodes {}, which are from another bootstrap or recovery of the controller. Keep one side: \
-             `ruvo admin discard-history {}` moves the data of those nodes aside. First give them the other side's \
+        HistoryConflict::Cluster { unreachable_ids, .. } if !unreachable_ids.is_empty() => format!(
+            "{}. Start nodes {} first, with empty disks if theirs are lost: their data decides which side to keep",
+            format_conflict(),
+            unreachable_ids.iter().join(" ")
+        ),
+        HistoryConflict::Cluster { node_ids, .. } => format!(
+            "{}. Keep one side: `ruvo admin discard-history {}` moves the data of those nodes aside. First give them the other side's \
              cluster.toml, and shut down those that it does not list",
-            status.bootstrap_conflict.iter().flat_map(|conflict| &conflict.nodes).sorted().dedup().join(" "),
+            format_conflict(),
             node_ids.iter().join(" ")
         ),
         HistoryConflict::SilentNodes { silent_ids, stopped_ids } => format!(

@@ -153,6 +153,7 @@ fn an_unavailable_shard_names_what_it_waits_for() {
     assert_eq!(description, "waiting for free disk space on node 2");
     let description = describe_outage(|survey| (0..3).for_each(|id| get_status(survey, id).node.shards.clear()));
     assert!(description.starts_with("every replica is empty"), "{description}");
+    assert!(description.contains("`ruvo admin recover-shard SHARD`"), "{description}");
     // An unreachable node may still have the data.
     let description = describe_outage(|survey| {
         (0..2).for_each(|id| get_status(survey, id).node.shards.clear());
@@ -252,7 +253,7 @@ fn describe_conflicts(foreign_ids: &[u32], change: impl Fn(&mut ClusterSurvey)) 
         let nodes = (0..6).filter(|id| foreign_ids.contains(id) != is_foreign).map(NodeId).collect();
         let node = &mut get_status(&mut survey, id).node;
         node.history_id = Some(is_foreign.into());
-        node.bootstrap_conflict = Some(BootstrapConflict { nodes, is_stopped: !is_foreign });
+        node.bootstrap_conflict = Some(BootstrapConflict { nodes, is_stopped: !is_foreign, has_unknown_node: false });
     }
     change(&mut survey);
     survey.assess_health().node_problems.iter().map(|problem| &problem.description).join("\n")
@@ -264,6 +265,35 @@ fn a_stopped_side_with_every_majority_is_kept() {
     assert!(description.contains("discard-history 5`") && !description.contains("discard-history 0"), "{description}");
     let description = describe_conflicts(&[5], |survey| stop_nodes(survey, |id| id == 5));
     assert!(description.contains("restart nodes 0 1 2 3 4 to"), "{description}");
+}
+
+#[test]
+fn a_stopped_node_with_the_only_data_is_kept() {
+    let description = describe_conflicts(&[0, 1, 2, 3, 4], |survey| {
+        (0..5).for_each(|id| get_status(survey, id).node.shards.clear());
+    });
+    assert!(description.contains("discard-history 0 1 2 3 4`"), "{description}");
+}
+
+#[test]
+fn the_side_that_knows_the_other_is_kept_although_it_has_stopped() {
+    let description = describe_conflicts(&[0, 1, 2], |survey| {
+        for id in 0..6 {
+            let node = &mut get_status(survey, id).node;
+            node.bootstrap_conflict.as_mut().unwrap().has_unknown_node = id < 3;
+            node.shards.iter_mut().for_each(|shard| shard.voters = vec![NodeId(id)]);
+        }
+    });
+    assert!(description.contains("discard-history 0 1 2`"), "{description}");
+}
+
+#[test]
+fn no_discard_is_advised_while_a_voter_is_unreachable() {
+    let description = describe_conflicts(&[0, 1, 2], |survey| {
+        (0..3).for_each(|id| get_status(survey, id).node.bootstrap_conflict.as_mut().unwrap().nodes = vec![NodeId(3)]);
+        stop_nodes(survey, |id| id > 3);
+    });
+    assert!(description.contains("Start nodes 4 5 first") && !description.contains("discard-history"), "{description}");
 }
 
 #[test]

@@ -54,6 +54,8 @@ pub struct DurabilityOracle {
     ranges: BTreeMap<u64, RangeModel>,
     /// By node ID: the replicas on each disk.
     views: Vec<Vec<ReplicaView>>,
+    /// The nodes that have been bootstrapped again.
+    bootstrapped_ids: BTreeSet<NodeId>,
     /// False if the fault injector itself keeps the damage to one disk at a time.
     may_lose_data: bool,
 }
@@ -107,7 +109,12 @@ impl DurabilityOracle {
             };
             (shard.first_hash, model)
         });
-        Self { ranges: ranges.collect(), views: vec![Vec::new(); host_count], may_lose_data }
+        Self {
+            ranges: ranges.collect(),
+            views: vec![Vec::new(); host_count],
+            bootstrapped_ids: BTreeSet::new(),
+            may_lose_data,
+        }
     }
 
     pub fn get_risk(&self, hash: u64) -> Risk {
@@ -136,6 +143,7 @@ impl DurabilityOracle {
     pub fn record_damage(&mut self, node_id: NodeId, damage: Damage, views: Vec<ReplicaView>) {
         self.views[node_id.0 as usize] = views;
         self.record_stop(node_id);
+        self.bootstrapped_ids.extend((damage == Damage::Bootstrapped).then_some(node_id));
         for model in self.ranges.values_mut() {
             model.damages.insert(node_id, (damage, model.commit_index));
             model.undetected_ids.remove(&node_id);
@@ -163,8 +171,9 @@ impl DurabilityOracle {
         let count_risks = |this: &Self| this.ranges.values().filter(|model| model.is_at_risk()).count();
         let risk_count = count_risks(self);
         self.record_damage(node_id, Damage::Empty, Vec::new());
+        // If the first bootstrap returns beside a second one, each may have majorities, and the advice must give up one.
         ensure!(
-            count_risks(self) == risk_count,
+            count_risks(self) == risk_count || self.bootstrapped_ids.contains(&node_id),
             "the status advised to discard a surviving majority on node {node_id}"
         );
         Ok(())

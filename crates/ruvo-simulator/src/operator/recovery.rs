@@ -73,7 +73,7 @@ fn follow_remedy(remedy: Remedy, cluster: &mut Cluster, scheduler: &mut Schedule
             }
             return Ok(());
         }
-        Remedy::ResolveConflict(HistoryConflict::Cluster { node_ids }) => {
+        Remedy::ResolveConflict(HistoryConflict::Cluster { node_ids, .. }) => {
             let kept_map = find_other_history(node_ids[0], cluster).cloned();
             (node_ids, kept_map)
         }
