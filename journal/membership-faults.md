@@ -24,6 +24,10 @@ and blocks its thread. A limit of 30 s was too low: two large groups with a rela
 | `wrong_members` | A group that was known only by a private operation showed no members and no gap | A group without its creation has a gap |
 | `wrong_failure` of a promotion | A redundant change was sealed as a no-op, which a restored backup took for a cancellation | It is sealed as an empty change |
 | `hidden_message`, found with `--churn` | A restored outbox repeated its voided first copy, and was acknowledged without a failure | It fails |
+| `wrong_failure` of an add | After the removal of the only other admin, "all members have answered" was vacuous | The confirmation waits for that admin or for an account that it added |
+| `stale_state` | Only a member revealed its state that had raced with an add | A former member does too |
+| `leak` to a former member | Only an admin told an account that its add was voided, and the group had none | The add's author does too |
+| `display_order` | A reissue dated a sealed message again, after later ones that were acknowledged | It gets the next timestamp. An equal one could replace the representing dot, and make a read message unread |
 
 I first read the reused dot as a fault of the removal in the same trace. The `conflict` event at the time of sealing showed the cause.
 
@@ -38,6 +42,8 @@ Supplying their messages too would repeat the whole history.
 
 ## What stays
 
+- **A blocked admin can delay the confirmation of its removal,** by a change of members in a group without a third member. Confirming at once
+  voided an acknowledged add. A timeout would only make that rarer. An unmodified device stops at the provisional removal.
 - **A former member keeps a message that is voided later.** Sending it the confirmation would reveal the changes of members among its
   ancestors. Sending it only while its own removal is provisional would fix the seed that showed this, but not the class.
 - **Version 0.1.0 ignores a successor.** Its rules accept a change only with an admin grant, and only an effective operation of an admin

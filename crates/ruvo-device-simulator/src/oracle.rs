@@ -122,7 +122,9 @@ impl Oracle<'_> {
 
     /// Whether some device is certain to have `operation`, or to get it.
     fn is_durable(&self, operation: &Operation) -> bool {
-        operation.discarded_at == NEVER || self.record.last_loss_at < operation.created_at && !self.has_lost_account()
+        let is_held_again = operation.is_restored && operation.settled_at == NEVER;
+        operation.discarded_at == NEVER && !is_held_again
+            || self.record.last_loss_at < operation.created_at && !self.has_lost_account()
     }
 
     /// Whether any account has lost what all of its devices had.

@@ -241,6 +241,7 @@ impl Placement {
             time_ms: self.time_ms,
             keeps_views: self.keeps_views,
             keeps_payload: self.keeps_payload,
+            reserved_timestamp: self.reserved_timestamp,
         }
     }
 }
@@ -263,6 +264,7 @@ impl TryFrom<wire::Header> for Placement {
             time_ms: message.time_ms,
             keeps_views: message.keeps_views,
             keeps_payload: message.keeps_payload,
+            reserved_timestamp: message.reserved_timestamp,
         })
     }
 }

@@ -158,7 +158,7 @@ impl Dot {
 /// An operation's position in display order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
-    /// The hybrid timestamp, or for a pending operation [`Self::FIRST_PENDING_TIMESTAMP`] plus its counter.
+    /// The hybrid timestamp, or for a pending operation that was never sealed [`Self::FIRST_PENDING_TIMESTAMP`] plus its counter.
     pub timestamp: u64,
     /// Orders equal timestamps.
     pub dot: Dot,

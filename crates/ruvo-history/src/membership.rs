@@ -122,6 +122,11 @@ impl Membership {
         self.list_published_adds(account_id).next().is_some()
     }
 
+    /// One of the latest valid operations that added `account_id`.
+    pub fn find_last_add(&self, account_id: AccountId) -> Option<MembershipId> {
+        self.list_published_adds(account_id).last().map(|grant| self.get_id(grant))
+    }
+
     /// The operations through which `account_id` is currently a member.
     pub fn list_authorization(&self, account_id: AccountId) -> Vec<MembershipId> {
         self.list_live_grants(account_id, Role::Member, &self.current).map(|grant| self.get_id(grant)).collect()
@@ -152,13 +157,16 @@ impl Membership {
     }
 
     /// The accounts that would be members if their add were not voided. Each comes with the latest timestamp of that
-    /// add and of the removals of its author.
-    pub fn list_voided_members(&self) -> Vec<(AccountId, u64)> {
+    /// add and of the removals of its author. An admin `observer` gets all, and another account those that it added.
+    pub fn list_voided_members(&self, observer: AccountId) -> Vec<(AccountId, u64)> {
         if self.current.is_effective.iter().all(|&is_effective| is_effective) {
             return Vec::new();
         }
+        let is_admin = self.is_admin(observer);
         let find_voiding_timestamp = |account_id| {
-            let adds = self.list_grants(account_id, Role::Member).filter(|grant| !self.is_ended(grant, &self.current));
+            let adds = self.list_grants(account_id, Role::Member).filter(|grant| {
+                !self.is_ended(grant, &self.current) && (is_admin || self.nodes[grant.node_index].author() == observer)
+            });
             let node_indexes = adds.flat_map(|add| {
                 let author_grants = self.grants.get(&self.nodes[add.node_index].payload().identity.author);
                 author_grants.into_iter().flatten().flat_map(|grant| &grant.removal_indexes).chain([&add.node_index])

@@ -160,6 +160,8 @@ pub struct Placement {
     pub keeps_views: bool,
     /// For a pending copy, whether it is a membership operation that was sealed before, on which others may build.
     pub keeps_payload: bool,
+    /// For a pending copy of an operation that was sealed before, the timestamp that it will get. Otherwise 0.
+    pub reserved_timestamp: u64,
 }
 
 /// An operation that [`Operation::authenticate`] accepted.
@@ -295,8 +297,12 @@ impl Header {
 
     /// The position in display order.
     pub fn position(&self) -> Position {
-        let Placement { timestamp, counter, .. } = self.placement;
-        let timestamp = if self.is_pending() { Position::FIRST_PENDING_TIMESTAMP + counter } else { timestamp };
+        let Placement { timestamp, reserved_timestamp, counter, .. } = self.placement;
+        let timestamp = match (timestamp, reserved_timestamp) {
+            (0, 0) => Position::FIRST_PENDING_TIMESTAMP + counter,
+            (0, _) => reserved_timestamp,
+            _ => timestamp,
+        };
         Position { timestamp, dot: self.dot() }
     }
 
@@ -384,6 +390,7 @@ impl Placement {
             time_ms: 0,
             keeps_views: false,
             keeps_payload: false,
+            reserved_timestamp: 0,
         }
     }
 }

@@ -197,7 +197,14 @@ impl<R: Rng> Builder<'_, '_, R> {
     fn merge_membership(&mut self, removals: Vec<Removal>) -> Result<(), HistoryError> {
         self.history.edit_conversation(self.created.conversation_id)?.last_state_view.clear();
         let action = if removals.is_empty() { Action::NoOp } else { Action::from_removals(removals, false) };
-        let payload = self.authorize(self.build_payload(Lane::Control, action))?;
+        let (mut payload, membership) = (self.build_payload(Lane::Control, action), self.load_membership()?);
+        if membership.has_role(payload.identity.author, Role::Member) {
+            payload = self.authorize(payload)?;
+        } else {
+            // It has no effect, but its dot shows the members what they lack.
+            payload.audience = vec![membership.heads().iter().copied().take(MAX_MERGED_HEAD_COUNT).collect()];
+            payload.authorization = Vec::from_iter(membership.find_last_add(payload.identity.author));
+        }
         self.add_operation(payload, None)
     }
 

@@ -3,7 +3,7 @@
 use super::History;
 use crate::codec::{decode_membership_ids, encode_membership_ids};
 use crate::merge::Subject;
-use crate::{Action, ConversationId, Draft, HistoryError, Lane, Payload, Removal, Role, StoreError};
+use crate::{Action, ConversationId, Draft, HistoryError, Lane, Payload, Removal, StoreError};
 
 /// The grants that one confirmation ends.
 const MAX_CONFIRMED_GRANT_COUNT: usize = 200;
@@ -17,7 +17,7 @@ impl History<'_> {
     /// - An admin confirms removals that their authors have not confirmed, and the leaving of other admins.
     /// - An admin names concurrent membership operations, one of which omits a member.
     /// - An admin names a member's leaving, which the relay withholds from the accounts that block that member.
-    /// - A member follows its conversation state with a no-op if the state omits a member that was added concurrently.
+    /// - A member, even a former one, follows its conversation state with a no-op if that omits a member that was added concurrently.
     pub fn plan_maintenance(
         &mut self,
         conversation_id: ConversationId,
@@ -25,7 +25,7 @@ impl History<'_> {
         has_gap: bool,
     ) -> Result<Option<Draft>, HistoryError> {
         let (membership, account_id) = (self.load_membership(conversation_id)?, self.local_account_id());
-        if !membership.has_role(account_id, Role::Member) {
+        if !membership.was_added(account_id) {
             return Ok(None);
         }
         // With either kind of gap the cutoff stays incomplete, and the same confirmation would be due again.

@@ -10,7 +10,7 @@ use super::History;
 use crate::membership::list_new_roles;
 use crate::merge::Subject;
 use crate::{
-    Action, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Record, Role, Status,
+    Action, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Position, Record, Role, Status,
     StoreError,
 };
 
@@ -120,7 +120,8 @@ impl History<'_> {
     fn move_to_incarnation(&mut self, handle: OperationHandle, may_have_copy: bool) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
         let payload = record.header.payload.clone();
-        let Placement { ref cutoff, is_cutoff_complete, ref omitted, .. } = record.header.placement;
+        let Placement { ref cutoff, is_cutoff_complete, ref omitted, timestamp, reserved_timestamp, time_ms, .. } =
+            record.header.placement;
         // The original of a restored device may have sent it, so accounts that were added since must not get it. A
         // confirmation with an outdated view would void operations.
         let may_be_sent = may_have_copy || record.header.placement.keeps_views;
@@ -131,6 +132,13 @@ impl History<'_> {
             omitted: omitted.clone(),
             keeps_views,
             keeps_payload: record.header.is_published() && payload.is_membership_operation(),
+            // It keeps its position among the device's other operations, and the first copy still represents it.
+            reserved_timestamp: if timestamp == 0 {
+                reserved_timestamp
+            } else {
+                (timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1)
+            },
+            time_ms,
             ..self.assign_placement(&payload)?
         };
         self.edit_conversation(payload.conversation_id)?.must_update_pending = true;

@@ -24,6 +24,8 @@ const MAX_CLOCK_LEAD_MS: u64 = 100 * 365 * 24 * 3_600_000;
 const MAX_IMPLICIT_LEAD_MS: u64 = 5_000;
 /// Timestamps that are ahead of the relay's time advance this many times slower than it.
 const LEADING_RATE_DIVISOR: u64 = 1_024;
+/// The least distance between new timestamps. The values between them are for reissues.
+const TIMESTAMP_STEP: u64 = 16;
 /// The size of an operation besides its payload, its cutoff and its omitted dots.
 const FIXED_BYTES: usize = 256;
 /// The most that one dot, or one range with its stream, adds to an operation.
@@ -86,9 +88,12 @@ impl History<'_> {
     pub(super) fn complete_placement(&mut self, header: &Header, relay_time_ms: u64) -> Result<Placement, StoreError> {
         let (conversation_id, action) = (header.payload.conversation_id, &header.payload.action);
         let mut placement = Placement { keeps_views: false, keeps_payload: false, ..header.placement.clone() };
-        placement.timestamp = self.issue_timestamp(conversation_id, relay_time_ms)?;
-        if placement.timestamp >> Position::LOGICAL_BITS > relay_time_ms.saturating_add(MAX_IMPLICIT_LEAD_MS) {
-            placement.time_ms = relay_time_ms;
+        placement.timestamp = std::mem::take(&mut placement.reserved_timestamp);
+        if placement.timestamp == 0 {
+            placement.timestamp = self.issue_timestamp(conversation_id, relay_time_ms)?;
+            if placement.timestamp >> Position::LOGICAL_BITS > relay_time_ms.saturating_add(MAX_IMPLICIT_LEAD_MS) {
+                placement.time_ms = relay_time_ms;
+            }
         }
         let Action::ChangeMembers { add_members, .. } = action else { return Ok(placement) };
         let max_dot_count = (MAX_OPERATION_BYTES - FIXED_BYTES - header.encoded_payload.len()) / MAX_DOT_BYTES;
@@ -242,7 +247,8 @@ impl History<'_> {
             let lead_ms = last_time_ms - relay_time_ms;
             lead_ms.checked_next_power_of_two().map_or(0, |origin_lead_ms| origin_lead_ms - lead_ms)
         });
-        let following = state.last_timestamp.saturating_add(convert(elapsed_ms) / LEADING_RATE_DIVISOR + 1);
+        let following =
+            state.last_timestamp.saturating_add(convert(elapsed_ms) / LEADING_RATE_DIVISOR + TIMESTAMP_STEP);
         let timestamp =
             following.clamp(convert(relay_time_ms), convert(relay_time_ms.saturating_add(MAX_CLOCK_LEAD_MS)));
         Ok(timestamp.min(Position::FIRST_PENDING_TIMESTAMP - 1))

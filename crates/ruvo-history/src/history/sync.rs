@@ -132,17 +132,14 @@ impl History<'_> {
         Ok(!has_buffered_add && lanes.iter().all(|&lane| lane == Lane::Control))
     }
 
-    /// If the local account is an admin, returns the accounts whose add to a group is voided, each with the relay's time
-    /// in milliseconds since which it is. The removal that voids it was not sent to them, but sync serves it.
+    /// Returns the accounts whose add to a group is voided, if the local account is an admin or the add's author. Each
+    /// comes with the relay's time in milliseconds since which it is. The removal was not sent to them, but sync serves it.
     pub fn list_voided_members(
         &mut self,
         conversation_id: ConversationId,
     ) -> Result<Vec<(AccountId, u64)>, HistoryError> {
         let membership = self.load_membership(conversation_id)?;
-        if !membership.is_admin(self.local_account_id()) {
-            return Ok(Vec::new());
-        }
-        let members = membership.list_voided_members().into_iter();
+        let members = membership.list_voided_members(self.local_account_id()).into_iter();
         Ok(members.map(|(account_id, timestamp)| (account_id, timestamp >> Position::LOGICAL_BITS)).collect())
     }
 

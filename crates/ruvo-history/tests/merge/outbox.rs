@@ -235,3 +235,18 @@ fn supplier_that_lacks_a_removal_does_not_serve_the_state_that_follows_it() {
     let vector = removed.open_history().get_version_vector(id, account_id).unwrap();
     assert!(!vector.contains(operations[operations.len() - 1].header.dot()));
 }
+
+#[test]
+fn sealed_message_keeps_its_position_after_a_reissue() {
+    let ([mut author, mut reader], id) = create_group(2);
+    let handle = create_pending(&mut author, id, Change::Send(Content::from_text("first")));
+    let first_copy = author.seal(handle, 10).operation;
+    reader.receive([&author.send_text(id, "second", 10)]);
+    let mut restored = restore_backup(&author, 0, &[handle]);
+    assert_texts(&mut restored, id, &["first", "second"]);
+
+    reader.receive([&restored.seal(handle, 500).operation]);
+    assert_texts(&mut reader, id, &["first", "second"]);
+    reader.receive([&first_copy]);
+    assert_eq!(reader.read_messages(id)[0].position, first_copy.header.position());
+}

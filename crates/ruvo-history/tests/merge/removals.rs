@@ -376,3 +376,29 @@ fn restored_operations_fail_if_their_uploaded_copies_are_voided() {
     let failures = restored.open_history().update_pending_operations(id).unwrap();
     assert_eq!(failures.iter().map(|failure| failure.0).collect::<Vec<_>>(), handles);
 }
+
+#[test]
+fn former_member_reveals_its_state_to_a_member_that_was_added_concurrently() {
+    let ([mut admin, mut former, mut added], id) = create_group(2);
+    let add = admin.publish(id, Change::AddMembers(derive_account_ids([2])), 10);
+    added.sync_from(&mut admin);
+    let (scope, key) = (ruvo_history::StateScope::Conversation, "title".to_owned());
+    admin.receive(&former.publish(id, Change::SetState { scope, key, value: "new".into() }, 10));
+    deliver(&[add, admin.publish(id, build_removal(1), 20)].concat(), [&mut former, &mut added]);
+    assert!(!get_summary(&mut added, id).has_gap);
+
+    added.receive(&run_maintenance(&mut former, id, 30));
+    assert!(get_summary(&mut added, id).has_gap);
+    added.sync_from(&mut admin);
+    assert_eq!(added.open_history().get_state(id, scope, "title").unwrap().unwrap(), "new");
+    assert!(!get_summary(&mut added, id).has_gap);
+}
+
+#[test]
+fn author_of_a_voided_add_tells_its_account_in_a_group_without_an_admin() {
+    let ([mut laptop, added], id) = create_group(1);
+    let mut phone = link_device(&laptop, 0);
+    laptop.publish(id, Change::AddMembers(vec![added.account_id()]), 10);
+    laptop.receive(&phone.publish(id, build_removal(0), 20));
+    assert_eq!(laptop.open_history().list_voided_members(id).unwrap(), [(added.account_id(), 20)]);
+}

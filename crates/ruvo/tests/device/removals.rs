@@ -192,3 +192,21 @@ fn removed_or_demoted_admin_keeps_the_changes_that_a_block_withheld() {
         assert!(creator.list_members(group_id).unwrap().iter().all(|it| it.account_id != removed.account_id()));
     }
 }
+
+#[test]
+fn removal_of_the_only_other_admin_keeps_the_add_that_a_block_withheld() {
+    let cluster = TestCluster::start();
+    let [creator, admin, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = creator.upload(creator.create_group(&[admin.account_id()])).conversation_id;
+    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    creator.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    admin.sync_once();
+    admin.publish(group_id, Change::AddMembers(vec![added.account_id()]));
+    creator.publish(group_id, Change::RemoveMembers(vec![admin.account_id()]));
+
+    added.sync_once();
+    added.send(group_id, "joined");
+    run_sync_rounds(&[&creator, &added]);
+    assert_members(&creator, group_id, &[&creator, &added]);
+    assert_members(&added, group_id, &[&creator, &added]);
+}

@@ -85,12 +85,12 @@ impl HistorySync {
                 authors.insert(index, Member { account_id, is_admin: true });
             }
         }
-        let suspects = list_suspects(context, id, &authors, &gaps, check)?.into_iter();
-        let gaps: Vec<_> = suspects.filter(|suspect| suspect.may_concern_others).map(|suspect| suspect.gap).collect();
-        let Some(opened_at) = gaps.iter().map(|gap| gap.opened_at).max() else { return Ok(false) };
+        let mut suspects = list_suspects(context, id, &authors, &gaps, check)?;
+        suspects.retain(|suspect| suspect.may_concern_others);
+        let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
 
         let mut peers = context.store.sync_peers().load_all()?;
-        if are_answered(context, id, &members, &peers, &gaps)? {
+        if are_answered(context, id, &members, &peers, &suspects)? {
             return Ok(false);
         }
         // Each answer starts a review of the groups whose `confirmed_at` is not 0.
@@ -193,25 +193,28 @@ fn is_resolved(
     suspect: Suspect,
 ) -> Result<bool> {
     if suspect.is_unconfirmed_admin {
-        return are_answered(context, id, members, peers, &[suspect.gap]);
+        return are_answered(context, id, members, peers, &[suspect]);
     }
     Ok(is_witnessed(context, id, members, peers, suspect)? || is_exhausted(context, id, members, peers, suspect)?)
 }
 
-/// Whether one member has answered since each of `gaps` opened that it lacks no change, or else all suppliers have answered.
+/// Whether one member has answered since each of `suspects` opened that it lacks no change, or else all suppliers have.
+/// Without a supplier, only a former admin itself or an account that it added can reveal its changes.
 fn are_answered(
     context: &Context,
     id: ConversationId,
     members: &[Member],
     peers: &Peers,
-    gaps: &[GapRow],
+    suspects: &[Suspect],
 ) -> Result<bool> {
     let own_account_id = context.account_id();
-    for &gap in gaps {
+    let has_supplier = list_suppliers(members).any(|account_id| account_id != own_account_id);
+    for &Suspect { gap, is_unconfirmed_admin, .. } in suspects {
         let has_answered =
             |account_id| account_id == own_account_id || gap.list_answers(peers, account_id).next().is_some();
         let is_answered = members.iter().any(|member| is_witness(id, peers, gap, member.account_id))
             || list_suppliers(members).all(has_answered)
+                && (has_supplier || !is_unconfirmed_admin || has_answered(gap.account_id))
                 && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?);
         if !is_answered {
             return Ok(false);
