@@ -194,6 +194,8 @@ Wrong steps:
 
 - I made witnesses as strict about an ordinary member's leaving as about an admin's changes. After a relay restore, one unused device of any
   member then held the group for everybody, and a test timed out. A witness now needs one answer from that member's account.
+- That still holds a group for an absent member after a relay restore. Ignoring ordinary members would end that, but send to one whose
+  leaving the relay lost, so the hold stays and the app may release it. A deleted account was awaited too, which a review found.
 - For the first contact, I first gave the gap a new time instead of extending the answer. A device whose own gap was still open kept the fault.
 - I blamed a `leak` on a hole that did not grow with a buffered removal. It now does, but the seed's cause was a former member that did
   not supply a third account's membership operation.

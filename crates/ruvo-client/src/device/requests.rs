@@ -53,10 +53,11 @@ impl Device {
         };
         match (purpose, response) {
             (Purpose::DeviceList(request), response) => {
-                let entries = match response {
-                    Some(response::Kind::DeviceList(list)) => list.entries,
-                    _ => Vec::new(),
+                let wire::DeviceListEntries { entries, is_deleted, .. } = match response {
+                    Some(response::Kind::DeviceList(list)) => list,
+                    _ => Default::default(),
                 };
+                context.store.sync_peers().set_deleted(request.account_id, is_deleted)?;
                 if context.directory.complete_request(&context.store, request, &entries)? {
                     uplink.forget_unreachable_devices(request.account_id);
                 }

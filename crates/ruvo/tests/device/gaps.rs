@@ -447,6 +447,25 @@ fn expiry_during_a_link_makes_the_device_read_the_correspondents_again() {
 }
 
 #[test]
+fn deleted_account_holds_no_group_after_a_relay_restore() {
+    for deleted_index in [0, 3] {
+        let cluster = TestCluster::start();
+        let mut devices: Vec<_> = (0..4).map(|_| SdkDevice::create_account(&cluster)).collect();
+        let member_ids: Vec<_> = devices[1..].iter().map(|device| device.account_id()).collect();
+        let id = devices[0].upload(devices[0].create_group(&member_ids)).conversation_id;
+        run_sync_rounds(&Vec::from_iter(&devices));
+        cluster.run_admin(&["delete-account", &devices.remove(deleted_index).account_id().to_string()]);
+        back_up_relay(&cluster);
+        restore_relay(&cluster);
+
+        run_sync_rounds(&Vec::from_iter(&devices));
+        devices[0].send_text(id, "sent").unwrap();
+        run_sync_rounds(&Vec::from_iter(&devices));
+        assert_eq!(devices[1].read_texts(id), ["sent"], "deleted_index {deleted_index}");
+    }
+}
+
+#[test]
 fn link_whose_approval_the_relay_lost_completes_after_another_approval() {
     let cluster = TestCluster::start();
     let (laptop, directory) = (SdkDevice::create_account(&cluster), create_directory_path(&cluster));

@@ -170,6 +170,9 @@ fn list_suspects(
             _ => Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at && !is_private),
         };
         let Some(gap) = opened_at.map(|opened_at| GapRow { opened_at, ..gap }) else { continue };
+        // A deleted account gets no message, whether or not it has left.
+        let is_deleted = context.store.sync_peers().is_deleted(gap.account_id)?;
+        let member = member.filter(|member| member.is_admin || !is_deleted);
         suspects.extend(member.map(|it| Suspect { gap, may_concern_others: it.is_admin, is_unconfirmed_admin: false }));
         suspects.extend(is_unconfirmed_admin.then_some(Suspect {
             gap,
@@ -208,13 +211,12 @@ fn are_answered(
     suspects: &[Suspect],
 ) -> Result<bool> {
     let own_account_id = context.account_id();
-    let has_supplier = list_suppliers(members).any(|account_id| account_id != own_account_id);
+    let suppliers = list_answering_accounts(context, list_suppliers(members))?;
     for &Suspect { gap, is_unconfirmed_admin, .. } in suspects {
-        let has_answered =
-            |account_id| account_id == own_account_id || gap.list_answers(peers, account_id).next().is_some();
+        let has_answered = |&account_id: &AccountId| gap.list_answers(peers, account_id).next().is_some();
+        let awaited_author = (suppliers.is_empty() && is_unconfirmed_admin).then_some(gap.account_id);
         let is_answered = members.iter().any(|member| is_witness(id, peers, gap, member.account_id))
-            || list_suppliers(members).all(has_answered)
-                && (has_supplier || !is_unconfirmed_admin || has_answered(gap.account_id))
+            || suppliers.iter().chain(&list_answering_accounts(context, awaited_author)?).all(has_answered)
                 && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?);
         if !is_answered {
             return Ok(false);
@@ -260,24 +262,36 @@ fn is_exhausted(
     suspect: Suspect,
 ) -> Result<bool> {
     let (gap, own_account_id) = (suspect.gap, context.account_id());
-    let mut witnesses: BTreeSet<_> = list_suppliers(members).chain([gap.account_id]).collect();
-    witnesses.remove(&own_account_id);
+    let witnesses = list_answering_accounts(context, list_suppliers(members).chain([gap.account_id]))?;
     Ok(witnesses.iter().all(|&account_id| gap.list_answers(peers, account_id).next().is_some())
-        && resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices))
+        && (context.store.sync_peers().is_deleted(gap.account_id)?
+            || resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices)))
         && context.store.unverified().is_empty()?
         && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?)
-        && (members.len() == 1 || confirms_members(context, id, &witnesses, suspect)?))
+        && (members.len() == 1 || witnesses.is_empty() || confirms_members(context, id, &witnesses, suspect)?))
+}
+
+/// Returns the other accounts among `account_ids` that are not deleted.
+fn list_answering_accounts(
+    context: &Context,
+    account_ids: impl IntoIterator<Item = AccountId>,
+) -> Result<BTreeSet<AccountId>> {
+    let mut answering_ids = BTreeSet::new();
+    for account_id in account_ids.into_iter().filter(|&id| id != context.account_id()) {
+        answering_ids.extend((!context.store.sync_peers().is_deleted(account_id)?).then_some(account_id));
+    }
+    Ok(answering_ids)
 }
 
 /// Whether an account has yet to answer that a lost or restored device of the own account may have added to a group.
 fn awaits_correspondents(context: &Context, peers: &Peers) -> Result<bool> {
     let own_gap = context.progress.own_gap;
-    let is_awaited = |gap: &GapRow| {
-        gap.is_unbounded
-            && gap.account_id != context.account_id()
-            && gap.list_answers(peers, gap.account_id).next().is_none()
-    };
-    Ok(own_gap.is_unbounded && (!own_gap.has_read_record || context.store.gaps().load_all()?.iter().any(is_awaited)))
+    if !own_gap.is_unbounded || !own_gap.has_read_record {
+        return Ok(own_gap.is_unbounded);
+    }
+    let mut gaps = context.store.gaps().load_all()?;
+    gaps.retain(|gap| gap.is_unbounded && gap.list_answers(peers, gap.account_id).next().is_none());
+    Ok(!list_answering_accounts(context, gaps.iter().map(|gap| gap.account_id))?.is_empty())
 }
 
 /// Whether the answers of `witnesses` confirm every member, including each witness that may have been removed.

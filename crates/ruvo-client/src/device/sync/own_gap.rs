@@ -141,7 +141,8 @@ impl HistorySync {
         for account_id in account_ids {
             if account_id != gap.account_id && !gap.is_supplied_by(peers, account_id) {
                 let devices = resolve_peers(context, account_id)?;
-                is_supplied &= devices.as_ref().is_some_and(Vec::is_empty);
+                is_supplied &=
+                    devices.as_ref().is_some_and(Vec::is_empty) || context.store.sync_peers().is_deleted(account_id)?;
                 self.start_outdated_exchanges(context, peers, &devices.unwrap_or_default(), gap.opened_at)?;
             }
         }

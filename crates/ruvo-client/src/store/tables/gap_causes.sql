@@ -56,6 +56,9 @@ CREATE TABLE earlier_completions (
     PRIMARY KEY (conversation_id, account_id)
 ) WITHOUT ROWID;
 
+-- The accounts that the relay has reported as deleted. They answer no request.
+CREATE TABLE deleted_accounts (account_id BLOB PRIMARY KEY) WITHOUT ROWID;
+
 -- The blocks that may have withheld a change of a group's members.
 CREATE TABLE withheld_changes (
     account_id BLOB PRIMARY KEY,

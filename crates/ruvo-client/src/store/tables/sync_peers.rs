@@ -1,5 +1,5 @@
 //! `sync_peers`: this device's latest request to each other device, and that device's latest answer. Also
-//! `incomplete_answers`: the devices that it answered while it had a gap.
+//! `incomplete_answers`: the devices that it answered while it had a gap, and `deleted_accounts`: those that cannot answer.
 
 use std::collections::BTreeMap;
 
@@ -138,6 +138,18 @@ impl PeerTable<'_> {
             (RequestState::Sent as u8, first, last),
         )?;
         Ok(())
+    }
+
+    pub fn set_deleted(&self, account_id: AccountId, is_deleted: bool) -> Result<()> {
+        let sql = match is_deleted {
+            true => "REPLACE INTO deleted_accounts (account_id) VALUES (?)",
+            false => "DELETE FROM deleted_accounts WHERE account_id = ?",
+        };
+        self.0.execute(sql, [account_id.0]).map(drop)
+    }
+
+    pub fn is_deleted(&self, account_id: AccountId) -> Result<bool> {
+        self.0.query_value("SELECT EXISTS (SELECT 1 FROM deleted_accounts WHERE account_id = ?)", [account_id.0])
     }
 
     pub fn add_incomplete_answer(&self, peer: DeviceAddress) -> Result<()> {
