@@ -332,3 +332,8 @@ stated limit of that version, so earlier operations for such an account are no l
 | The device list version in a send's result | Any version after the loss of a majority, as in `Welcome` | The same snapshot from before a link |
 | The final drain | The device's later sessions subscribe too | A late proof of a rollback ended a session before its acknowledgement, and a send-only session acknowledges nothing |
 | The least snapshot rate | 256 of the largest bodies a second, instead of the smallest | A transfer of 12.4 MB ran at its limit of 381 kB/s for 32 s |
+
+## A restore in place after a relay restore
+
+The relay now refuses the incarnation that a device has given up after a rollback, so the test's snapshot is superseded. The test
+expects that and resumes it. A second case with two relay restores keeps the old steps, and both keep the assertions.

@@ -372,6 +372,10 @@ fn pending_removal_keeps_a_message_that_the_relay_lost() {
 
 #[test]
 fn restore_in_place_is_detected_if_the_lost_copy_logged_in_after_a_relay_restore() {
+    [1, 2].into_iter().for_each(check_restore_in_place);
+}
+
+fn check_restore_in_place(relay_restore_count: usize) {
     let cluster = TestCluster::start();
     let laptop = SdkDevice::create_account(&cluster);
     back_up_relay(&cluster);
@@ -380,14 +384,21 @@ fn restore_in_place_is_detected_if_the_lost_copy_logged_in_after_a_relay_restore
     let directory = laptop.close();
     let snapshot: Vec<_> =
         list_files(&directory).into_iter().map(|path| (std::fs::read(&path).unwrap(), path)).collect();
-    restore_relay(&cluster);
-    SdkDevice::open(directory.clone()).sync_once();
+    for _ in 0..relay_restore_count {
+        restore_relay(&cluster);
+        SdkDevice::open(directory.clone()).sync_once();
+    }
     for (bytes, path) in snapshot.iter().filter(|(bytes, path)| std::fs::read(path).ok().as_ref() != Some(bytes)) {
         std::fs::write(path, bytes).unwrap();
     }
 
     let restored = SdkDevice::open(directory);
     let events = restored.subscribe();
+    // The relay knows only the incarnation that the lost copy replaced last.
+    if relay_restore_count == 1 {
+        assert!(matches!(restored.sync(TIMEOUT), Err(Error::DeviceSuperseded)));
+        restored.resume().unwrap();
+    }
     restored.sync_once();
     assert!(
         std::iter::from_fn(|| events.wait_for_event(Duration::ZERO)).any(|it| matches!(it, Event::RestoreDetected))
