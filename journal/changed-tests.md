@@ -337,3 +337,6 @@ stated limit of that version, so earlier operations for such an account are no l
 
 The relay now refuses the incarnation that a device has given up after a rollback, so the test's snapshot is superseded. The test
 expects that and resumes it. A second case with two relay restores keeps the old steps, and both keep the assertions.
+One seed reported a reused sequence after a lost majority, although the device had received `CursorAhead` for it. The check now
+forgets the sequences after that resync's cursor. In another, an old image passed the sync counter that an earlier snapshot had
+lowered, so the oracle now treats it as a snapshot.

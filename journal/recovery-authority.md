@@ -53,6 +53,8 @@ wall clock, the current nodes adopted it, and both sides acknowledged sends with
   for such a row, and the controller retires it. At first nodes also retired their replicas by the map alone, and a parent's row from a
   lost history then superseded an intact child. A leader that had only observed such a row reported it, with the same result.
 - With only the controller's nodes contacting former ones, removed nodes served while those three were paused. Three others now do too.
+- A node with an old map took a recovered configuration from a frame, then the current map, and carried the epoch to the other
+  side. It now adopts a frame's recoveries with the frame.
 - A recovery rewrote the retention along with the rows. It now has its own version, which peers exchange on connecting.
 - The simulator's oracle still excuses losses in a range with a quorum of old disks.
 

@@ -63,3 +63,11 @@ replaces it. The load generator counted that violation as a lost send; it now fa
 A rollback silently ended a block. The first fix repeated a device's blocks only after it had detected a loss on the relay, and its
 test failed, probably because the device's last position had survived. A block that is missing without a logged unblock now counts as
 proof too. If the rollback also lost an unblock, a device that never saw it blocks the account again. That is visible, and leaks nothing.
+
+## Two false proofs
+
+In 2 of 100,000 seeds without any damage, a shard started an epoch. Its leader had yet to apply a split, took a child's position
+for its own, and logged the check. The entry now names the hash, and only its owner applies it.
+
+After a rollback, a login replaces whichever incarnation the shard has. A delayed login of the device's previous incarnation then
+replaced its successor, which stopped as superseded. The shard now stores that predecessor, and a login that loses this race reads again.

@@ -87,8 +87,8 @@ impl ClusterMap {
             // Not even a restored controller lowers it: the shards may have used it.
             self.feature_version = self.feature_version.max(delta.feature_version);
             self.controller_epoch = delta.controller_epoch;
-            // A node of an earlier release omits them.
-            if !delta.recoveries.is_empty() {
+            // A node of an earlier release omits them, and a peer's frame may have brought later ones.
+            if !self.recoveries.starts_with(&delta.recoveries) {
                 self.recoveries = delta.recoveries;
             }
             self.policy = delta.policy;

@@ -31,6 +31,8 @@ pub struct PendingLogin {
     login: Login,
     is_verified: bool,
     replaced_active_incarnation: bool,
+    /// Whether its request replaces the incarnation that the shard had, whichever that was.
+    is_replacing_any_incarnation: bool,
     /// The request to make once the one in flight succeeds.
     next_request: Option<shard_request::Kind>,
 }
@@ -113,6 +115,7 @@ impl Node {
             login,
             is_verified: false,
             replaced_active_incarnation: false,
+            is_replacing_any_incarnation: false,
             next_request: None,
         }));
         self.request_read_check(shard_id, ReadWaiter::Login(connection_id));
@@ -133,6 +136,10 @@ impl Node {
     pub(crate) fn resume_login(&mut self, connection_id: ConnectionId, result: Result<(), Error>) {
         let Some(pending) = self.get_pending_login(connection_id) else { return };
         let shard_id = pending.shard_id;
+        // A delayed login of the same device may have changed the incarnation since the read.
+        let is_overtaken =
+            |error: &Error| error.code() == ErrorCode::DeviceSuperseded && pending.is_replacing_any_incarnation;
+        let result = result.or_else(|error| if is_overtaken(&error) { Ok(()) } else { Err(error) });
         match (result, pending.next_request.take()) {
             (Err(error), _) => self.close_with_error(connection_id, error),
             (Ok(()), Some(request)) => self.send_login_request(connection_id, request),
@@ -199,12 +206,13 @@ impl Node {
             };
             let has_incarnation = (listed_device.sends.incarnation, listed_device.sends.epoch) == (incarnation, epoch);
             // The incarnation that the shard has may be one that the device replaced in the lost entries.
-            let (replaced_incarnation, predecessor_incarnation) =
-                if is_rolled_back && listed_device.sends.predecessor_incarnation != incarnation {
-                    (listed_device.sends.incarnation, pending.login.replaced_incarnation)
-                } else {
-                    (pending.login.replaced_incarnation, 0)
-                };
+            pending.is_replacing_any_incarnation =
+                is_rolled_back && listed_device.sends.predecessor_incarnation != incarnation;
+            let (replaced_incarnation, predecessor_incarnation) = if pending.is_replacing_any_incarnation {
+                (listed_device.sends.incarnation, pending.login.replaced_incarnation)
+            } else {
+                (pending.login.replaced_incarnation, 0)
+            };
             pending.replaced_active_incarnation |= is_rolled_back
                 && ![0, incarnation].contains(&replaced_incarnation)
                 && listed_device.sends.epoch == epoch;

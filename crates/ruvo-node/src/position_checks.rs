@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::NodeId;
-use ruvo_shard::format::command;
+use ruvo_shard::format::{CheckPosition, command};
 
 use crate::node::Node;
 use crate::peer_wire::{PositionCheck, peer_message};
@@ -52,7 +52,8 @@ impl Node {
         // Only a shard with a branch has the feature version of that command.
         let positions = check.positions.into_iter().filter(|_| shard.history_position().is_some());
         for position in positions.filter(|&position| shard.has_lost_answer(position)) {
-            self.submissions.submit(key, command::Kind::CheckPosition(position), self.now.instant);
+            let check = CheckPosition { shard_hash: check.first_hash, answer: Some(position) };
+            self.submissions.submit(key, command::Kind::CheckPosition(check), self.now.instant);
         }
     }
 }

@@ -108,6 +108,12 @@ impl Node {
             if is_query {
                 self.output.send_to_peer(source, Kind::StaleRecovery(0));
             }
+            // The frame may give replicas the epochs of those recoveries, long before the sender's map arrives.
+            if recoveries.len() > map.recoveries.len() && recoveries.starts_with(&map.recoveries) {
+                self.cluster_map.recoveries = recoveries.to_vec();
+                self.output.recovery_header.update(&self.cluster_map.recoveries);
+                self.map_store.forget_stored_version();
+            }
             return true;
         };
         if stale_nodes.insert(source, (recovery_id, self.now.instant)).is_none() {

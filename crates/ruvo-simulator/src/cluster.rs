@@ -16,7 +16,7 @@ use bytes::Bytes;
 use ruvo_node::{AccountStatus, ConnectionId, Effect, JobResult, Node, NodeError};
 use ruvo_protocol::{AccountId, NodeId};
 use ruvo_replication::OpenError;
-use ruvo_storage::{Job, SimulatedDisk, Storage};
+use ruvo_storage::{DiskCondition, Job, SimulatedDisk, Storage};
 
 use self::device_network::DeviceLink;
 pub use self::device_network::Segment;
@@ -284,7 +284,7 @@ impl Cluster {
         let is_rollback_undetected = host.has_unchecked_rollback && condition.is_some_and(|it| !it.is_data_lost());
         host.has_unchecked_rollback &= result.is_err();
         if is_rollback_undetected {
-            self.oracle.record_undetected_rollback(node_id);
+            self.oracle.record_undetected_rollback(node_id, condition == Some(DiskCondition::Current));
         } else if had_hidden_damage {
             self.oracle.record_damage(node_id, Damage::Empty, Vec::new());
         }

@@ -5,6 +5,7 @@ use ruvo_protocol::wire::{HistoryPosition, ResyncReason};
 use super::forwarding::Fixture;
 use super::*;
 use crate::PositionStatus;
+use crate::format::{CheckPosition, DestinationPosition, command};
 use crate::history::MAX_BRANCH_COUNT;
 
 impl TestShard {
@@ -230,4 +231,16 @@ fn a_destination_that_lost_an_answered_batch_starts_one_epoch_and_continues() {
     assert_eq!(fixture.forward_first_item(), []);
     assert_eq!(fixture.destination.shard.epoch(), epoch);
     assert_eq!(fixture.read_bodies(), ["kept", "new"]);
+}
+
+#[test]
+fn only_the_owner_of_a_hash_checks_its_position() {
+    let mut shard = TestShard::new(HashRange { first: 0, last: 99 }, &[]);
+    shard.start_branch(1);
+    let (epoch, position) = (shard.shard.epoch(), Some(HistoryPosition { branch_id: 2, index: 9 }));
+    for (shard_hash, expected_change) in [(100, false), (99, true)] {
+        let answer = Some(DestinationPosition { epoch, position });
+        shard.apply(command::Kind::CheckPosition(CheckPosition { shard_hash, answer }));
+        assert_eq!(shard.shard.epoch() != epoch, expected_change);
+    }
 }

@@ -179,8 +179,15 @@ impl DurabilityOracle {
         Ok(())
     }
 
-    /// Records that the node has started with an old disk, and found nothing wrong with it.
-    pub fn record_undetected_rollback(&mut self, node_id: NodeId) {
+    /// Records that the node has started with an old disk, and found nothing wrong with it. If it `is_current` by its
+    /// sync counter, which an earlier snapshot has lowered, it votes like a snapshot.
+    pub fn record_undetected_rollback(&mut self, node_id: NodeId, is_current: bool) {
+        if is_current && self.list_risks().any(|risk| risk.is_undetectable) {
+            let has_old_image = |model: &RangeModel| model.find_damage(node_id) == Some(Damage::OldImage);
+            if self.ranges.values().any(has_old_image) {
+                self.record_damage(node_id, Damage::OldSnapshot, self.get_views(node_id).to_vec());
+            }
+        }
         self.ranges.values_mut().for_each(|model| _ = model.undetected_ids.insert(node_id));
         self.find_outdated_quorums();
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ruvo_checker::{DeviceNumber, MailboxRecord, OperationId};
-use ruvo_protocol::wire::{self, ErrorCode, ResyncRequired, Send, Welcome, request};
+use ruvo_protocol::wire::{self, ErrorCode, ResyncReason, ResyncRequired, Send, Welcome, request};
 use ruvo_replication::is_recovered_epoch;
 use ruvo_session::{Credentials, DisconnectReason, Event, Session, SessionConfig, StopReason};
 
@@ -219,6 +219,13 @@ impl Device {
             }
             Event::ResyncRequired(resync) => {
                 scheduler.add_count(&format!("resyncs.{:?}", resync.reason()), 1);
+                // The device has been told that the sequences after its new cursor start again.
+                if resync.reason() == ResyncReason::CursorAhead {
+                    let cursor = resync.resume_cursor.as_ref().map_or(0, |cursor| cursor.sequence);
+                    if ledger.accounts[self.mailbox.account_index].risk.loss_time.is_some() {
+                        ledger.get_mailbox(self.mailbox).operation_ids.retain(|&(_, sequence), _| sequence <= cursor);
+                    }
+                }
                 process.unstored.push(Unstored::Resync { resync, received_ms: scheduler.now.as_millis() as u32 });
             }
             Event::SendCompleted { send_sequence, result } => {

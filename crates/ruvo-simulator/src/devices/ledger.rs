@@ -81,7 +81,7 @@ pub struct MailboxModel {
     /// The acknowledged operations that the mailbox must have, and so a lower bound on its last sequence.
     pub acknowledged_count: u64,
     /// What any copy of the device has received at each sequence: by epoch if data may be lost, and otherwise under 0.
-    operation_ids: BTreeMap<(u64, u64), OperationId>,
+    pub operation_ids: BTreeMap<(u64, u64), OperationId>,
 }
 
 pub struct OperationModel {
