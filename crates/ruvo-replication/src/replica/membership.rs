@@ -31,6 +31,8 @@ pub(super) struct Membership {
     /// The newest configuration with this member that the node or a peer knew to be committed. A log that lacks it
     /// wins an election only after a loss, and then the shard continues with the members that it last had.
     observed: Option<Arc<Configuration>>,
+    /// The newest configuration in `observed` that had a log position. That of a forced recovery has none yet.
+    last_positioned: Option<Arc<Configuration>>,
     pub removal: Option<Removal>,
     /// The version of the latest removal that an operator has overridden by a forced recovery, or 0.
     pub overridden_version: u64,
@@ -48,6 +50,7 @@ impl Membership {
             active: Arc::clone(&configuration),
             checkpointed: Arc::clone(&configuration),
             observed: record.observed_configuration.clone().map(Arc::new),
+            last_positioned: None,
             removal: None,
             overridden_version: 0,
             target: Target::default(),
@@ -98,6 +101,8 @@ impl Replica {
                 // It was deposed, or its history replaced a lost one without a recovery and may overlap another shard.
                 self.step_down(self.raft.term(), context);
             }
+            let previous = self.membership.observed.take().filter(|it| it.entry_position().is_some());
+            self.membership.last_positioned = previous.or(self.membership.last_positioned.take());
             (self.membership.observed, self.membership.removal) = (Some(Arc::new(configuration.clone())), None);
             self.update_active_configuration(context);
             if std::mem::take(&mut self.recovery.fences.has_conflict) {
@@ -105,7 +110,7 @@ impl Replica {
                 self.recovery.is_discard_requested = false;
                 self.require_write(context);
             }
-            if self.find_missed_entry().is_some() {
+            if configuration.entry_position().is_some() && self.find_missed_entry().is_some() {
                 tracing::error!(shard = %self.shard, "the log has forked before a committed configuration");
                 self.start_recovery(ReplicaCondition::Lost, context);
             } else {
@@ -125,6 +130,8 @@ impl Replica {
     /// old disks, in an earlier configuration, creates such a log.
     pub(super) fn find_missed_entry(&self) -> Option<LogPosition> {
         let (committed, last_position) = (self.newest_committed_configuration(), self.log().last_position());
+        let fallback = self.membership.last_positioned.as_ref().filter(|_| committed.entry_position().is_none());
+        let committed = fallback.unwrap_or(committed);
         committed.entry_position().filter(|&entry| {
             self.find_configuration(last_position.index).version() < committed.version()
                 && entry <= last_position

@@ -1,6 +1,6 @@
 //! Which evidence starts an epoch or deletes a replica, and what happens when two histories meet.
 
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{Options, RecoveryPlan, RecoveryScope, RecoveryWaitReason};
 
 use crate::cluster::Cluster;
@@ -242,8 +242,8 @@ fn a_reverted_majority_does_not_repeat_a_term() {
     assert_ne!(terms[0], terms[1]);
 }
 
-#[test]
-fn a_voter_that_forked_with_former_voters_supersedes_no_current_one() {
+/// Moves the shard to nodes 0, 3 and 4, forks the log of node 0 with the former voters, and stops all nodes.
+fn fork_voter_with_former_voters() -> Cluster {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     cluster.run_for(1000);
@@ -264,9 +264,28 @@ fn a_voter_that_forked_with_former_voters_supersedes_no_current_one() {
         cluster.run_for(1000);
         (0..3).for_each(|node| cluster.stop_node(node, true));
     }
+    cluster
+}
+
+#[test]
+fn a_voter_that_forked_with_former_voters_supersedes_no_current_one() {
+    let mut cluster = fork_voter_with_former_voters();
     [0, 3, 4].into_iter().for_each(|node| cluster.start_node(node));
     cluster.run_until(10_000, |cluster| cluster.is_converged());
     assert_eq!(cluster.find_converged_history(SHARD).unwrap().values.len(), 25);
+}
+
+#[test]
+fn a_forked_voter_votes_for_the_target_of_a_forced_recovery_that_narrows_the_range() {
+    let mut cluster = fork_voter_with_former_voters();
+    [0, 3].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(3000);
+    let next_shard = Some((ShardId(7), 1000));
+    let plan = cluster.update_node(0, |process, now| {
+        process.replication.force_recovery(SHARD, RecoveryScope::OwnRange, next_shard, false, now)
+    });
+    assert_eq!(plan.unwrap().unwrap().source, NodeId(3));
+    cluster.step_until(5000, |cluster| cluster.list_leaders(SHARD) == [3]);
 }
 
 #[test]
