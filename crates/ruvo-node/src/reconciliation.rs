@@ -43,9 +43,13 @@ impl Node {
     pub(crate) fn is_replica_unlisted(&self, shard_id: ShardId) -> bool {
         let (map, configuration) = (&self.cluster_map, self.replication.configuration(shard_id));
         let row = configuration.range().map_or(&map.controller, |range| map.find_shard(range.first));
+        // A replica that refutes the row's configuration never joins that group, although the row may name its node.
+        let is_member = || {
+            row.has_node(self.node_id) && !build_configuration(map, row).is_some_and(|it| configuration.refutes(&it))
+        };
         self.control.reporter.is_map_confirmed(map)
             && (row.shard_id != shard_id
-                || (!row.has_node(self.node_id) && self.replication.replica_status(shard_id).leader.is_none()))
+                || (self.replication.replica_status(shard_id).leader.is_none() && !is_member()))
     }
 
     fn reconcile_replicas(&mut self) {
