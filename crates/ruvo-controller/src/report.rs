@@ -112,6 +112,11 @@ impl Reporter {
 
     /// Handles [`Message::ReportReceived`].
     pub fn handle_receipt(&mut self, sequence: u64, map_version: u64) {
+        if sequence.abs_diff(self.sequence) >= MAX_REPORT_DISTANCE {
+            // The delayed report of an earlier process has replaced this one's.
+            self.sent = None;
+            return;
+        }
         self.confirmed_version = Some(self.confirmed_version.map_or(map_version, |version| version.min(map_version)));
         if sequence == self.sequence {
             (self.due_at, self.retry_delay) = (None, MIN_RETRY_DELAY);

@@ -65,6 +65,17 @@ fn map_is_confirmed_although_the_first_leader_never_committed_its_version() {
 }
 
 #[test]
+fn node_reports_again_after_the_receipt_of_an_earlier_process() {
+    let map = ClusterMap { controller_leader: Some(NodeId(1)), ..build_map(3, 3, 1) };
+    let (mut reporter, mut outbox, now) = (Reporter::new(NodeId(0), 0), Vec::new(), std::time::Instant::now());
+    for (receipt_sequence, expected_count) in [(1, 1), (1 << 40, 1), (2, 2), (2, 2)] {
+        reporter.update(NodeReport::default(), &map, now, &mut outbox);
+        assert_eq!(outbox.len(), expected_count);
+        reporter.handle_receipt(receipt_sequence, 1);
+    }
+}
+
+#[test]
 fn controller_that_lost_a_split_gives_another_range_another_id() {
     let mut map = build_map(3, 3, 1);
     let last_hash = map.find_range(map.shards[1].first_hash).last;
