@@ -340,3 +340,8 @@ expects that and resumes it. A second case with two relay restores keeps the old
 One seed reported a reused sequence after a lost majority, although the device had received `CursorAhead` for it. The check now
 forgets the sequences after that resync's cursor. In another, an old image passed the sync counter that an earlier snapshot had
 lowered, so the oracle now treats it as a snapshot.
+
+## Leaving during a block
+
+A block does not hold leaving, because every member would go on sending to the account meanwhile. The leaving thus omits a member that the
+blocked admin has added. `leak` now accepts that this member sends to the account, and only if the account had blocked its adder before that add.

@@ -31,6 +31,8 @@ pub struct Record {
     pub reorderings: Vec<Reordering>,
     /// The last time at which the relay may have dropped an acknowledged envelope.
     pub last_loss_at: Time,
+    /// Each attempt to block: by whom, of whom and when.
+    pub blocks: Vec<(AccountNumber, AccountNumber, Time)>,
     /// When the relay was last restored.
     pub relay_restored_at: Option<Time>,
     /// Those that need no oracle, such as an unexpected error.

@@ -94,6 +94,7 @@ impl Oracle<'_> {
                     && add.number < removal.number
                     && window.must_know(removal, window.removal_time)
                     && self.is_effective(removal)
+                    && !self.may_omit_device(removal, window)
             };
             !window.may_know(add, window.last_end) || removals.iter().any(ends_add)
         };
@@ -104,6 +105,20 @@ impl Oracle<'_> {
         } else {
             Status::Uncertain
         }
+    }
+
+    /// Whether `removal` is a leaving, which no block holds, and a block may have hidden the add of the window's account
+    /// from its author. That account may then send to the author without any sign of a gap.
+    fn may_omit_device(&self, removal: &Operation, window: &Window) -> bool {
+        let is_hidden = |add: &Operation| {
+            let is_blocked = |&(blocker, blocked, time): &(_, _, Time)| {
+                (blocker, blocked) == (removal.account, add.account) && time <= add.settled_at.min(removal.settled_at)
+            };
+            matches!(add.action, Action::Add(_)) && self.record.blocks.iter().any(is_blocked)
+        };
+        removal.action == Action::Remove(removal.account)
+            && window.operation.is_some()
+            && self.list_adds(removal.conversation, self.record.devices[window.device].account).any(is_hidden)
     }
 
     pub(super) fn list_adds(

@@ -133,6 +133,10 @@ impl Users {
         let (account, is_blocked, timeout) =
             (self.choose_other_account(device), self.random.random(), self.draw_timeout());
         self.log_action(device, format_args!("{} a{account}", if is_blocked { "blocks" } else { "unblocks" }));
+        if is_blocked {
+            let block = (self.get_account(device), account, system::get_time());
+            self.record.borrow_mut().blocks.push(block);
+        }
         self.record.borrow_mut().note_loss_until(NEVER);
         let account_id = self.get_account_id(account);
         // The oracle allows for either outcome.

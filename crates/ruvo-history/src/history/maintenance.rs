@@ -1,9 +1,11 @@
 //! Finds the operations that a device must create by itself, so that a group's members agree and removals are final.
 
+use ruvo_protocol::AccountId;
+
 use super::History;
 use crate::codec::{decode_membership_ids, encode_membership_ids};
 use crate::merge::Subject;
-use crate::{Action, ConversationId, Draft, HistoryError, Lane, Payload, Removal, StoreError};
+use crate::{Action, ConversationId, Draft, HistoryError, Lane, Payload, Removal, Role, StoreError};
 
 /// The grants that one confirmation ends.
 const MAX_CONFIRMED_GRANT_COUNT: usize = 200;
@@ -46,6 +48,22 @@ impl History<'_> {
                 && membership.is_admin(account_id)
                 && heads.iter().any(|&head| membership.omits_member(vec![head])));
         Ok(is_due.then_some(Draft::MergeMembership { conversation_id, removals }))
+    }
+
+    /// If the local account was removed before it could follow its conversation state with a no-op, returns the members
+    /// that the state omits, each with the relay's time in milliseconds of the last change of members. Sync serves it.
+    pub fn list_members_without_state(&mut self, id: ConversationId) -> Result<Vec<(AccountId, u64)>, HistoryError> {
+        let membership = self.load_membership(id)?;
+        let state_view = &self.load_conversation(id)?.state.last_state_view;
+        let state_view = decode_membership_ids(state_view, "last_state_view").map_err(StoreError::new)?;
+        if state_view.is_empty() || membership.has_role(self.local_account_id(), Role::Member) {
+            return Ok(Vec::new());
+        }
+        let Some(audience) = membership.list_audience(&[state_view]) else { return Ok(Vec::new()) };
+        let records = self.load_subject(&Subject::Members(id))?;
+        let changed_at = records.iter().filter_map(|record| record.header.time_ms()).max().unwrap_or(0);
+        let omitted_ids = membership.members().iter().filter(|account_id| audience.binary_search(account_id).is_err());
+        Ok(omitted_ids.map(|&account_id| (account_id, changed_at)).collect())
     }
 
     /// Remembers the view of an own operation that is being sealed, if it is the last control operation and writes state.

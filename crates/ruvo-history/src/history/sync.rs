@@ -114,6 +114,10 @@ impl History<'_> {
         if !membership.was_added(account_id) || membership.has_role(account_id, Role::Member) {
             return Ok(false);
         }
+        // The operations before a pending leaving still need the current members.
+        if membership.exclude_pending_operations().is_some_and(|it| it.has_role(account_id, Role::Member)) {
+            return Ok(false);
+        }
         let streams = self.list_streams(id, None)?;
         // It could read an operation whose header is damaged, which may even be its add.
         if streams.iter().any(|(_, state)| state.has_hole_through(state.last_removed_counter)) {
