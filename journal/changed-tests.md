@@ -181,6 +181,27 @@ the device is told so. Asserting that needs a benchmark that counts expired enve
 
 A second reader, who did not write these three tests, accepted the replacement with that limit.
 
+## Verdicts on the following sections
+
+These come from reading each change, by a model that wrote none of them. No fault was injected.
+
+| Section | As strict |
+|---|---|
+| Recovery without a timeout | Yes for `reinstallation.rs`. No won election is stricter than no leader after 2 s. The random faults were not read |
+| The device simulator's oracle | Yes where a row says so, and for links, syncs and holds. The other rows are exemptions that are limited to their causes. `is_untraceable` is wider than its reason: it also applies if the relay's backup had the operation |
+| Orders of operations | Yes. It is exhaustive again |
+| The relay simulator with replaced nodes | Yes for the time, which may only be early, and for `OtherBootstrap`, whose wipe the durability oracle judges. The other rows were not read |
+| Tests that predate holds | Yes for the changed rules, with two losses. `convergence` no longer kills an online `send` to a group. Random pruning compares no digest where pruning has ended a wait for a content |
+| Removal of a blocked admin, and two conflict tests | Yes. They are new, and assert their results |
+| Intermediate node | Yes for the faults. It no longer detects a slow return to the grid, below its timeout |
+| A range has one history again | **Weaker**, only for ranges that lost a majority. Nothing requires such a risk to end before the seed does |
+| A held operation is no supply | Yes. `dead_end` still reports an unsent operation without a hold |
+| The same virtual time | Yes, stricter |
+| Results that no device can know | Yes. Each exemption needs its cause in the record. The row on `wrong_failure` was not read |
+| Confirmed reboots | Yes for `fork_shard` and the watermarks. The other rows were not read |
+| The relay simulator after a loss | Yes for `DeviceSuperseded`, `Unauthenticated` and the liveness timeout, since the commands are finitely many. The other rows were not read |
+| A second cluster in the simulator | **Weaker**, by two limits that the documents state |
+
 ## Recovery without a timeout
 
 These asserted behavior that [recovery-authority.md](recovery-authority.md) removed. The tests in `reinstallation.rs` now
@@ -345,3 +366,12 @@ lowered, so the oracle now treats it as a snapshot.
 
 A block does not hold leaving, because every member would go on sending to the account meanwhile. The leaving thus omits a member that the
 blocked admin has added. `leak` now accepts that this member sends to the account, and only if the account had blocked its adder before that add.
+## A lost delete, and damaged headers
+
+Not yet checked by a second reader.
+
+| Check of the device simulator | Change | Reason |
+|---|---|---|
+| `deleted_text` | A delete does not bind if a restore discarded it before its message was first acknowledged, from a restored outbox | The message had failed, so its delete went to no other account, and no store has it |
+| `has_gap` of an observation | It is read after the state and the members | Reading those may find the damage that opens the gap |
+| With `--damage-headers` only | A device with a damaged header counts as one that has lost a store, and may get `unknown_message` | The header may have been the only copy |

@@ -46,8 +46,9 @@ Not tried: forks of a process or of a device list, lost one-time keys, 16 lost d
 The first three rows and the last are fixed since, and a blocked admin holds operations only after a change of members
 ([sync-gaps.md](sync-gaps.md#a-blocked-members-leaving)). The hold with two members stays, because no answer confirms its own author.
 
-Minor: a cancelled value stays in its author's files; only the sending device marks a message to a deleted account as failed;
-a device that has revoked itself still returns receipts.
+A damaged title is [now a gap](damaged-headers.md). Of three minor faults, two are fixed: a cancelled value stayed in its author's
+files, and a device that had revoked itself still returned receipts. Only the sending device marks a message to a deleted account as
+failed. Telling the others would need a private operation for each such message.
 
 Reading the code found nearly all of these. The random sequences found the restored sender, and the blocked member again.
 In 10 of them, an account outside the group showed a lasting gap after a relay restore, which is right: it cannot know.
@@ -65,6 +66,8 @@ These verdicts come from reading the changes through 26b057c.
 | `later_member_does_not_close_the_gap_of_an_absent_author` | **No.** It accepts a hold or none |
 | `blocked_account_reaches_no_device_until_it_is_unblocked` | The gap is the new rule, but the comparison of digests was lost |
 | Mailbox checks, a forgotten send, large groups, pruning, future timestamps, notifications, the model | Yes, for the changed rules |
+
+All five are restored: format 6 has a fixture, and the three device tests assert `pending_count`, exactly one hold, and equal digests.
 
 ## The simulator's oracle
 
@@ -91,11 +94,22 @@ It generates no account deletion, damaged header or old device, and rule 6's can
 That is 18% slower, against a limit of 10%. The newer build won the first round, so noise may explain part of it. A profile showed no
 dominant function on the applying thread. `--compare` fails between these builds, because the older one cannot open store format 6.
 
-Work that was added later, and is not measured:
+The 18% did not reproduce. The machine has no hardware counters, so I divided the samples of `perf` by those in Ed25519 verification,
+which is the same work in both builds. The applying thread and the whole process then cost 1% more than at 571889e. Raw CPU time
+had differed by 11 to 19% in the same profiles. The number of syncs is equal, and the log gets 18% more pages.
 
-- `may_change_history` decrypts an Olm body behind a backlog, and `open_envelope` decrypts it again.
-- `undo_if_damaged` reads and hashes each outgoing content, and `seal` does so again. `seal` should report the damage itself.
-- After any pruning, `mark_read` scans each stream from its first range with a readable message.
+Both builds with thin LTO, on 8 cores of an idle 32-vCPU AMD EPYC guest, in four alternating rounds of five runs:
+
+| Build | Medians of the rounds | Median | Range | CPU time | Written |
+|---|---|---|---|---|---|
+| 571889e | 2.90, 3.19, 2.87, 2.77 s | 2.89 s | 2.63 to 3.26 s | 18.1 to 21.5 s | 340 MiB |
+| 9d6d7f2 | 2.82, 2.70, 3.12, 3.13 s | 2.97 s | 2.69 to 3.42 s | 18.0 to 21.0 s | 365 MiB |
+
+That is 3% slower, and within the noise. Before that run, a receipt in a backlog stopped being decrypted twice, and an outgoing content
+hashed twice. The benchmark's catch-up has neither, so their gain is not measured.
+
+The whole benchmark takes 760 s of CPU time instead of 298. Its 51 senders never received, and now apply their mailboxes before each
+group operation.
 
 `first_created_handle` is not stored, so it cannot tell that an earlier process created an operation after a restore. That is why an
 offline send still omits a new member. Each outbox entry should record the copy of the store that created it.

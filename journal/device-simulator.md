@@ -40,6 +40,8 @@ simulator's own fault with late links, which [changed-tests.md](changed-tests.md
 | `silent_gap` on a new member | A new epoch fixed the recipients of pending operations, as if a backup had contained them | Only a restore does, and not for those created since the store was opened |
 | `failed_but_shown` | Only a message left the list of failures when it took effect after all | Any operation does |
 | `state_leak` to a removed member | A supplier that lacked the removal served the state that followed it | State with an incomplete view is not served |
+| `delayed_by_outage` behind a removal | Its confirmation waited for the removal's acceptance, but only a completion caused a `SendAck`. An existing test passed through the reconnect after 20 s | A node reports unreported acceptances when the device pings |
+| `delivery_order` at a new member | A direct message overtook a group message that waited for the mailbox, which then added its recipient | Such an operation blocks all later shared ones |
 | `not_held` for a listed operation | A held delete cannot be undone | `not_cancellable` |
 
 Options for the inbox, none of which was timed:
@@ -48,7 +50,7 @@ Options for the inbox, none of which was timed:
 |---|---|
 | Apply supplied operations with their batch | A crash between the stages loses them, because an Olm message decrypts once |
 | Empty the pipeline before each Olm body | Delivery receipts are Olm bodies, and would serialize a catch-up |
-| **Decrypt the body without storing the session, and wait unless it is a receipt** | Chosen. A receipt in a backlog is decrypted twice |
+| **Decrypt the body without storing the session, and wait unless it is a receipt** | Chosen. A receipt's session is then stored at once, so only other bodies are decrypted twice |
 
 I first wanted to refuse the cancellation of anything that a backup may have contained. A device cannot tell those operations from
 ones that an earlier process created after the restore, and a restore is the usual cause of a hold, so the failure is withdrawn instead.
@@ -65,5 +67,4 @@ Seeds 0 to 7,499 are not clean. These failed when this was written, and a seed r
 | Seeds | Violation | What is known |
 |---|---|---|
 | 1070 | `wrong_failure` | An admin that blocks another removes it, and voids an acknowledged promotion |
-| 1362 | `deleted_text` | Both accounts were restored twice, and the gap closed |
-| 6755, 4066 | `delivery_order`, `delayed_by_outage` | Not diagnosed |
+| 613930 | `delivery_order` | A device applies its mailbox before it learns of a block by another own device, so the gap shows about 100 ms late. Waiting for the list would add a round trip to each login |

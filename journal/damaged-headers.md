@@ -1,0 +1,42 @@
+# Damaged headers on a device
+
+## Problem
+
+A header's checksum turned one flipped bit into `corrupt_store` for good. A title is in its header, so the list of conversations
+failed, and after an add so did every sync. A damaged content was already a gap that sync repaired.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Skip the record in each listing, and remove it at the end of the transaction, as for a content | The same transaction could seal a message with a membership that lacks a removal |
+| Store a placeholder that awaits its header | In a group's control lane it would be a membership operation. Merging, serving and confirming would each need an exception |
+| **Roll back, remove every damaged record, and repeat the call** | Chosen. The history is then that of a device which never received them, which the merge rules already define |
+
+A row's columns have the dot, the subject's key and the resolution, which is enough to correct the totals and to resolve the subject
+again. A stream remembers its highest removed counter, so that a missing last operation is a hole too. The repair verifies all
+headers, because it must load others, and a lost sector damages many.
+
+No other device has an operation of the outbox. A no-op in its place needs the ID and the audience that were lost, and dropping it
+leaves its edits waiting. A second copy of the header in SQLite needs no rule at all, and costs one row per own operation.
+
+## What the simulator found
+
+Directed tests passed, even with a zeroed file. With flipped bits in random headers, 82 of 1,200 seeds failed:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `corrupt_store` from every sync | The acknowledgement deleted the copy, the next read failed, and the rollback brought the copy back, so the repair found nothing | It rewrites the header from the copy |
+| `silent_gap` on a requester | The supplier found the damage while it answered, and still claimed completeness | The end of an answer reports damaged streams |
+| `not_supplied` after a damaged creation | Without members, the request left out the account's own operations | It asks for them |
+| `missing_membership` from every sync | Reissuing a pending operation needed its view | It has no recipients until it is addressed again |
+| A member seemed removed, without a gap | A former member ignores holes in the control lane, and the damaged header was its second add | Damage is always a gap |
+| `stale_state`, `wrong_members` | The monitor read `has_gap` before the query that found the damage | It reads it last |
+
+The oracle now treats such a device like one that has lost its store. With `--damage-headers`, 28 of seeds 0 to 2,499 still fail:
+17 with `false_gap`, 5 with a missing message and no gap, 4 with `not_supplied`, 2 with `stale_state` and 1 with `leak`; one has two
+of these. They are not diagnosed. Seeds flip several headers, often on several devices, and the traces that I read had lost the only
+copy of a change of members. The option is therefore off by default, also with `--all-features`.
+
+A group whose creation is damaged, and in which no other account has written, knows nobody to ask but the account's other devices.
+Its gap lasts until a member writes or syncs.
