@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use ruvo_protocol::AccountId;
 
 use super::History;
+use crate::membership::list_new_roles;
 use crate::merge::Subject;
 use crate::{Content, ConversationId, HistoryError, OperationHandle, Record, RemovedRecord, StoreError, Stream};
 
@@ -60,6 +62,19 @@ impl History<'_> {
         let mut streams = self.list_streams(id, None)?;
         streams.retain(|(_, state)| state.has_hole_through(state.last_removed_counter));
         Ok(streams.into_iter().map(|(stream, _)| stream).collect())
+    }
+
+    /// If the group `id` has a damaged header, returns the accounts that its waiting membership operations give a role.
+    /// They may be members, although the group does not list them.
+    pub fn list_members_behind_damage(&mut self, id: ConversationId) -> Result<BTreeSet<AccountId>, HistoryError> {
+        let mut account_ids = BTreeSet::new();
+        if !self.list_damaged_streams(id)?.is_empty() {
+            self.scan_waiting(id, |_, record| {
+                account_ids.extend(list_new_roles(&record.header.payload).map(|(account_id, _)| account_id));
+                Ok(())
+            })?;
+        }
+        Ok(account_ids)
     }
 
     /// Whether the own operation `handle` names a membership operation that damage has removed. Its recipients are then

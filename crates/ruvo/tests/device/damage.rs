@@ -171,6 +171,21 @@ fn member_whose_second_add_is_damaged_shows_a_gap_and_regains_the_group() {
 }
 
 #[test]
+fn admin_whose_first_add_is_damaged_omits_no_member() {
+    let cluster = TestCluster::start();
+    let [admin, first, second] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[])).conversation_id;
+    let [first_add, _] = [&first, &second]
+        .map(|device| admin.upload(admin.submit(group_id, Change::AddMembers(vec![device.account_id()]))));
+    run_sync_rounds(&[&admin, &first, &second]);
+
+    let admin = damage_file(admin, "headers", &first_add.operation_id.0[8..]);
+    admin.send_text(group_id, "to all").unwrap();
+    run_sync_rounds(&[&admin, &first, &second]);
+    assert_converged(&[&admin, &first, &second], group_id, &["to all"]);
+}
+
+#[test]
 fn supplier_that_finds_a_damaged_header_closes_no_gap() {
     let cluster = TestCluster::start();
     let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));

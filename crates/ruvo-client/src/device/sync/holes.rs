@@ -36,6 +36,7 @@ impl HistorySync {
         let admins = members.iter().filter(|member| member.is_admin || !id.is_group()).map(|member| member.account_id);
         let authors = holes.iter().map(|row| row.hole.account_id);
         let mut account_ids: BTreeSet<_> = admins.chain(authors).chain([context.account_id()]).collect();
+        account_ids.extend(context.history.run(&context.store, |history| history.list_members_behind_damage(id))?);
         let is_answered = account_ids.len() == 1
             || peers
                 .iter()

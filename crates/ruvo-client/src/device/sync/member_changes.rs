@@ -55,6 +55,10 @@ impl HistorySync {
         suspects.retain(|suspect| suspect.gap.opened_at > check.confirmed_at);
         let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
 
+        // The listed members may have answered without the change, or be none but this account.
+        if !context.history.run(&context.store, |history| history.list_members_behind_damage(id))?.is_empty() {
+            return Ok(true);
+        }
         let mut peers = context.store.sync_peers().load_all()?;
         for suspect in suspects {
             // The account that the operation removes or demotes need not answer, but its answer counts.
