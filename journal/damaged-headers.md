@@ -31,12 +31,13 @@ Directed tests passed, even with a zeroed file. With flipped bits in random head
 | `not_supplied` after a damaged creation | Without members, the request left out the account's own operations | It asks for them |
 | `missing_membership` from every sync | Reissuing a pending operation needed its view | It has no recipients until it is addressed again |
 | A member seemed removed, without a gap | A former member ignores holes in the control lane, and the damaged header was its second add | Damage is always a gap |
-| `stale_state`, `wrong_members` | The monitor read `has_gap` before the query that found the damage | It reads it last |
+| `silent_gap`, `leak` | An admin that lost its first add listed only itself, so nobody's answer was awaited | The group is held while a change waits behind damage, and the accounts that it names are asked |
+| `stale_state`, `wrong_members` | The monitor read `has_gap` before the query that found the damage. So did `history` and `list-conversations` | They read it last |
 
-The oracle now treats such a device like one that has lost its store. With `--damage-headers`, 28 of seeds 0 to 2,499 still fail:
-17 with `false_gap`, 5 with a missing message and no gap, 4 with `not_supplied`, 2 with `stale_state` and 1 with `leak`; one has two
-of these. They are not diagnosed. Seeds flip several headers, often on several devices, and the traces that I read had lost the only
-copy of a change of members. The option is therefore off by default, also with `--all-features`.
+The oracle now treats such a device like one that has lost its store. With `--damage-headers`, 22 of seeds 0 to 2,499 still fail:
+17 with `false_gap`, 3 with a missing message and no gap (1373, 1615, 2245), 2 with `not_supplied` and 1 with `stale_state`; one has
+two of these. They are not diagnosed. A seed flips several headers, often on several devices. The option is therefore off by default, also with `--all-features`.
 
 A group whose creation is damaged, and in which no other account has written, knows nobody to ask but the account's other devices.
-Its gap lasts until a member writes or syncs.
+Its gap lasts until a member writes or syncs. A damaged read marker of an account with one device leaves `has_gap` set for good,
+where `has_private_gap` would be the better signal.

@@ -337,9 +337,8 @@ impl Invocation {
                 self.print_fields(&json!({"value": value.as_deref().map(String::from_utf8_lossy)}))
             }
             QueryCommand::ListConversations { limit } => {
-                let conversations = client.list_recent_conversations(limit.unwrap_or(usize::MAX))?;
-                let rows = conversations.into_iter().map(|entry| ConversationRow::load(&client, entry));
-                self.print_conversations(rows.collect::<Result<_, _>>()?, &client.list_gaps()?)
+                let rows = ConversationRow::load_recent(&client, limit.unwrap_or(usize::MAX))?;
+                self.print_conversations(rows, &client.list_gaps()?)
             }
             QueryCommand::ListMembers { conversation_id } => {
                 self.print_rows(client.list_members(conversation_id)?.into_iter().map(MemberRow::from).collect())

@@ -58,7 +58,17 @@ pub struct OperationRow {
 }
 
 impl ConversationRow {
-    pub fn load(client: &Client, conversation: Conversation) -> ruvo_client::Result<Self> {
+    pub fn load_recent(client: &Client, limit: usize) -> ruvo_client::Result<Vec<Self>> {
+        let conversations = client.list_recent_conversations(limit)?.into_iter();
+        let mut rows = conversations.map(|entry| Self::load(client, entry)).collect::<Result<Vec<_>, _>>()?;
+        // Reading a damaged title opens a gap.
+        let conversations = client.list_recent_conversations(limit)?.into_iter();
+        let gap_ids: std::collections::BTreeSet<_> = conversations.filter(|it| it.has_gap).map(|it| it.id).collect();
+        rows.iter_mut().for_each(|row| row.has_gap |= gap_ids.contains(&row.conversation_id));
+        Ok(rows)
+    }
+
+    fn load(client: &Client, conversation: Conversation) -> ruvo_client::Result<Self> {
         let Conversation { id, direct_peer, unread_count, has_gap, has_private_gap, last_message, .. } = conversation;
         let title = client.get_state(id, StateScope::Conversation, "title")?;
         Ok(Self {

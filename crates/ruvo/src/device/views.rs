@@ -72,13 +72,15 @@ impl HistoryView {
         conversation_id: ConversationId,
         after: Option<Position>,
     ) -> ruvo_client::Result<Self> {
-        let Conversation { unread_count, has_gap, has_private_gap, digest, .. } =
-            client.get_conversation(conversation_id)?;
+        let had_gap = client.get_conversation(conversation_id)?.has_gap;
         let mut messages = Vec::new();
         for page in read_pages(client, conversation_id, after) {
             messages.extend(page?.iter().map(MessageView::from));
         }
-        Ok(Self { messages, unread_count, has_gap, has_private_gap, digest: digest.to_string() })
+        // Reading a damaged message opens a gap.
+        let Conversation { unread_count, has_gap, has_private_gap, digest, .. } =
+            client.get_conversation(conversation_id)?;
+        Ok(Self { messages, unread_count, has_gap: had_gap || has_gap, has_private_gap, digest: digest.to_string() })
     }
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use ruvo_client::{Change, ConversationId, FailureReason, StateScope};
 
-use crate::fixture::TestCluster;
+use crate::fixture::{TestCluster, run_command};
 use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
 
 /// Flips a bit in the last occurrence of `bytes` in one of the device's files.
@@ -135,6 +135,24 @@ fn damaged_title_is_a_gap_for_a_query_a_change_and_a_sync() {
     run_sync_rounds(&devices);
     assert_converged(&devices, group_id, &[""; 0]);
     assert_eq!(devices.map(|device| read_title(device, group_id).unwrap()), ["Costs"; 3]);
+}
+
+#[test]
+fn command_that_finds_damage_reports_its_gap() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let direct_id = friend.open_conversation(&phone);
+    friend.send_all(direct_id, &["pay 100".into(), "last".into()]);
+    let group_id = friend.upload(friend.create_group(&[phone.account_id()])).conversation_id;
+    friend.publish(group_id, build_title_change("Budget"));
+    phone.sync_once();
+
+    let directory = damage_file(damage_file(phone, "contents", b"100"), "headers", b"Budget").close();
+    let run = |arguments: &[&str]| {
+        run_command(&[&["device", "--offline", "--dir", directory.to_str().unwrap()], arguments].concat()).1
+    };
+    assert_eq!(run(&["history", &direct_id.to_string()])["has_gap"], true);
+    assert_eq!(run(&["list-conversations"])["conversations"][1]["has_gap"], true);
 }
 
 #[test]
