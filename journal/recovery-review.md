@@ -12,7 +12,7 @@ The build was 74aa062, and a61754e for fault 12 and a repetition of 7 to 9. Most
 | | Scenario | Result | Likely cause | Fix verified |
 |---|---|---|---|---|
 | 1 | The former nodes get a backup from before the move, while the others are paused for 12 s | Two clusters acknowledge sends, also after the pause. `status` is critical and names no command | The stale controller's map gets the wall clock as its version, and the current nodes adopt it | Yes, after the pause. The stale side serves during it |
-| 2 | The former nodes are removed, and reboot with old disks | They acknowledge a send that never arrives, without a gap. `status` is healthy | No node contacts a removed one | Yes while a node of the controller runs; see 19 |
+| 2 | The former nodes are removed, and reboot with old disks | They acknowledge a send that never arrives, without a gap. `status` is healthy | No node contacts a removed one | Yes while a current node contacts them; see 19 |
 | 3 | The same without the removal | They acknowledge a send before they detect the conflict. `discard-history` and a sync repair it | To them it is a power loss | Partly: they still serve while the current nodes are paused |
 | 4 | A forced recovery from a backup that precedes a split. The abandoned node returns | Its replica of the child stays without a leader, and the node is not ready | Nothing retires that replica | Yes |
 | 5 | One disk from another bootstrap, and one empty disk, in 6 nodes | Two intact nodes stop serving, also after the foreign node has stopped | The empty node counts as the foreign node's peer | Yes. The empty node still adopts the foreign ID, and needs `discard-history` |
@@ -78,20 +78,21 @@ No fix explains their passing runs, so the causes are still present.
 
 Another model, which wrote none of the code either, filled in the column "Fix verified" and tried those faults' neighbors. It ran
 3 to 9 processes with default settings, on a72c124 and 1d3ec06, and followed the commands that `status` names. Each scenario ran
-once or twice.
+one to four times. The fixes of faults 13 to 22 were checked on caabf7e and 1b90b36.
 
 | | Scenario | Result | Cause | Fix verified |
 |---|---|---|---|---|
-| 13 | Two of three disks are empty or bootstrapped, and the third node is down. Only the controller is forced. The third returns intact | `status` advises discarding the only copy, and `salvage` then refuses it. With bootstrapped disks the cluster is healthy, without any account | The forced controller draws a new `bootstrap_id`, and the advice ranks a side that serves above one that has data | No |
-| 14 | A shard awaits a node that runs, but is in a conflict or has no replica yet | `status` says to start that node "with an empty disk if necessary", also if it has the only copy | The advice does not check whether the node has answered | No |
-| 15 | The former nodes are bootstrapped again and get one account. One current node returns before the others | `status` advises discarding the current node | The number of nodes decides, although only one side's map lists the other | No |
-| 16 | Every replica of the controller or of a shard is empty | `status` does not name `recover-shard`, although no salvage or backup may exist | The text omits it. The simulator's operator runs it all the same | No |
-| 17 | One bit of each node's manifest is flipped | `salvage` reports the shards as loaded, and ignores the intact WAL. Every account is lost | The manifest has the WAL's salt | No |
-| 18 | One bit of the store's metadata is flipped on each node | `salvage` fails, although the journal and the WAL are intact | The store does not open | No |
-| 19 | Removed nodes reboot with old disks while the controller's nodes are paused and three other nodes run | They acknowledge sends, and `status` never shows a conflict. The senders' next sync delivered them | Only the controller's nodes contact removed ones | No |
-| 20 | The former nodes get a backup of version 0.1.0, serve, and are discarded, before or after `finalize-upgrade` | Their devices get `device_superseded` without a copy. Their sends are missing without a gap, until `resume` | That side has feature version 1 | No |
-| 21 | A power loss during a rolling upgrade, while the controller's nodes have version 0.1.0 | 6 of 12 shards wait for a confirmation that it cannot give | The first survey starts before the map's feature version is set | No |
-| 22 | The same with one lost disk. Or a former voter with version 0.1.0 is still in the map's row | Shards wait, in the second case until that node was upgraded. `status` names no upgrade | That version neither confirms nor reports a missing replica | No |
+| 13 | Two of three disks are empty or bootstrapped, and the third node is down. Only the controller is forced. The third returns intact | `status` advises discarding the only copy, and `salvage` then refuses it. With bootstrapped disks the cluster is healthy, without any account | The forced controller draws a new `bootstrap_id`, and the advice ranks a side that serves above one that has data | Yes, for the advice |
+| 14 | A shard awaits a node that runs, but is in a conflict or has no replica yet | `status` says to start that node "with an empty disk if necessary", also if it has the only copy | The advice does not check whether the node has answered | Yes |
+| 15 | The former nodes are bootstrapped again and get one account. One current node returns before the others | `status` advises discarding the current node | The number of nodes decides, although only one side's map lists the other | Yes |
+| 16 | Every replica of the controller or of a shard is empty | `status` does not name `recover-shard`, although no salvage or backup may exist | The text omits it. The simulator's operator runs it all the same | Yes |
+| 17 | One bit of each node's manifest is flipped | `salvage` reports the shards as loaded, and ignores the intact WAL. Every account is lost | The manifest has the WAL's salt | Yes |
+| 18 | One bit of the store's metadata is flipped on each node | `salvage` fails, although the journal and the WAL are intact | The store does not open | Yes |
+| 19 | Removed nodes reboot with old disks while the controller's nodes are paused and three other nodes run | They acknowledge sends, and `status` never shows a conflict. The senders' next sync delivered them | Only the controller's nodes contact removed ones | Yes, with those three nodes running |
+| 20 | The former nodes get a backup of version 0.1.0, serve, and are discarded, before or after `finalize-upgrade` | Their devices get `device_superseded` without a copy. Their sends are missing without a gap, until `resume` | That side has feature version 1 | No. It is now a documented limit |
+| 21 | A power loss during a rolling upgrade, while the controller's nodes have version 0.1.0 | 6 of 12 shards wait for a confirmation that it cannot give | The first survey starts before the map's feature version is set | Yes |
+| 22 | The same with one lost disk. Or a former voter with version 0.1.0 is still in the map's row | Shards wait, in the second case until that node was upgraded. `status` names no upgrade | That version neither confirms nor reports a missing replica | No, but `status` names the upgrade in the first case. The second was not repeated |
+| 23 | Nodes 0 to 2 of a grown cluster get a backup from before its growth, while the others are down. Half of the shards are only on them | The advised `discard-history` also moves those shards' only copies aside. `status` then asks for a salvage or a restore | It discards whole disks | No |
 
 ### What held
 
@@ -108,7 +109,7 @@ Not tried: load, partitions, failed syncs, swapped disks, snapshots of memory, `
 
 ### Changed tests and the simulator's oracle
 
-These verdicts come from reading the changes from 4360997 to 6e37232.
+These verdicts come from reading the changes from 4360997 to 1b90b36.
 
 | Change | As strict |
 |---|---|
@@ -122,7 +123,13 @@ These verdicts come from reading the changes from 4360997 to 6e37232.
 | The operator follows `status` in the severity `EpochChange` | Yes for data. **No** for P7: it runs any named command, not only the controller's recovery beside a bootstrap |
 | A new command counts as progress | Yes. Only distinct ones count |
 | A removed node with another history is not awaited | **No.** Nothing checks that it stops, which is faults 2 and 19 |
-| The operator shares the advice of `status` | Stricter, except for fault 16. It acts only on a connected cluster, so it cannot find fault 15, and it never forces a controller that awaits a node, as in 13 |
+| The operator shares the advice of `status` | Stricter. It acts only on a connected cluster, so it cannot find fault 15, and it never forces a controller that awaits a node, as in 13 |
+| A send's result has any device list version after a lost majority | As for `Welcome`. It undoes a part of the first row |
+| An outdated controller puts a range at risk | Weaker, for a documented limit. The product's own leader triggers it, and it also marks the loss as undetectable |
+| A device without a position logs in during a risk | **No.** Sends that the intact majority stored before the risk become optional for that account |
+| The advice may discard a surviving majority on a node that was ever bootstrapped again | **No.** It does not require that the other side has a majority too, so the check is off on such nodes |
+| An old disk that its sync counter accepts counts as a snapshot, and sequences may repeat after `CursorAhead` | Weaker, and allowed: only after an earlier risk, and the device is told |
+| The final drain subscribes, and the least snapshot rate is higher | Yes for safety. Slow transfers of large bodies are no longer drawn |
 | A leader's epoch counts once an undamaged voter follows it | Yes |
 | `fork_shard` and its test use machine snapshots | Yes, with the new test that rebooted disks never lead |
 | One forced replica instead of three, and 1,024 branches | Stricter, and as strict |
@@ -137,7 +144,7 @@ The simulator runs one build, so it cannot find faults 21 and 22.
 
 | Limit | Evidence or design |
 |---|---|
-| Former voters serve until a current node reaches them | Any current node has their addresses (fault 19). And old disks from after `add-node` list the current nodes, but a rebooted controller does not wait for them |
+| Former voters serve until a current node reaches them | Any current node has their addresses, and only the controller's and three more contact them. Old disks from after `add-node` list the current nodes, but a rebooted controller does not wait for them |
 | With more than about 10 former nodes, one can serve until its turn | Contacts from all nodes would raise that bound with the cluster's size |
 | A removed node that exits leaves no conflict in `status` | It knows that it has served, and could report that to the node that stopped it |
 | A device that lacks a message from a wrong clock writes before it | That message waits in its mailbox, and the relay knows its time. Only concurrent messages are affected, until the next sync |
