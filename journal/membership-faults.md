@@ -28,6 +28,8 @@ and blocks its thread. A limit of 30 s was too low: two large groups with a rela
 | `stale_state` | Only a member revealed its state that had raced with an add | A former member does too |
 | `leak` to a former member | Only an admin told an account that its add was voided, and the group had none | The add's author does too |
 | `display_order` | A reissue dated a sealed message again, after later ones that were acknowledged | It gets the next timestamp. An equal one could replace the representing dot, and make a read message unread |
+| A new member kept a former one | A leaving that omitted it was revealed only by an admin | Its author reveals it too |
+| A reviewer's `add-member` was acknowledged without an effect | The stale device listed the account, and dropped the add. The simulator's users never added a listed member | It gives another grant. Deciding at the seal would still fail if the first grant is voided later |
 
 I first read the reused dot as a fault of the removal in the same trace. The `conflict` event at the time of sealing showed the cause.
 
@@ -46,6 +48,8 @@ Supplying their messages too would repeat the whole history.
   voided an acknowledged add. A timeout would only make that rarer. An unmodified device stops at the provisional removal.
 - **A former member keeps a message that is voided later.** Sending it the confirmation would reveal the changes of members among its
   ancestors. Sending it only while its own removal is provisional would fix the seed that showed this, but not the class.
+- **An admin that the operator deletes stays the admin.** A member could claim that it is deleted, but other devices could check that only
+  with the relay. That would make the relay an authority on membership, and a restore of the relay would revert the fact.
 - **Version 0.1.0 ignores a successor.** Its rules accept a change only with an admin grant, and only an effective operation of an admin
   gives one. A group without an admin has neither, so no encoding can help. Refusing the successor's changes would be worse: the removed
   member would then read everybody's messages, instead of only those of old devices. The changelog has the upgrade step.

@@ -189,7 +189,7 @@ although it may hide that the account has left, after which no change of members
 | `not_supplied` in a large group | Only authors and admins were asked for a hole, and the device was both | It asks four members a day |
 | `silent_gap` after an expiry during a link | The own gap grew, but kept the correspondents that it had read before | It reads the recovery record again |
 | `leak` when a held sender left | Its pending leaving made it a former member, which ignores holes in the control lane | Only a sealed leaving does |
-| `stale_state` on a new member | The state's author was removed before it could reveal the state with a no-op | It starts an exchange with that member |
+| `stale_state` on a new member | The state's author was removed before it could reveal the state with a no-op | It started an exchange with that member. The [no-op of a former member](membership-faults.md) replaced that |
 | `not_supplied` after pruning | A device displayed an edit, which a new device could not without the original's text | An edited message awaits no content |
 
 Wrong steps:

@@ -195,6 +195,10 @@ impl Users {
         let subject = self.random.random_range(0..self.scenario.active_account_count);
         match view.members.get(&subject) {
             None => Some(Action::Add(subject)),
+            // The view may be outdated.
+            Some(&is_admin) if self.scenario.has_churn && subject != account && self.random.random_bool(0.15) => {
+                Some(if is_admin { Action::Promote(subject) } else { Action::Add(subject) })
+            }
             Some(_) if subject == account && self.random.random_bool(0.7) => None,
             Some(false) if self.scenario.has_churn && self.random.random_bool(0.6) => Some(Action::Promote(subject)),
             Some(_) if self.random.random_bool(0.65) => Some(Action::Remove(subject)),

@@ -90,7 +90,7 @@ pub enum Change {
     },
     /// Marks the messages that this device shows as read.
     MarkRead,
-    /// Adds accounts, as an admin. Current members are ignored.
+    /// Adds accounts, as an admin. A current member is added again, because this device may lack its removal.
     AddMembers(Vec<AccountId>),
     /// Removes members, as an admin. Any member may remove itself, and an admin only admins that were promoted later.
     /// If no admin would remain, the earliest remaining member is promoted first.
@@ -273,10 +273,10 @@ impl<R: Rng> Builder<'_, '_, R> {
         let copies = self.list_own_copies(message_id)?;
         for audience in BTreeSet::from_iter(copies.iter().map(|record| &record.header.payload.audience)) {
             let action = Action::Delete { target: copies[0].header.payload.identity };
-            self.add_operation(
-                Payload { audience: audience.clone(), ..self.build_payload(Lane::Message, action) },
-                None,
-            )?;
+            let payload = Payload { audience: audience.clone(), ..self.build_payload(Lane::Message, action) };
+            // A delete keeps its view, so it could not be sealed without it.
+            self.history.compute_recipients(&payload)?;
+            self.add_operation(payload, None)?;
         }
         Ok(())
     }

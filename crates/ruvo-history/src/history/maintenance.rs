@@ -1,11 +1,9 @@
 //! Finds the operations that a device must create by itself, so that a group's members agree and removals are final.
 
-use ruvo_protocol::AccountId;
-
 use super::History;
 use crate::codec::{decode_membership_ids, encode_membership_ids};
 use crate::merge::Subject;
-use crate::{Action, ConversationId, Draft, HistoryError, Lane, Payload, Removal, Role, StoreError};
+use crate::{Action, ConversationId, Draft, HistoryError, Lane, Payload, Removal, StoreError};
 
 /// The grants that one confirmation ends.
 const MAX_CONFIRMED_GRANT_COUNT: usize = 200;
@@ -19,7 +17,7 @@ impl History<'_> {
     /// - An admin confirms removals that their authors have not confirmed, and the leaving of other admins.
     /// - An admin names concurrent membership operations, one of which omits a member.
     /// - An admin names a member's leaving, which the relay withholds from the accounts that block that member.
-    /// - A member, even a former one, follows its conversation state with a no-op if that omits a member that was added concurrently.
+    /// - A member, even a former one, follows its conversation state or its leaving with a no-op if that omits a member that was added concurrently.
     pub fn plan_maintenance(
         &mut self,
         conversation_id: ConversationId,
@@ -50,28 +48,18 @@ impl History<'_> {
         Ok(is_due.then_some(Draft::MergeMembership { conversation_id, removals }))
     }
 
-    /// If the local account was removed before it could follow its conversation state with a no-op, returns the members
-    /// that the state omits, each with the relay's time in milliseconds of the last change of members. Sync serves it.
-    pub fn list_members_without_state(&mut self, id: ConversationId) -> Result<Vec<(AccountId, u64)>, HistoryError> {
-        let membership = self.load_membership(id)?;
-        let state_view = &self.load_conversation(id)?.state.last_state_view;
-        let state_view = decode_membership_ids(state_view, "last_state_view").map_err(StoreError::new)?;
-        if state_view.is_empty() || membership.has_role(self.local_account_id(), Role::Member) {
-            return Ok(Vec::new());
-        }
-        let Some(audience) = membership.list_audience(&[state_view]) else { return Ok(Vec::new()) };
-        let records = self.load_subject(&Subject::Members(id))?;
-        let changed_at = records.iter().filter_map(|record| record.header.time_ms()).max().unwrap_or(0);
-        let omitted_ids = membership.members().iter().filter(|account_id| audience.binary_search(account_id).is_err());
-        Ok(omitted_ids.map(|&account_id| (account_id, changed_at)).collect())
-    }
-
-    /// Remembers the view of an own operation that is being sealed, if it is the last control operation and writes state.
+    /// Remembers the view of an own control operation that is being sealed, if it writes state or leaves the group.
     pub(super) fn record_state_view(&mut self, payload: &Payload) -> Result<(), StoreError> {
         if payload.lane == Lane::Control {
-            let view = payload.audience.first().filter(|_| matches!(payload.action, Action::SetState { .. }));
-            self.edit_conversation(payload.conversation_id)?.last_state_view =
-                view.map(|view| encode_membership_ids(view)).unwrap_or_default();
+            let last_view = &mut self.edit_conversation(payload.conversation_id)?.last_state_view;
+            let must_reveal = match payload.action {
+                Action::SetState { .. } => true,
+                // It may replace the confirmation of a leaving.
+                Action::NoOp => !last_view.is_empty(),
+                _ => payload.action.list_member_removals().any(|it| it.account_id == payload.identity.author),
+            };
+            let view = payload.audience.first().filter(|_| must_reveal);
+            *last_view = view.map(|view| encode_membership_ids(view)).unwrap_or_default();
         }
         Ok(())
     }

@@ -179,7 +179,10 @@ impl History<'_> {
         // The value of conversation state is in its header.
         withheld_accounts.retain(|_| payload.lane == Lane::Message);
         let added_accounts = match &payload.action {
-            Action::ChangeMembers { add_members, .. } => add_members.clone(),
+            Action::ChangeMembers { add_members, .. } if !add_members.is_empty() => {
+                let members = membership.list_audience(&payload.audience).unwrap_or_default();
+                add_members.iter().copied().filter(|id| members.binary_search(id).is_err()).collect()
+            }
             _ => Vec::new(),
         };
         let is_confirmation = payload.action.is_confirmation();

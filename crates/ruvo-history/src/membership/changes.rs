@@ -82,15 +82,18 @@ impl Author<'_> {
         if role == Role::Admin {
             account_ids.iter().try_for_each(|&account_id| self.check_role(account_id, Role::Member))?;
         }
-        account_ids.retain(|&account_id| !self.membership.has_role(account_id, role));
+        // An account that has the role gets another grant, because this device may lack the removal of the first.
+        account_ids.retain(|&account_id| account_id != self.account_id);
         if account_ids.is_empty() {
             return Ok(None);
         } else if role == Role::Admin {
             return Ok(Some(Action::from_promotion(account_ids)));
         }
-        check_limit("member_count", self.membership.members().len() + account_ids.len(), MAX_MEMBER_COUNT)?;
+        let mut new_ids = account_ids.clone();
+        new_ids.retain(|&account_id| !self.membership.has_role(account_id, role));
+        check_limit("member_count", self.membership.members().len() + new_ids.len(), MAX_MEMBER_COUNT)?;
         // A promotion that was concurrent with the account's removal must not take effect now.
-        let removals = self.build_removals(&[Role::Admin], &account_ids);
+        let removals = self.build_removals(&[Role::Admin], &new_ids);
         Ok(Some(Action::ChangeMembers {
             add_members: account_ids,
             add_admins: Vec::new(),

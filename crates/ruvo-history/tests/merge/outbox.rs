@@ -209,16 +209,6 @@ fn pending_leaving_does_not_hide_a_hole_in_the_control_lane() {
 }
 
 #[test]
-fn removed_author_lists_the_member_that_its_state_omits() {
-    let ([mut admin, mut author], id) = create_group(2);
-    let (new_id, scope) = (TestDevice::new(9, 1).account_id(), ruvo_history::StateScope::Conversation);
-    author.publish(id, Change::SetState { scope, key: "title".to_owned(), value: "new".into() }, 10);
-    author.receive(&admin.publish(id, Change::AddMembers(vec![new_id]), 10));
-    author.receive(&admin.publish(id, Change::RemoveMembers(vec![author.account_id()]), 20));
-    assert_eq!(author.open_history().list_members_without_state(id).unwrap(), [(new_id, 20)]);
-}
-
-#[test]
 fn restored_backup_does_not_send_what_the_device_cancelled_after_the_backup() {
     let ([mut admin, _], id) = create_group(2);
     let message = admin.send_text(id, "sent", 10);

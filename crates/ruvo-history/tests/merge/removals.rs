@@ -402,3 +402,34 @@ fn author_of_a_voided_add_tells_its_account_in_a_group_without_an_admin() {
     laptop.receive(&phone.publish(id, build_removal(0), 20));
     assert_eq!(laptop.open_history().list_voided_members(id).unwrap(), [(added.account_id(), 20)]);
 }
+
+#[test]
+fn add_and_promotion_take_effect_although_a_stale_device_lists_the_role() {
+    let ([mut laptop, _, _], id) = create_group(3);
+    laptop.publish(id, Change::AddAdmins(derive_account_ids([2])), 10);
+    let mut phone = link_device(&laptop, 0);
+    let changes = [Change::AddMembers(derive_account_ids([1, 2])), Change::AddAdmins(derive_account_ids([2]))];
+    let handles = changes.map(|change| create_pending(&mut laptop, id, change));
+    for change in [build_removal(1), Change::RemoveAdmins(derive_account_ids([2]))] {
+        laptop.receive(&phone.publish(id, change, 20));
+    }
+
+    let [add, _] = handles.map(|handle| laptop.seal(handle, 30));
+    assert_eq!(add.recipients.added_accounts, derive_account_ids([1]));
+    assert_eq!((list_members(&mut laptop, id), list_admins(&mut laptop, id).len()), (vec![0, 1, 2], 2));
+}
+
+#[test]
+fn former_member_reveals_its_leaving_to_a_member_that_it_did_not_know() {
+    let ([mut admin, mut former, mut added], id) = create_group(2);
+    let add = admin.publish(id, Change::AddMembers(derive_account_ids([2])), 10);
+    added.sync_from(&mut admin);
+    former.publish(id, build_removal(1), 20);
+    assert_eq!(run_maintenance(&mut former, id, 30), []);
+
+    former.receive(&add);
+    added.receive(&run_maintenance(&mut former, id, 40));
+    assert!(get_summary(&mut added, id).has_gap);
+    added.sync_from(&mut former);
+    assert_eq!(list_members(&mut added, id), [0, 2]);
+}

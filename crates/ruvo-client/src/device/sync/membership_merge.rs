@@ -27,17 +27,15 @@ impl HistorySync {
             outbox::add_draft(context, draft, context.relay_time_ms)?;
             context.has_more_work = true;
         }
-        let mut uninformed_members = context.history.run(&context.store, |history| {
-            Ok([history.list_voided_members(conversation_id)?, history.list_members_without_state(conversation_id)?]
-                .concat())
-        })?;
+        let mut voided_members =
+            context.history.run(&context.store, |history| history.list_voided_members(conversation_id))?;
         // A forged time in the future would start an exchange after every change of the conversation.
-        uninformed_members.retain(|&(_, changed_at)| changed_at <= context.relay_time_ms);
-        for (account_id, changed_at) in uninformed_members {
+        voided_members.retain(|&(_, voided_at)| voided_at <= context.relay_time_ms);
+        for (account_id, voided_at) in voided_members {
             let Some(devices) = resolve_peers(context, account_id)? else { return Ok(false) };
-            let (mut peers, changed_at) =
-                (context.store.sync_peers().load_all()?, context.progress.read_sync_time(changed_at));
-            self.start_exchanges(context, &mut peers, &devices, |peer| peer.requested_at <= changed_at)?;
+            let (mut peers, voided_at) =
+                (context.store.sync_peers().load_all()?, context.progress.read_sync_time(voided_at));
+            self.start_exchanges(context, &mut peers, &devices, |peer| peer.requested_at <= voided_at)?;
         }
         Ok(true)
     }
