@@ -339,6 +339,11 @@ Each was a seed of the device simulator in which the SDK's behavior was right.
 | The severity `EpochChange` | Its operator follows `status` too | A disk that is lost while another has yet to finish its bootstrap is a lost majority of the controller, which by design needs a command |
 | The liveness timeout | A command that the operator has not run before counts as progress | Each takes 3 s, and some seeds need several in a row. A repeated one does not count |
 | A removed node | No longer awaited if it runs with a map of another history | The operator never noted that removal |
+| A removed node, after the second review | Stricter: if it runs a replica, it must learn of its removal | The simulated network never connected to a removed node, unlike the relay's transport, so no notice had ever arrived |
+| The end of a risk | Stricter: every risk must end | The old disks of removed nodes, which never start again, had kept all ranges at risk in 1 of 1,000 seeds |
+| A missing position | Stricter: `Welcome` must have one, and `DeviceSuperseded` is a failure, unless the cluster started with feature version 1 | The exemption tested only the position |
+| The operator of `EpochChange` | Stricter: any command but the controller's recovery is a failure | It ran every command |
+| The advice to discard | Not checked for a node that was bootstrapped again | In seed 692043 of 1d3ec06, all 9 nodes were bootstrapped again and served, and 5 then got disks of the first bootstrap. Each side had majorities |
 
 ## A second cluster in the simulator
 

@@ -27,7 +27,7 @@ pub use self::host::{Host, Input, Work, read_correct_wall_time_ms};
 pub use self::membership::Membership;
 use self::peer_network::PeerLink;
 use self::replica_monitor::ReplicaMonitor;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Severity};
 use crate::scheduler::{Scheduler, Time};
 use crate::{CheckResult, ensure};
 
@@ -191,10 +191,35 @@ impl Cluster {
 
     /// Ends the risk of each range that has one history again.
     pub fn update_risks(&mut self, now: Time) {
+        for host in self.hosts.iter().filter(|host| host.membership == Membership::Removed) {
+            // The relay exits once its map has removed it, and is never started again.
+            if host.process.as_ref().is_none_or(|process| !process.node.cluster_map().has_member(host.node_id())) {
+                self.oracle.clear_views(host.node_id());
+            }
+        }
         let has_one_bootstrap = self.is_connected() && self.find_newest_map().is_some_and(|map| self.is_trusted(map));
         let members = self.hosts.iter().filter(|host| host.membership == Membership::Member);
         let maps = Vec::from_iter(members.clone().flat_map(|host| &host.process).map(|it| it.node.cluster_map()));
         self.oracle.update_risks(&members.map(Host::node_id).collect::<Vec<_>>(), &maps, has_one_bootstrap, now);
+    }
+
+    pub fn get_severity(&self) -> Severity {
+        self.scenario.severity
+    }
+
+    /// Describes a range that is still at risk, or a node that runs a replica unaware of its removal, if there is one.
+    pub fn find_remnant(&self) -> Option<String> {
+        if self.oracle.list_risks().any(|risk| risk.loss_time == Some(Time::MAX)) {
+            return Some("the end of a range's risk".to_owned());
+        }
+        let map = self.find_newest_map()?;
+        let removed_nodes = map.nodes.iter().filter(|node| !map.has_member(node.node_id));
+        let mut processes = removed_nodes.flat_map(|node| &self.hosts[node.node_id.0 as usize].process);
+        let status = processes.find_map(|process| {
+            let status = process.node.status();
+            (!status.shards.is_empty() && process.node.cluster_map().has_member(status.node_id)).then_some(status)
+        })?;
+        Some(format!("the exit of the removed node {}", status.node_id))
     }
 
     /// Describes a node that is not ready or has operations to forward, or a change in progress, if there is one.

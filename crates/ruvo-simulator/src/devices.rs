@@ -58,9 +58,15 @@ impl Devices {
         let config = Arc::new(scenario.session_config.clone());
         let may_lose_data = scenario.severity.may_lose_data();
         let may_lose_link_records = may_lose_data || scenario.has_fault(Fault::CorrelatedClockJump);
-        let may_have_wrong_time =
-            scenario.has_fault(Fault::CorrelatedClockJump) || scenario.cluster_map.feature_version == 1;
-        let ledger = Ledger { may_lose_data, may_lose_link_records, may_have_wrong_time, ..Ledger::default() };
+        let has_feature_version_1 = scenario.cluster_map.feature_version == 1;
+        let may_have_wrong_time = scenario.has_fault(Fault::CorrelatedClockJump) || has_feature_version_1;
+        let ledger = Ledger {
+            may_lose_data,
+            may_lose_link_records,
+            may_have_wrong_time,
+            has_feature_version_1,
+            ..Ledger::default()
+        };
         let mut devices = Self { scenario, config, devices: Vec::new(), ledger, is_workload_running: true };
         for account_index in 0..devices.scenario.account_count {
             devices.add_account(Some(DISTANT_TIME_MS), scheduler);

@@ -131,6 +131,7 @@ impl Simulation {
         })?;
         self.devices.check_records(&self.cluster, &mut self.scheduler)?;
         self.wait_until_complete("trimming", |this| Ok(this.devices.find_untrimmed_mailbox(&mut this.cluster)))?;
+        self.wait_until_complete("cleanup", |this| Ok(this.cluster.find_remnant()))?;
         if self.scheduler.counters.contains_key("clock_jumps") { self.probe_clocks() } else { Ok(()) }
     }
 

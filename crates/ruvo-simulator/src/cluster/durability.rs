@@ -129,6 +129,11 @@ impl DurabilityOracle {
         &self.views[node_id.0 as usize]
     }
 
+    /// Records that the replicas on the node's disk never run again.
+    pub fn clear_views(&mut self, node_id: NodeId) {
+        self.views[node_id.0 as usize].clear();
+    }
+
     /// Whether the node is a voter of any range.
     pub fn is_voter(&self, node_id: NodeId) -> bool {
         self.ranges.values().any(|model| model.has_voter(node_id))

@@ -99,12 +99,13 @@ impl Cluster {
             return;
         }
         let directions = [(first, second), (second, first)];
-        // `first` needs the address of `second`, which refuses only a removed node.
+        // `first` needs the address of `second`, which may be removed. `second` refuses only a removed node.
         let is_possible = directions.iter().all(|&(from, to)| {
             self.get_peer_link(from, to).partition_count == 0
                 && self.get_host(from).process.as_ref().is_some_and(|process| {
                     let map = process.node.cluster_map();
-                    !process.is_paused && (map.has_member(to) || (from == second && map.find_node(to).is_none()))
+                    let is_listed = map.find_node(to).is_some();
+                    !process.is_paused && if from == first { is_listed } else { map.has_member(to) || !is_listed }
                 })
         });
         if !is_possible {

@@ -262,6 +262,10 @@ impl Device {
             "the relay_time_ms of Welcome is off by {error_ms} ms, although only one clock is wrong"
         );
 
+        ensure!(
+            welcome.position.is_some() || context.ledger.has_feature_version_1,
+            "Welcome has no position, although no node ever had feature version 1"
+        );
         let account = &mut context.ledger.accounts[self.mailbox.account_index];
         account.has_unverifiable_cursor |= welcome.position.is_none() && account.risk.loss_time == Some(Time::MAX);
         let epoch = welcome.epoch;
@@ -299,6 +303,7 @@ impl Device {
             // With feature version 1, no position proves that the shard has lost the start of this incarnation.
             StopReason::Refused(error)
                 if error.code() == ErrorCode::DeviceSuperseded
+                    && context.ledger.has_feature_version_1
                     && self.store.credentials.position.is_none()
                     && !context.ledger.get_mailbox(self.mailbox).is_cloned
                     && context.ledger.accounts[self.mailbox.account_index].risk.loss_time.is_some() =>

@@ -31,6 +31,8 @@ pub struct Ledger {
     pub may_lose_link_records: bool,
     /// Whether all clocks may be wrong, or the feature version lets one wrong clock reach the devices.
     pub may_have_wrong_time: bool,
+    /// Whether the cluster was bootstrapped with feature version 1, to which old disks can take it back.
+    pub has_feature_version_1: bool,
     /// Whether the node of the current device cannot tell which of two clocks is wrong, and so uses the earlier one.
     pub may_have_early_time: bool,
     pub accounts: Vec<AccountModel>,

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ruvo_controller::{ClusterMap, ShardInfo};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_node::{HistoryConflict, Node, NodeStatus, RecoveryAdvisor};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::RecoveryScope;
 
-use crate::CheckResult;
 use crate::cluster::{Cluster, ClusterTask, Input, Membership};
+use crate::scenario::Severity;
 use crate::scheduler::{Scheduler, Time};
+use crate::{CheckResult, ensure};
 
 /// How long the status must name a command before the operator runs it.
 const REACTION_DELAY: Duration = Duration::from_secs(3);
@@ -50,12 +51,23 @@ impl RecoveryOperator {
                 continue;
             }
             tracing::debug!(?remedy, "following the status");
+            ensure!(
+                is_remedy_justified(&remedy, cluster),
+                "the status names {remedy:?}, but only one disk was damaged"
+            );
             self.request_times.remove(&remedy);
             scheduler.add_count("distinct_remedies", self.followed_remedies.insert(remedy.clone()).into());
             follow_remedy(remedy, cluster, scheduler)?;
         }
         Ok(())
     }
+}
+
+/// With one damaged disk at a time, only a controller that has yet to finish a bootstrap may need a command.
+fn is_remedy_justified(remedy: &Remedy, cluster: &Cluster) -> bool {
+    cluster.get_severity().may_lose_data()
+        || (matches!(remedy, Remedy::RecoverShard { shard_id: CONTROLLER_SHARD_ID, .. })
+            && cluster.get_severity() == Severity::EpochChange)
 }
 
 fn follow_remedy(remedy: Remedy, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
