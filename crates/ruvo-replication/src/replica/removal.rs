@@ -2,7 +2,7 @@
 //!
 //! | Evidence | Result |
 //! |---|---|
-//! | The configuration follows a recovery that the replica missed | It is superseded: it preserves its state, and goes |
+//! | The configuration follows a recovery that the replica missed | It is superseded: it stops, preserves its state, and goes |
 //! | The replica has committed another entry at that index or one in a later term, or completes a read that starts afterwards | A conflict |
 //! | Its leader sent the configuration | The change is in its own history: it goes |
 //! | It loses its leader instead, or has resumed with a majority of rebooted disks | It preserves its state, and goes |
@@ -147,6 +147,11 @@ impl Replica {
         let has_passed_entry = configuration.precedes(self.committed_position());
         if (has_passed_entry || self.reads.is_state_verified) && !self.is_superseded_by(configuration.version()) {
             self.stop_for_conflict(context);
+        } else if self.leader().is_some()
+            && extract_generation(self.raft.term()) < extract_generation(configuration.version())
+        {
+            // Each further commit of the superseded group would outdate the copy of its state.
+            self.start_recovery(ReplicaCondition::Recovering, context);
         }
         context.removable_shards.insert(self.shard);
     }

@@ -1,7 +1,7 @@
 //! Which evidence starts an epoch or deletes a replica, and what happens when two histories meet.
 
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_replication::{Options, RecoveryPlan, RecoveryScope, RecoveryWaitReason};
+use ruvo_replication::{Configuration, Options, RecoveryPlan, RecoveryScope, RecoveryWaitReason};
 
 use crate::cluster::Cluster;
 use crate::moves::{set_target, start_sparse_cluster, synchronize_maps};
@@ -286,6 +286,24 @@ fn a_forked_voter_votes_for_the_target_of_a_forced_recovery_that_narrows_the_ran
     });
     assert_eq!(plan.unwrap().unwrap().source, NodeId(3));
     cluster.step_until(5000, |cluster| cluster.list_leaders(SHARD) == [3]);
+}
+
+#[test]
+fn a_superseded_group_under_load_stops_and_is_copied_once() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    let mut recovered = Configuration::new(None, &[3, 4, 5].map(NodeId));
+    // Field 1 is the version, here 2^35: a later generation.
+    prost::Message::merge(&mut recovered, &[8, 128, 128, 128, 128, 128, 1][..]).unwrap();
+    for node in 0..3 {
+        cluster.update_node(node, |process, _| process.replication.observe_configuration(SHARD, &recovered));
+    }
+    for _ in 0..2000 {
+        cluster.propose(SHARD, 10);
+        cluster.run_for(1);
+    }
+    for node in 0..3 {
+        assert_eq!((cluster.get_status(node, SHARD), count_superseded_files(&cluster, node)), (None, 1));
+    }
 }
 
 #[test]
