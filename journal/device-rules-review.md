@@ -16,7 +16,12 @@ where 59 pass. The others ran once, on earlier commits.
 | 5. No dead ends | Admins that leave, resign or delete their account; recovery in groups of 2, 3 and 36, and with old members |
 | 6. True results | Cancelled requests; a full disk during a removal; self-revocation; deleted accounts; damage; wrong clocks |
 
-Not tried: forks of a process or of a device list, lost one-time keys, 16 lost devices, unavailable shards, Kotlin and Swift.
+A second model, which wrote none of the code either, repeated the open cases and added others: about 120 directed cases through the
+command line, 28 histories with damage at random offsets, and 265 random sequences with suspensions, deletions, restores,
+recoveries and devices of version 0.1.0. They include forked device lists, lost one-time keys, 18 recoveries in a row, unavailable
+shards, silent messages, notifications and replaced recovery keys.
+
+Not tried: forks of a process, Kotlin and Swift.
 
 ## Fixes that were verified
 
@@ -26,32 +31,42 @@ Not tried: forks of a process or of a device list, lost one-time keys, 16 lost d
 - A device that was linked from a pruned one showed neither the messages nor a gap.
 - Releasing a held removal of an admin hid the messages of a member that this admin had added.
 - A restored device's first online `send` silently omitted a member that was added after the backup.
+- A blocked member that had left read later messages, and a blocked admin held every operation.
+- A recovered or restored admin silently omitted a member that it had added, also in a send before it connected.
+- On a 0.1.0 relay, a removal hid a message that an ended block had withheld.
+- Releasing the removal of a blocked admin undid that admin's add.
+- A damaged title failed every call. It is [now a gap](damaged-headers.md).
+- A 0.1.0 device ignored a successor's changes of members.
+- A restored backup sent a cancelled message, and a device that had revoked itself returned receipts.
+- After a relay restore, one deleted member held its group for all others, for good.
 
-## Open at 2a5c402
+Two more faults have fixes, which the reviewer has not run. An add or a promotion that looked redundant to an admin that had not synced
+was acknowledged without any effect. The command that found damage omitted the message, and reported no gap.
+
+Reading the code found most of the first review's faults. Random sequences found the restored sender, and the redundant add, which the
+simulator's users never made. In 10 sequences, an account outside the group showed a lasting gap after a relay restore, which is right: it cannot know.
+
+## Open at 1b90b36
 
 | Rule | Steps | Result |
 |---|---|---|
-| 2 | B blocks the ordinary member X, X leaves, B sends | X reads it. Only a blocked admin causes a hold |
-| 2 | A removes X, adds N and is recovered or restored. X answers first, and A sends | It is acknowledged, and N shows neither it nor a gap. `is_exhausted` is vacuous for one member |
-| 2 | A adds N, is restored, and sends before it connects | The same. A reissue keeps the view of an operation that the other copy never had |
-| 1 | On a 0.1.0 relay: A blocks X, X sends, A unblocks, A's other device removes X | The message vanishes for all. The cutoff counts as complete, although that relay reports no ended block |
-| 1 | A blocks the admin X, X adds N, A removes X and releases the hold | N is no member |
-| 5 | B blocks the admin of a group of three | Each operation stays held until it is released, even leaving |
-| 5 | Two members remain after a restore of the admin and the relay, or after a deleted admin's envelopes expired | The hold ends only by a release |
-| 5 | One byte of a stored title changes | `corrupt_store` from the list of conversations, and after an add from every sync. Nothing repairs it |
-| 2 | A successor changes the members of a group with a 0.1.0 device | That device sends to removed members and omits added ones |
+| 5 | The operator deletes a group's only admin, or a member that then becomes the successor | Nobody can change the members again |
+| 2 | B blocks the admin, which adds N. B leaves, and N sends | B reads it, until an admin syncs. N shows neither a gap nor a hold |
+| 2 | Every store that had a removal is lost or restored, and all members answer | The hold ends by itself, and the removed member reads later messages |
+| 4 | M1 is in a backup's outbox, is sent, and expires or is withheld by a block. M2 is sent, and the backup is restored | All show M2 before M1, with a gap |
+| 5 | After a relay restore, one member of five stays offline | Each other member's operations are held until it returns, or until they release them |
+| 5 | One other member can answer, after a restore of the admin and the relay, a loss beside a deleted admin, or a blocked admin's change in any shared group | The hold ends only by a release, because no answer confirms its own author |
+| 6 | A message fails with `not_member`, its author is added again, and an earlier backup is restored | It is delivered, and `list-failed` is empty |
+| 1 | A removed 0.1.0 device sends before it syncs | `fetch-notification` shows the text, which the next sync voids |
+| 3 | The header of a read marker is damaged on an account's only device | The conversation keeps `has_gap`, although it shows every message |
 | 3 | A 0.1.0 device is added after a title was overwritten | It shows a gap until it upgrades |
-| 6 | A held message is cancelled, and an earlier backup is restored | It is delivered |
+| 5 | `headers` or `contents` is 5 bytes short | Every call fails with `corrupt_store`, whereas a changed byte is only a gap |
 
-The first three rows and the last are fixed since, and a blocked admin holds operations only after a change of members
-([sync-gaps.md](sync-gaps.md#a-blocked-members-leaving)). The hold with two members stays, because no answer confirms its own author.
+The third row occurred in one random sequence, and was not reduced to a directed case. Three others leaked a message after a release, as documented.
 
-A damaged title is [now a gap](damaged-headers.md). Of three minor faults, two are fixed: a cancelled value stayed in its author's
-files, and a device that had revoked itself still returned receipts. Only the sending device marks a message to a deleted account as
-failed. Telling the others would need a private operation for each such message.
-
-Reading the code found nearly all of these. The random sequences found the restored sender, and the blocked member again.
-In 10 of them, an account outside the group showed a lasting gap after a relay restore, which is right: it cannot know.
+Minor: only the sending device marks a message to a deleted account as failed. While 2 of 6 nodes were down, 3 of 10 approvals of a link
+timed out although the account's shard was available, and each left its device in the list. A group's first message has no preview
+after 4 changes of state. A new read marker does not cover a silent message, which a 0.1.0 device of the account counts as unread.
 
 ## Changed tests
 
@@ -77,10 +92,28 @@ its result. All three are corrected. These exemptions remain at 26b057c:
 - A hold counts as endless only with two other members, and all blocks end before the final checks. That hides the holds above.
 - One block disables the check for overwritten values in its seed.
 - After a release, the membership of added accounts is uncertain for that operation.
-- A conversation with a gap is not checked for its members or an admin, and a failed removal or demotion is always accepted.
+- A conversation with a gap is not checked for its members or an admin.
 - An operation that a restore of both its device and the relay made untraceable is not required.
 
-It generates no account deletion, damaged header or old device, and rule 6's cancellations, full disks and forks rest on other tests.
+It generates no account deletion or old device, and rule 6's cancellations, full disks and forks rest on other tests.
+
+### Later changes
+
+These verdicts come from reading the changes from 4360997 to 4c1dec1.
+
+| Change | As strict |
+|---|---|
+| `wrong_failure` for removals and demotions; operation numbers instead of times; every order of nine operations; livelocks; redundant adds | Yes, stricter |
+| `display_order` for a restored outbox | **No.** It excuses the reordering above, which rule 4 forbids. Any possible loss or gap suffices, also if the first copy survived |
+| `leak` after leaving during a block | **No.** It excuses the leak above |
+| A cancelled operation may succeed after a restore | It demanded success before, which was wrong. Accepting both **cannot detect** a backup that sends it despite the acknowledged no-op |
+| `wrong_failure` for a restored outbox whose author lost its role | Right for that case, but **wider**: any earlier removal counts, even if an add followed it before the operation |
+| A damaged header counts as a lost store | Only with `--damage-headers`. It **disables** `false_gap` for that device, and so excuses the read marker's gap above |
+| `failed_but_shown` exempts a former member | Yes. The sender is told, as rule 1 demands |
+| `silent_gap` for an erased direct conversation, and for a reissue after a new add | Yes. The first still needs a gap for unknown conversations |
+| `not_supplied` for held operations and unreadable edits | Yes, except that pruning or damage on any device counts, not only on the supplier |
+| `deleted_text` for a lost delete; a held reissue is not durable; `not_cancellable`; a second day of retries | Yes. Each needs its cause in the record |
+| The reference model for edited messages and former members; `damaged_header_is_an_error`; a superseded snapshot | Yes, for the changed rules |
 
 ## Cost of a catch-up
 
