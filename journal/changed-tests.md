@@ -380,3 +380,7 @@ Not yet checked by a second reader.
 | `deleted_text` | A delete does not bind if a restore discarded it before its message was first acknowledged, from a restored outbox | The message had failed, so its delete went to no other account, and no store has it |
 | `has_gap` of an observation | It is read after the state and the members | Reading those may find the damage that opens the gap |
 | With `--damage-headers` only | A device with a damaged header counts as one that has lost a store, and may get `unknown_message` | The header may have been the only copy |
+
+In 3 of 160,000 seeds, a majority was rolled back unnoticed, and one node later got an image from the history that was lost then.
+Its term was higher than the leader's, so its log won the next recovery. Raft cannot tell that from a newer log of the same history.
+The oracle now counts such an image as a return of the lost history, and `guarantees.md` states the limit.

@@ -71,3 +71,6 @@ for its own, and logged the check. The entry now names the hash, and only its ow
 
 After a rollback, a login replaces whichever incarnation the shard has. A delayed login of the device's previous incarnation then
 replaced its successor, which stopped as superseded. The shard now stores that predecessor, and a login that loses this race reads again.
+
+A replica of a fork passed its device's trim to the real leader, which deleted six undelivered envelopes with the same sequences.
+A trim now has the position of the replica that submits it, which adds about 14 bytes to the log.

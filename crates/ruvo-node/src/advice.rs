@@ -224,8 +224,11 @@ impl<'a> RecoveryAdvisor<'a> {
 
     /// Whether `node_id` has answered, and has no replica of `group` whose log continues after `index`.
     fn has_no_entry_after(&self, index: u64, group: &ShardInfo, node_id: NodeId) -> bool {
-        self.statuses.contains_key(&node_id)
-            && self.find_replica(group.shard_id, node_id).is_none_or(|it| it.replica.last_index <= index)
+        self.statuses.get(&node_id).is_some_and(|status| match self.find_replica(group.shard_id, node_id) {
+            Some(shard) => shard.replica.last_index <= index,
+            // A split that waits for its checkpoint may be about to create it.
+            None => !status.shards.iter().any(|shard| shard.is_splitting),
+        })
     }
 
     fn find_replica(&self, shard_id: ShardId, node_id: NodeId) -> Option<&'a ShardStatus> {

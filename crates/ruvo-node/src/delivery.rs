@@ -249,7 +249,8 @@ impl Node {
         let Some(session) = self.connections.get_session(connection_id) else { return };
         let replica = session.get_replica(&mut self.replicas);
         let (epoch, sequence) = (replica.shard.epoch(), session.delivery.acknowledged_sequence);
-        let trim = Trim { origin: Some(session.build_origin()), epoch, sequence };
+        let trim =
+            Trim { origin: Some(session.build_origin()), epoch, sequence, position: replica.shard.history_position() };
         self.submissions.submit(replica.get_route_key(), command::Kind::Trim(trim), self.now.instant + delay);
     }
 }

@@ -12,6 +12,7 @@ use ruvo_storage::StorageError;
 use crate::account::{Account, Device};
 use crate::envelope_log::EnvelopeView;
 use crate::format::{AcceptSend, ForwardItem, Origin, SendState, Trim};
+use crate::history::PositionStatus;
 use crate::mailbox::LoggedOperation;
 use crate::recipients::{RecipientView, Recipients, encode_recipients};
 use crate::shard::{Shard, ShardEvent, TraceStep, WakeUp};
@@ -211,6 +212,7 @@ impl Shard {
         if let Some(origin) = &trim.origin
             && let Some(address) = origin.parse_device()
             && trim.epoch == self.epoch
+            && trim.position.is_none_or(|position| self.check_position(position) != PositionStatus::Lost)
             && let Some(account) = self.accounts.modify(address.account_id)?
             && let Some(device) = account.find_device_mut(address.device_index)
             && device.sends.incarnation == origin.incarnation

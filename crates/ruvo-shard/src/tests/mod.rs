@@ -86,7 +86,7 @@ impl TestAccount {
     }
 
     fn build_trim(&self, sequence: u64) -> command::Kind {
-        command::Kind::Trim(Trim { origin: Some(self.build_origin()), epoch: 0, sequence })
+        command::Kind::Trim(Trim { origin: Some(self.build_origin()), epoch: 0, sequence, position: None })
     }
 }
 

@@ -244,3 +244,18 @@ fn only_the_owner_of_a_hash_checks_its_position() {
         assert_eq!(shard.shard.epoch() != epoch, expected_change);
     }
 }
+
+#[test]
+fn a_trim_from_another_history_deletes_nothing() {
+    let [sender, recipient] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    shard.start_branch(1);
+    shard.apply(sender.build_send(1, &[&recipient], "body"));
+    for (branch_id, expected_sequence) in [(2, 0), (1, 1)] {
+        let command::Kind::Trim(mut trim) = recipient.build_trim(1) else { unreachable!() };
+        trim.position = shard.shard.history_position().map(|position| HistoryPosition { branch_id, ..position });
+        shard.apply(command::Kind::Trim(trim));
+        let account = shard.shard.load_account(recipient.id()).unwrap().unwrap();
+        assert_eq!(account.devices[0].mailbox.trimmed_sequence(), expected_sequence);
+    }
+}

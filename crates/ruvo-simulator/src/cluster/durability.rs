@@ -149,7 +149,7 @@ impl DurabilityOracle {
         self.views[node_id.0 as usize] = views;
         self.record_stop(node_id);
         self.bootstrapped_ids.extend((damage == Damage::Bootstrapped).then_some(node_id));
-        for model in self.ranges.values_mut() {
+        for (&hash, model) in &mut self.ranges {
             model.damages.insert(node_id, (damage, model.commit_index));
             model.undetected_ids.remove(&node_id);
             let is_bootstrapped = |id| model.find_damage(id) == Some(Damage::Bootstrapped);
@@ -157,9 +157,12 @@ impl DurabilityOracle {
             // A voter that has forgotten its acknowledgements elects a leader that lacks them.
             let is_lost = model.has_majority(|id| model.damages.contains_key(&id))
                 || (damage == Damage::OldSnapshot && model.has_voter(node_id));
-            // The image may be from a lost history, whose later configuration then applies.
+            // The image may be from a lost history, whose later configuration or term then applies.
             let is_old_image = matches!(damage, Damage::OldImage | Damage::OldSnapshot);
-            let revives_history = is_old_image && model.risk.loss_time.is_some() && model.max_version > model.version;
+            let has_later_term =
+                find_view(&self.views, node_id, hash).is_some_and(|it| it.status.replica.term > model.term);
+            let revives_history =
+                is_old_image && model.risk.loss_time.is_some() && (model.max_version > model.version || has_later_term);
             if (is_lost || revives_history) && self.may_lose_data {
                 model.set_loss_time(
                     Time::MAX,
