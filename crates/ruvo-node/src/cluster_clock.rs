@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use ruvo_controller::ClusterMap;
 use ruvo_protocol::{NodeId, Now};
 
 use crate::node::Node;
@@ -57,6 +58,12 @@ impl ClusterClock {
 
     pub fn forget_peer(&mut self, node_id: NodeId) {
         self.peers.remove(&node_id);
+        self.update_median_range();
+    }
+
+    /// Forgets the nodes that `map` has removed. Their frames are ignored, so nothing would correct a wrong reading.
+    pub fn forget_removed_peers(&mut self, map: &ClusterMap) {
+        self.peers.retain(|&node_id, _| map.has_member(node_id) || map.find_node(node_id).is_none());
         self.update_median_range();
     }
 
@@ -116,7 +123,11 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
+    use ruvo_controller::{NodeState, Policy};
+    use ruvo_protocol::ClusterId;
+
     use super::*;
+    use crate::grid::tests::build_nodes;
 
     const TIME_MS: u64 = 1_800_000_000_000;
     const DAY_MS: u64 = 86_400_000;
@@ -144,6 +155,20 @@ mod tests {
             assert_eq!(estimate_time_ms(wrong_time_ms, &[(TIME_MS, Some(TIME_MS))]), TIME_MS);
             assert_eq!(estimate_time_ms(TIME_MS, &[(wrong_time_ms, Some(TIME_MS))]), TIME_MS);
         }
+    }
+
+    #[test]
+    fn readings_of_removed_nodes_do_not_count() {
+        let now = Now { instant: Instant::now(), wall_time_ms: TIME_MS };
+        let (mut clock, nodes) = (ClusterClock::new(now), build_nodes(6, |index| index % 3));
+        let mut map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
+        for node in &mut map.nodes[..3] {
+            let reading = ClockReading { wall_time_ms: TIME_MS + DAY_MS, median_time_ms: None };
+            clock.record_reading(node.node_id, reading, now);
+            node.state = NodeState::Removed;
+        }
+        clock.forget_removed_peers(&map);
+        assert_eq!(clock.estimate_time_ms(now), TIME_MS);
     }
 
     #[test]

@@ -17,6 +17,7 @@ impl Node {
             self.output.bootstrap_id = self.cluster_map.find_bootstrap_id().or(self.output.bootstrap_id);
             self.output.recovery_header.update(&self.cluster_map.recoveries);
             self.replication.set_feature_version(self.cluster_map.feature_version);
+            self.cluster_clock.forget_removed_peers(&self.cluster_map);
             self.publish_map();
             self.update_routing();
             self.output.effects.push_back(Effect::UpdatePeers);
