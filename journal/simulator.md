@@ -165,6 +165,8 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | The same | The operator's configuration with a narrower range has no log position, so forked voters ranked their logs above the target again | They keep comparing with the last configuration that has one |
 | A replica of the controller waits forever | An old disk brought back a configuration that refutes the recovered group. The map named its node, so `status` named no command | It counts as unlisted |
 | A seed runs for minutes | A superseded controller kept committing, so each copy of its replica was outdated and it was never deleted. Two controllers then overwrote each other's map | A superseded replica stops first |
+| The cluster time stays wrong after all clocks were corrected | Three nodes were removed meanwhile, and their last readings were the majority | Removed nodes' readings are dropped |
+| A node stays stopped for one that was discarded | Its map lacked that node's address, so it could not ask again | A node withdraws its requests before it discards its disk. If that message is lost, the stopped node needs a restart |
 | A drain never ends | A report of a node's previous process arrived last, and named the only receiver as silent | The receipt for another process causes a new report |
 | A move never starts, and the map changes forever | The shard had met a target of an abandoned controller, whose versions start at the wall time. Each new target was higher by 1 | The next target's version exceeds the met one, whatever the map's version is |
 | `DeviceSuperseded` without a copy | A new incarnation had no position, or a request reached another history | The position is kept, and only a login decides |

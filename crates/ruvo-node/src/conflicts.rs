@@ -97,6 +97,11 @@ impl Conflicts {
         (!nodes.is_empty()).then(|| BootstrapConflict { nodes, is_stopped: self.is_stopped(), has_unknown_node })
     }
 
+    /// Whether the node is about to exit and discard its disk. It has withdrawn its requests to stop.
+    pub fn is_discarding(&self) -> bool {
+        self.discard_at.is_some()
+    }
+
     /// Marks the disk for the quarantine and returns an error, once an operator's request is due.
     pub fn check_discard(&self, now: Instant) -> Result<(), NodeError> {
         if self.discard_at.is_none_or(|discard_at| now < discard_at) {
@@ -110,7 +115,13 @@ impl Conflicts {
 impl Node {
     /// Gives up the data that conflicts with that of other nodes, so that this node can rejoin them.
     pub fn discard_conflicting_history(&mut self) -> DiscardedHistory {
-        if self.conflicts.describe(&self.cluster_map).is_some() {
+        if let Some(conflict) = self.conflicts.describe(&self.cluster_map) {
+            // A node that has stopped for this one may not know its address, and could then never ask again.
+            for node_id in self.cluster_map.list_members().map(|node| node.node_id).chain(conflict.nodes) {
+                let notice = peer_wire::BootstrapConflict { must_stop: false };
+                self.output.send_to_peer(node_id, Kind::BootstrapConflict(notice));
+                self.output.send_to_peer(node_id, Kind::StaleRecovery(0));
+            }
             self.conflicts.discard_at.get_or_insert(self.now.instant + DISCARD_DELAY);
             return DiscardedHistory::Disk;
         }
@@ -160,7 +171,10 @@ impl Node {
             !is_removed(node_id) && (is_stopped || self.now.instant < node.last_frame_at + REPORT_LIFETIME)
         });
         conflicts.peers.retain(|&node_id| !is_removed(node_id));
-        if conflicts.describe(&self.cluster_map).is_none() || self.now.instant < conflicts.next_notice_at {
+        if conflicts.describe(&self.cluster_map).is_none()
+            || conflicts.is_discarding()
+            || self.now.instant < conflicts.next_notice_at
+        {
             return;
         }
         conflicts.next_notice_at = self.now.instant + NOTICE_INTERVAL;

@@ -46,7 +46,9 @@ impl Node {
     pub fn handle_peer_frame(&mut self, node_id: NodeId, frame: Bytes, now: Now) {
         self.now = now;
         let is_member = self.cluster_map.has_member(node_id);
-        if !is_member && self.cluster_map.find_node(node_id).is_some() {
+        if self.conflicts.is_discarding() {
+            return;
+        } else if !is_member && self.cluster_map.find_node(node_id).is_some() {
             return tracing::warn!(%node_id, "ignoring a frame from a node that was removed");
         }
         let frame = match PeerFrame::decode(frame) {
