@@ -217,7 +217,7 @@ leave its child intact, where it retired it. The random faults force a recovery 
 | `display_order` accepts a message from a restored outbox after one that the backup lacks, if the relay may have lost envelopes | If the first copy is lost, no device knows its time |
 | It also accepts that message after one from the same outbox that the first copy of the store got acknowledged, and also if each recipient of its first copy has lost a store | Its recipient may have only the later message's first copy. Dating the reissue at the backup would keep the order, but would place a message that was never sent far up in the history |
 | `failed_but_shown` and the comparison with other devices exempt a former member for a message that a removal of its author voided, if both removals preceded the failure | The confirmation may follow that member's own removal, and sending it would reveal later changes of members. The sender is told of the failure |
-| `wrong_failure` accepts the failure of an operation in a restored outbox whose author has since lost its role, unless another device certainly has the first copy | The only copy can no longer be sent, so its failure is true. `failed_but_shown` still applies |
+| `wrong_failure` accepts the failure of an operation in a restored outbox whose author has lost its role between its creation and its failure, unless another device certainly has the first copy | The only copy can no longer be sent, so its failure is true. `failed_but_shown` still applies |
 | `not_cancellable` is accepted for any operation that was created before a relay restore. Before, that was any change of members in such a seed, and no message | Sync can return a message whose acknowledgement the restore lost |
 | `display_order` also accepts that order while the conversation shows a gap | The first copy, which restores the order, is then still missing |
 | An acknowledged operation that a restored outbox holds until the end counts as lost if every other copy may be | Its device cannot supply it. `endless_hold` still applies |

@@ -66,5 +66,4 @@ Seeds 0 to 7,499 are not clean. These failed when this was written, and a seed r
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 1070 | `wrong_failure` | An admin that blocks another removes it, and voids an acknowledged promotion |
 | 613930 | `delivery_order` | A device applies its mailbox before it learns of a block by another own device, so the gap shows about 100 ms late. Waiting for the list would add a round trip to each login |

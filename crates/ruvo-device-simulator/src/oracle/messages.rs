@@ -107,9 +107,13 @@ impl Oracle<'_> {
     fn is_reissued_too_late(&self, operation: &Operation) -> bool {
         let needs_admin =
             matches!(operation.action, Action::Add(_) | Action::Remove(_) | Action::Promote(_) | Action::Demote(_));
-        self.may_lack_first_copy(operation)
-            && (self.precedes_failure(&Action::Remove(operation.account), operation)
-                || needs_admin && self.precedes_failure(&Action::Demote(operation.account), operation))
+        let ends_role = |it: &Operation| {
+            (it.action == Action::Remove(operation.account)
+                || needs_admin && it.action == Action::Demote(operation.account))
+                && it.created_at < operation.failed_at
+                && it.settled_at > operation.created_at
+        };
+        self.may_lack_first_copy(operation) && self.record.list_operations(operation.conversation).any(ends_role)
     }
 
     /// Whether `operation` was in a restored outbox, and no device certainly has what the earlier store uploaded.

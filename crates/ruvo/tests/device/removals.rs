@@ -210,3 +210,17 @@ fn removal_of_the_only_other_admin_keeps_the_add_that_a_block_withheld() {
     assert_members(&creator, group_id, &[&creator, &added]);
     assert_members(&added, group_id, &[&creator, &added]);
 }
+
+#[test]
+fn deleted_account_does_not_succeed_the_last_admin() {
+    let cluster = TestCluster::start();
+    let [admin, deleted, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[deleted.account_id()])).conversation_id;
+    admin.publish(group_id, Change::AddMembers(vec![member.account_id()]));
+    cluster.run_admin(&["delete-account", &deleted.account_id().to_string()]);
+    admin.send(group_id, "reveals the deletion");
+    admin.publish(group_id, Change::RemoveMembers(vec![admin.account_id()]));
+
+    member.sync_once();
+    assert_members(&member, group_id, &[&member]);
+}

@@ -6,6 +6,7 @@ use ruvo_protocol::wire::{self, SendResult};
 use super::failures::{FailureReason, record_entry_failure};
 use super::{key_distribution, load_header};
 use crate::device::context::Context;
+use crate::device::parse_ids;
 use crate::device::uplink::Uplink;
 use crate::store::tables::outbox::OutboxEntry;
 use crate::{Event, Result};
@@ -22,6 +23,9 @@ pub fn handle_send_completion(
         key_distribution::plan_backfills(context, &send, &result)?;
         // Until the earlier sends complete, a new session needs this one's sequence and IDs.
         context.store.sends().discard_payload(send)?;
+    }
+    for account_id in parse_ids(result.recipients.iter().filter(|it| it.is_deleted).map(|it| &it.account_id)) {
+        context.store.sync_peers().set_deleted(account_id, true)?;
     }
     let Some(entry) = context.store.outbox().find_sent_entry(send_sequence)? else { return Ok(()) };
     // A group continues without a deleted member, and the own devices still apply a delete.

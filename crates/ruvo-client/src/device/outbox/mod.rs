@@ -28,6 +28,7 @@ use key_waits::KeyWaits;
 use mailbox_checks::MailboxChecks;
 pub use receipt::Receipt;
 use ruvo_history::{Change, ConversationId, Draft, Header, OperationHandle, StateScope};
+use ruvo_protocol::AccountId;
 use upload::UploadPass;
 
 use super::context::Context;
@@ -109,6 +110,11 @@ impl Outbox {
 
 /// Applies `draft` locally and appends its operations to the outbox.
 pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Result<Receipt> {
+    if let Draft::Change { conversation_id, change: Change::RemoveMembers(ids) | Change::RemoveAdmins(ids) } = &draft
+        && ids.contains(&context.account_id())
+    {
+        remove_deleted_members(context, *conversation_id, ids, wall_time_ms)?;
+    }
     let (opens_direct_conversation, prerequisite) =
         (matches!(draft, Draft::OpenDirect { .. }), select_prerequisite(&draft));
     let is_automatic = !matches!(draft, Draft::OpenDirect { .. } | Draft::CreateGroup { .. } | Draft::Change { .. });
@@ -133,6 +139,38 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
         positions,
         is_one_conversation: false,
     })
+}
+
+/// Before an admin gives up its role, removes the deleted accounts besides `named_ids`, which could otherwise succeed it.
+fn remove_deleted_members(
+    context: &mut Context,
+    id: ConversationId,
+    named_ids: &[AccountId],
+    wall_time_ms: u64,
+) -> Result<()> {
+    let own_account_id = context.account_id();
+    let members = context.history.run(&context.store, |history| history.list_members(id))?;
+    if !members.iter().any(|member| member.account_id == own_account_id && member.is_admin) {
+        return Ok(());
+    }
+    let mut deleted_ids = Vec::new();
+    for account_id in members.iter().map(|member| member.account_id).filter(|it| !named_ids.contains(it)) {
+        if context.store.sync_peers().is_deleted(account_id)?
+            && context
+                .history
+                .run(&context.store, |history| history.may_remove_member(id, own_account_id, account_id))?
+        {
+            deleted_ids.push(account_id);
+        }
+    }
+    if !deleted_ids.is_empty() {
+        add_draft(
+            context,
+            Draft::Change { conversation_id: id, change: Change::RemoveMembers(deleted_ids) },
+            wall_time_ms,
+        )?;
+    }
+    Ok(())
 }
 
 /// Moves every unacknowledged operation to the current incarnation. Recipients deduplicate by operation ID.
