@@ -72,7 +72,7 @@ No fix explains their passing runs, so the causes are still present.
 | Test | Failure | Evidence |
 |---|---|---|
 | `reinstalled_controller_waits_for_the_map_of_slow_nodes` | Two shards get no leader | 1 of 6 runs, and 0 of 8 with the second patch |
-| A full btrfs disk | A node was down before the disk filled | 1 of 12 runs, without a log. |
+| A full btrfs disk | A node was down before the disk filled | 1 of 12 runs, without a log. Of 62 later runs, one ended with other output, which was not kept, and the next 52 passed. The script reserves no ports |
 
 ## Second review
 
