@@ -370,7 +370,8 @@ lowered, so the oracle now treats it as a snapshot.
 ## Leaving during a block
 
 A block does not hold leaving, because every member would go on sending to the account meanwhile. The leaving thus omits a member that the
-blocked admin has added. `leak` now accepts that this member sends to the account, and only if the account had blocked its adder before that add.
+blocked admin has added. `leak` now accepts that this member sends to the account, and `wrong_members` that it lists it until the blocks have
+ended, but only if the account had blocked its adder before that add.
 ## A lost delete, and damaged headers
 
 Not yet checked by a second reader.

@@ -26,6 +26,8 @@ pub struct Window<'a> {
     /// When the first copy of the operation, and when the last, had reached the relay.
     first_end: Time,
     last_end: Time,
+    /// Whether it is an observation after all blocks and all traffic have ended.
+    is_settled: bool,
 }
 
 impl<'a> Window<'a> {
@@ -38,12 +40,21 @@ impl<'a> Window<'a> {
             removal_time,
             first_end: operation.acknowledged_at.min(operation.settled_at),
             last_end: operation.settled_at,
+            is_settled: false,
         }
     }
 
     pub fn cover_observation(observation: &Observation) -> Self {
         let &Observation { device, synced_at, time, .. } = observation;
-        Self { device, operation: None, start: synced_at, removal_time: synced_at, first_end: time, last_end: time }
+        Self {
+            device,
+            operation: None,
+            start: synced_at,
+            removal_time: synced_at,
+            first_end: time,
+            last_end: time,
+            is_settled: observation.stage >= Stage::Settled,
+        }
     }
 
     /// Whether the device had to know `change`, if it was acknowledged before `time`.
@@ -117,7 +128,7 @@ impl Oracle<'_> {
             matches!(add.action, Action::Add(_)) && self.record.blocks.iter().any(is_blocked)
         };
         removal.action == Action::Remove(removal.account)
-            && window.operation.is_some()
+            && !window.is_settled
             && self.list_adds(removal.conversation, self.record.devices[window.device].account).any(is_hidden)
     }
 
