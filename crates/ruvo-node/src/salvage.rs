@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::ShardId;
 use ruvo_replication::{SalvageOutcome, SalvagedReplica, salvage_replicas};
 use ruvo_storage::{DamagedDisk, Storage};
 
 use crate::config::NodeConfig;
-use crate::map_store::{MAP_KEY, decode_stored_delta, set_map_confirmed, write_restored_map};
+use crate::map_store::{MAP_KEY, decode_stored_delta, is_other_history, set_map_confirmed, write_restored_map};
 use crate::node::NodeError;
 
 /// Loads each replica of `source` whose shard has no data in `storage`. One that is not completely readable is loaded
@@ -26,14 +27,22 @@ pub fn salvage_disk(
         }
         cluster_map.apply_delta(delta);
     }
-    // A disk that `discard-history` has quarantined may have the only copy of a shard, and a map that no longer applies.
     let source_delta = source.store().get(MAP_KEY).unwrap_or_default().map(|value| decode_stored_delta(&value));
-    if let Some(delta) = source_delta.transpose()?.filter(|delta| !cluster_map.is_from_other_bootstrap(delta)) {
+    let source_delta = source_delta.transpose()?;
+    // A disk that `discard-history` has quarantined may have the only copy of a shard. Its map no longer applies, and
+    // its controller or a shard that other nodes have would bring the conflict back.
+    let is_discarded = source_delta.as_ref().is_some_and(|delta| is_other_history(&cluster_map, delta));
+    if let Some(delta) = source_delta.filter(|_| !is_discarded) {
         cluster_map.apply_delta(delta);
     }
+    let is_on_other_nodes = |shard_id| {
+        cluster_map.shards.iter().any(|shard| shard.shard_id == shard_id && !shard.replicas.contains(&node_id))
+    };
+    let is_excluded = |shard_id| is_discarded && (shard_id == CONTROLLER_SHARD_ID || is_on_other_nodes(shard_id));
     set_map_confirmed(&*storage.store, false)?;
     let repair = ruvo_shard::repair_state;
-    let replicas = salvage_replicas(storage, cluster_map.cluster_id, node_id, source, incomplete_shards, repair)?;
+    let replicas =
+        salvage_replicas(storage, cluster_map.cluster_id, node_id, source, is_excluded, incomplete_shards, repair)?;
     if replicas.iter().any(|replica| replica.outcome != SalvageOutcome::Unneeded) {
         write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
     }

@@ -42,7 +42,7 @@ pub enum SalvageOutcome {
     Incomplete,
     /// A part of its state is unreadable, which the caller did not accept.
     Damaged,
-    /// The present disk has data of the shard, or has left it.
+    /// The present disk has data of the shard, or has left it, or the caller excluded it.
     Unneeded,
 }
 
@@ -53,13 +53,15 @@ struct SalvagedLog {
     term: u64,
 }
 
-/// Loads each replica of `source` whose shard has no data in `storage`, the disk of `node_id`. An incomplete state is
-/// loaded only for `incomplete_shards`, and is then changed by `repair`. After an error, the call may be repeated.
+/// Loads each replica of `source` whose shard has no data in `storage`, the disk of `node_id`, unless it `is_excluded`.
+/// An incomplete state is loaded only for `incomplete_shards`, and is then changed by `repair`. After an error, the call
+/// may be repeated.
 pub fn salvage_replicas(
     storage: &Storage,
     cluster_id: ruvo_protocol::ClusterId,
     node_id: NodeId,
     source: &DamagedDisk,
+    is_excluded: impl Fn(ShardId) -> bool,
     incomplete_shards: &BTreeSet<ShardId>,
     repair: StateRepair,
 ) -> Result<Vec<SalvagedReplica>, OpenError> {
@@ -74,7 +76,7 @@ pub fn salvage_replicas(
         let last_index = log.record.checkpoint.position.index + log.entries.len() as u64;
         let has_data = stored.replicas.get(&shard).is_some_and(|replica| replica.log.last_index() > 0);
         let range = log.record.configuration.range().filter(|_| incomplete_shards.contains(&shard));
-        let outcome = if has_data || stored.tombstones.contains_key(&shard) {
+        let outcome = if has_data || is_excluded(shard) || stored.tombstones.contains_key(&shard) {
             SalvageOutcome::Unneeded
         } else if log.record.region().copy_readable(source, &*storage.store, state_id)? {
             log.write(shard, state_id, storage, WriteBatch::new())?;

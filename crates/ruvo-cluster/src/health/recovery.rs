@@ -8,8 +8,8 @@ use ruvo_replication::RecoveryScope;
 
 use super::ClusterSurvey;
 
-const EMPTY_REPLICAS_ADVICE: &str = "every replica is empty. Mount the disks, run `ruvo admin salvage` on damaged ones, or \
-    restore a backup; if the cluster is new, its nodes were started before `ruvo relay --bootstrap`";
+const EMPTY_REPLICAS_ADVICE: &str = "every replica is empty. Mount the disks, run `ruvo admin salvage --from data/quarantine-N` on \
+    nodes whose data was damaged or discarded, or restore a backup; if the cluster is new, its nodes were started before `ruvo relay --bootstrap`";
 
 impl ClusterSurvey {
     pub(crate) fn create_advisor(&self) -> RecoveryAdvisor<'_> {

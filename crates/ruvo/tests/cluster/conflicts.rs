@@ -72,6 +72,15 @@ async fn assert_second_cluster_stops(cluster: &TestCluster, mut conversation: Co
     cluster.run_admin(&["discard-history", "0", "1", "2"]);
     assert_rejoined(cluster, conversation).await;
     assert!(first_nodes.iter().all(|node| has_file(node, "quarantine-")));
+
+    // A salvage loads neither the discarded controller nor a shard that other nodes have.
+    let node = &first_nodes[0];
+    node.kill().unwrap();
+    let (config_path, source_path) = (node.config_path(), node.data_directory().join("quarantine-1"));
+    let (config_path, source_path) = (config_path.to_str().unwrap(), source_path.to_str().unwrap());
+    let result = cluster.run_admin(&["salvage", "--relay-config", config_path, "--from", source_path]);
+    let replicas = result["replicas"].as_array().unwrap();
+    assert!(!replicas.is_empty() && replicas.iter().all(|replica| replica["outcome"] == "unneeded"), "{result}");
 }
 
 fn has_file(node: &LocalNode, prefix: &str) -> bool {
