@@ -385,3 +385,12 @@ Not yet checked by a second reader.
 In 3 of 160,000 seeds, a majority was rolled back unnoticed, and one node later got an image from the history that was lost then.
 Its term was higher than the leader's, so its log won the next recovery. Raft cannot tell that from a newer log of the same history.
 The oracle now counts such an image as a return of the lost history, and `guarantees.md` states the limit.
+## Rollbacks without positions
+
+Not yet checked by a second reader.
+
+| Check of the relay simulator | Change | Reason |
+|---|---|---|
+| `DeviceSuperseded` without a clone | No longer excused | A former incarnation proves the rollback |
+| `has_unverifiable_cursor` | Not set by an incarnation that started during the risk | The other history lacks that incarnation, so the device notices its return |
+| The resync of a cursor with `UNVERIFIABLE_CURSOR_EPOCH` | Counts as `CursorAhead`, which needs a risk | The device asks for it after `RolledBack`, and the shard's epoch may be the same |

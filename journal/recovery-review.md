@@ -89,10 +89,10 @@ one to four times. The fixes of faults 13 to 22 were checked on caabf7e and 1b90
 | 17 | One bit of each node's manifest is flipped | `salvage` reports the shards as loaded, and ignores the intact WAL. Every account is lost | The manifest has the WAL's salt | Yes |
 | 18 | One bit of the store's metadata is flipped on each node | `salvage` fails, although the journal and the WAL are intact | The store does not open | Yes |
 | 19 | Removed nodes reboot with old disks while the controller's nodes are paused and three other nodes run | They acknowledge sends, and `status` never shows a conflict. The senders' next sync delivered them | Only the controller's nodes contact removed ones | Yes, with those three nodes running |
-| 20 | The former nodes get a backup of version 0.1.0, serve, and are discarded, before or after `finalize-upgrade` | Their devices get `device_superseded` without a copy. Their sends are missing without a gap, until `resume` | That side has feature version 1 | No. It is now a documented limit |
+| 20 | The former nodes get a backup of version 0.1.0, serve, and are discarded, before or after `finalize-upgrade` | Their devices get `device_superseded` without a copy. Their sends are missing without a gap, until `resume` | That side has feature version 1 | Fixed later, and run only by the author of the [fix](rollback-detection.md#histories-without-positions) |
 | 21 | A power loss during a rolling upgrade, while the controller's nodes have version 0.1.0 | 6 of 12 shards wait for a confirmation that it cannot give | The first survey starts before the map's feature version is set | Yes |
 | 22 | The same with one lost disk. Or a former voter with version 0.1.0 is still in the map's row | Shards wait, in the second case until that node was upgraded. `status` names no upgrade | That version neither confirms nor reports a missing replica | No, but `status` names the upgrade in the first case. The second was not repeated |
-| 23 | Nodes 0 to 2 of a grown cluster get a backup from before its growth, while the others are down. Half of the shards are only on them | The advised `discard-history` also moves those shards' only copies aside. `status` then asks for a salvage or a restore | It discards whole disks | No |
+| 23 | Nodes 0 to 2 of a grown cluster get a backup from before its growth, while the others are down. Half of the shards are only on them | The advised `discard-history` also moves those shards' only copies aside. `status` then asks for a salvage or a restore | It discards whole disks. A `salvage` of the quarantine also loaded the discarded controller, which brought the conflict back | `status` now names that salvage, which omits the controller and other nodes' shards. Run only by the fix's author |
 
 ### What held
 

@@ -46,6 +46,20 @@ I first took `progress > watermark` as proof that a destination was rolled back.
 before the first waiting item, and counts the items of other destinations. The source therefore stores the position of each
 destination's last answer and returns it with the next batch.
 
+## Histories without positions
+
+Former nodes that were restored from a backup of version 0.1.0 served without positions. A device started an incarnation
+there, returned to the real cluster, and was refused as superseded. Its sends to the discarded side were lost without a gap.
+
+A marker position, which only a shard with positions treats as lost, was rejected on paper: it does nothing before
+`finalize-upgrade`, where the real cluster has no positions either. But the refusal names the shard's incarnation. If the
+device has itself replaced that one, the shard lacks the replacement. A clone's incarnation is random, so it is never among
+them. The device keeps its last 16, and the relay is unchanged. After any rollback, it also gives a cursor without a position
+the epoch 0, which every relay answers with a resync.
+
+On real processes, all 20 to 24 acknowledged messages then arrived, with a backup before and after `finalize-upgrade`, and with
+old disks before it. Each ran once.
+
 ## What remains
 
 - An unacknowledged operation that its sender issues again has a new ciphertext and a new incarnation. No relay can match it.

@@ -58,6 +58,9 @@ pub struct Progress {
     pub cursor: Option<StoredCursor>,
     /// The last envelope whose Olm messages are processed. It runs ahead of `cursor` while bodies are decrypted.
     pub olm_sequence: u64,
+    /// The last incarnations that this store has left or replaced, newest first.
+    #[serde(default)]
+    pub former_incarnations: Vec<u64>,
     pub pending_advances: PendingAdvances,
     /// The replicas of the home shard, which save a redirect at the next login.
     pub replica_addresses: Vec<String>,

@@ -95,11 +95,13 @@ pub struct Credentials {
     pub incarnation: u64,
     /// The relay's current incarnation if this one replaces it, and otherwise 0. Keep it until the first `Welcome`.
     pub replaced_incarnation: u64,
+    /// Incarnations that this store has replaced. A shard that still has one has lost its replacement, which proves a
+    /// rollback also where there is no `position`.
+    pub former_incarnations: Vec<u64>,
     /// The shard's epoch in this incarnation's first `Welcome`, if there was one. Store it before the first send, or a
     /// restored copy may repeat its sends in an epoch that has forgotten them.
     pub epoch: Option<u64>,
-    /// The position of the last `Welcome`, also of a replaced incarnation. Without it, a shard that was rolled back to an earlier
-    /// incarnation refuses the login as superseded.
+    /// The position of the last `Welcome`, also of a replaced incarnation. A shard that has lost it reports a rollback.
     pub position: Option<HistoryPosition>,
     /// Creates the account at login. Keep it until the first `Welcome`.
     pub sign_up: Option<Box<SignUp>>,
@@ -124,6 +126,7 @@ impl Credentials {
             identity,
             incarnation,
             replaced_incarnation: 0,
+            former_incarnations: Vec::new(),
             epoch: None,
             position: None,
             sign_up: None,

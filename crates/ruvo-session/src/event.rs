@@ -123,9 +123,10 @@ pub enum StopReason {
         /// Whether another copy of the device has logged in during that epoch.
         has_other_copy: bool,
     },
-    /// Start a new incarnation that replaces this one. Even its acknowledged sends may not be delivered.
+    /// Start a new incarnation that replaces `current_incarnation`. Even acknowledged sends may not be delivered. If the
+    /// cursor has no position, set its epoch to [`crate::UNVERIFIABLE_CURSOR_EPOCH`].
     #[error("the home shard was rolled back, and has lost a login or a send of this device")]
-    RolledBack,
+    RolledBack { current_incarnation: u64 },
     #[error("the relay does not belong to cluster {expected}")]
     WrongCluster { expected: ClusterId },
     #[error("the relay speaks protocol versions {min_version} to {max_version}, and this device {PROTOCOL_VERSION}")]

@@ -19,3 +19,7 @@ pub use config::{Credentials, Identity, SessionConfig, SessionOptions, Signer};
 pub use event::{Action, DisconnectReason, Event, ProtocolViolation, StopReason};
 pub use outbox::{MAX_QUEUED_SEND_COUNT, SendError};
 pub use session::Session;
+
+/// No shard has this epoch, so a cursor with it gets `ResyncRequired`. After a rollback, a cursor without a position
+/// needs that, because the shard may have reused its sequence.
+pub const UNVERIFIABLE_CURSOR_EPOCH: u64 = 0;

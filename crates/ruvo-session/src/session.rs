@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use ruvo_protocol::wire::{Error, HistoryPosition, Recipient, Send, SignUp, request};
+use ruvo_protocol::wire::{Error, ErrorCode, HistoryPosition, Recipient, Send, SignUp, request};
 
 use crate::addresses::AddressSelector;
 use crate::inbox::Inbox;
@@ -59,10 +59,18 @@ struct LoginState {
     identity: Identity,
     incarnation: u64,
     replaced_incarnation: u64,
+    former_incarnations: Vec<u64>,
     epoch: Option<u64>,
     position: Option<HistoryPosition>,
     sign_up: Option<Box<SignUp>>,
     is_peek_only: bool,
+}
+
+impl LoginState {
+    /// Whether `error` says that this store was superseded by an incarnation that it has replaced.
+    fn is_rollback_proof(&self, error: &Error) -> bool {
+        error.code() == ErrorCode::DeviceSuperseded && self.former_incarnations.contains(&error.current_incarnation)
+    }
 }
 
 enum State {
@@ -97,6 +105,7 @@ impl Session {
                 identity,
                 incarnation,
                 replaced_incarnation,
+                former_incarnations: credentials.former_incarnations,
                 epoch,
                 position,
                 sign_up,

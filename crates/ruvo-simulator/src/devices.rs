@@ -310,6 +310,7 @@ impl Devices {
             is_online: mailbox.device_index == FIRST_DEVICE_INDEX || online_probability > 0.0,
             online_probability,
             awaits_retry: false,
+            has_incarnation_from_risk: false,
             timeout_alarm: Alarm::default(),
             store_alarm: Alarm::default(),
         };

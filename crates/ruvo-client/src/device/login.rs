@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use ruvo_protocol::ClientConfig;
 use ruvo_protocol::wire::{ErrorCode, ResyncReason, ResyncRequired, Welcome};
-use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReason};
+use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReason, UNVERIFIABLE_CURSOR_EPOCH};
 
 use super::step::SessionEnd;
 use super::sync::{check_replacement_delay, describe_replaced_copy};
@@ -18,6 +18,8 @@ use crate::{Error, Event, Result};
 
 /// Bounds the memory of a catch-up, and keeps several batches in its pipeline.
 const CREDIT_BYTES: u64 = 10 << 20;
+/// One visit to another history of the shard starts up to 3 incarnations.
+const MAX_FORMER_INCARNATION_COUNT: usize = 16;
 
 /// Returns the settings of the SDK's sessions.
 pub fn build_session_config(config: &ClientConfig) -> Arc<SessionConfig> {
@@ -32,6 +34,7 @@ impl Device {
         let incarnation = &self.context.progress.incarnation;
         let credentials = Credentials {
             replaced_incarnation: incarnation.replaced_id,
+            former_incarnations: self.context.progress.former_incarnations.clone(),
             epoch: incarnation.epoch,
             position: incarnation.position.map(Into::into),
             confirmed_sequence: incarnation.confirmed_sequence,
@@ -114,16 +117,12 @@ impl Device {
             StopReason::CloneDetected { accepted_send_id, .. } => {
                 self.handle_restore(incarnation, describe_replaced_copy(&self.context, accepted_send_id))?
             }
-            StopReason::EpochChanged { .. } | StopReason::RolledBack => {
-                let has_other_copy = matches!(reason, StopReason::EpochChanged { has_other_copy: true, .. });
-                if has_other_copy {
-                    self.handle_restore(incarnation, None)?;
-                } else {
-                    self.start_incarnation(incarnation, self.context.is_copied_store()?)?;
+            StopReason::EpochChanged { has_other_copy, .. } => self.handle_relay_loss(incarnation, has_other_copy)?,
+            StopReason::RolledBack { current_incarnation } => {
+                if let Some(cursor) = self.context.progress.cursor.as_mut().filter(|cursor| cursor.position.is_none()) {
+                    cursor.epoch = UNVERIFIABLE_CURSOR_EPOCH;
                 }
-                // The mailbox's sequences start again, and a device without a cursor gets no `ResyncRequired`.
-                self.context.progress.olm_sequence = self.context.progress.stored_sequence();
-                self.sync.open_relay_loss_gap(&mut self.context)?;
+                self.handle_relay_loss(current_incarnation, false)?
             }
             StopReason::Refused(error) if error.code() == ErrorCode::DeviceSuperseded => {
                 self.context.progress.superseding_incarnation = Some(error.current_incarnation);
@@ -164,6 +163,17 @@ impl Device {
         Ok(None)
     }
 
+    fn handle_relay_loss(&mut self, replaced_incarnation: u64, has_other_copy: bool) -> Result<()> {
+        if has_other_copy {
+            self.handle_restore(replaced_incarnation, None)?;
+        } else {
+            self.start_incarnation(replaced_incarnation, self.context.is_copied_store()?)?;
+        }
+        // The mailbox's sequences start again, and a device without a cursor gets no `ResyncRequired`.
+        self.context.progress.olm_sequence = self.context.progress.stored_sequence();
+        self.sync.open_relay_loss_gap(&mut self.context)
+    }
+
     fn handle_restore(&mut self, replaced_incarnation: u64, replaced_copy: Option<ReplacedCopy>) -> Result<()> {
         self.context.events.push(Event::RestoreDetected);
         self.context.progress.own_gap.replaced_copy = replaced_copy;
@@ -174,7 +184,11 @@ impl Device {
     /// Abandons everything that another copy of the store may also have used: send sequences, dots, sending ratchets
     /// and one-time keys. If the store `is_restored`, that copy may also have sent the outbox.
     fn start_incarnation(&mut self, replaced_incarnation: u64, is_restored: bool) -> Result<()> {
-        let position = self.context.progress.incarnation.position;
+        let Incarnation { id, position, .. } = self.context.progress.incarnation;
+        let former_ids = &mut self.context.progress.former_incarnations;
+        former_ids.splice(..0, [id, replaced_incarnation]);
+        former_ids.dedup();
+        former_ids.truncate(MAX_FORMER_INCARNATION_COUNT);
         self.context.progress.incarnation =
             Incarnation { epoch: self.epoch(), position, ..Incarnation::generate(replaced_incarnation) };
         self.context.history.set_incarnation(self.context.progress.incarnation.id);

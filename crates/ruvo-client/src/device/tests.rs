@@ -101,7 +101,7 @@ impl ScriptedDevice {
         self.complete_login()
     }
 
-    fn complete_login(&mut self) -> Vec<Send> {
+    fn answer_challenge(&mut self) {
         self.session.subscribe();
         self.run_step();
         self.receive(server_message::Kind::Challenge(Challenge {
@@ -110,6 +110,10 @@ impl ScriptedDevice {
             max_protocol_version: PROTOCOL_VERSION,
             ..Challenge::default()
         }));
+    }
+
+    fn complete_login(&mut self) -> Vec<Send> {
+        self.answer_challenge();
         self.receive(server_message::Kind::Welcome(Welcome {
             relay_time_ms: 1_000,
             device_list_version: 1,
@@ -309,6 +313,49 @@ fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
     device.now += Duration::from_secs(1);
     device.run_step();
     assert_eq!([device.read_committed_sequence(), device.acknowledged_sequence], [ENVELOPE_COUNT; 2]);
+}
+
+#[test]
+fn former_incarnation_on_the_relay_proves_a_rollback_without_a_position() {
+    let mut device = ScriptedDevice::new();
+    let answer_login = |device: &mut ScriptedDevice, kind| {
+        device.session = device.device.start_session(device.now).unwrap();
+        device.answer_challenge();
+        let frame = ServerFrame { messages: vec![ServerMessage { kind: Some(kind) }] };
+        device.session.handle_frame(frame.encode_to_vec().into(), device.now);
+        let session_events = std::iter::from_fn(|| device.session.poll_event()).collect();
+        let clocks = Now { instant: device.now, wall_time_ms: 0 };
+        device.device.step(&mut device.session, StepInput { session_events, ..StepInput::default() }, clocks)
+    };
+    let build_welcome = |is_rolled_back| {
+        server_message::Kind::Welcome(Welcome {
+            epoch: 1,
+            device_list_version: 1,
+            is_rolled_back,
+            ..Welcome::default()
+        })
+    };
+    let build_refusal = |current_incarnation| {
+        let error = ruvo_protocol::wire::Error::new(ErrorCode::DeviceSuperseded, "superseded");
+        server_message::Kind::Error(ruvo_protocol::wire::Error { current_incarnation, ..error })
+    };
+    assert!(answer_login(&mut device, build_welcome(false)).unwrap());
+    let first_incarnation = device.device.context.progress.incarnation.id;
+
+    // The device uses another history of its shard, and then returns.
+    assert!(!answer_login(&mut device, build_welcome(true)).unwrap());
+    assert!(answer_login(&mut device, build_welcome(false)).unwrap());
+    let sender_account_id = device.device.context.account_id().to_bytes();
+    let envelopes = vec![Envelope { sender_account_id, sender_device_index: 1, ..Envelope::default() }];
+    device.answer_requests();
+    device.store_envelopes(Deliver { first_sequence: 1, envelopes, position: None });
+    assert!(!answer_login(&mut device, build_refusal(first_incarnation)).unwrap());
+    let progress = &device.device.context.progress;
+    assert_eq!(progress.incarnation.replaced_id, first_incarnation);
+    assert_eq!(progress.cursor.unwrap().epoch, ruvo_session::UNVERIFIABLE_CURSOR_EPOCH);
+
+    let result = answer_login(&mut device, build_refusal(!first_incarnation));
+    assert!(matches!(result, Err(Error::DeviceSuperseded)), "{result:?}");
 }
 
 #[test]

@@ -268,6 +268,9 @@ impl Session {
             (Kind::Error(error), _) if error.code().is_retryable() => {
                 Err(Failure::Reconnect(DisconnectReason::Refused(error)))
             }
+            (Kind::Error(error), _) if self.login.as_ref().is_some_and(|login| login.is_rollback_proof(&error)) => {
+                Err(StopReason::RolledBack { current_incarnation: error.current_incarnation }.into())
+            }
             (Kind::Error(error), _) => Err(StopReason::Refused(error).into()),
             (Kind::Challenge(challenge), &State::AwaitingChallenge(timer)) => {
                 self.detector.record_handshake(timer.start, now);
@@ -369,7 +372,8 @@ impl Session {
         }
         let send_state = welcome.send_state.take().unwrap_or_default();
         if welcome.is_rolled_back || send_state.accepted_sequence < self.outbox.accepted_sequence() {
-            return Err(StopReason::RolledBack.into());
+            let current_incarnation = self.login.as_ref().map_or(0, |login| login.incarnation);
+            return Err(StopReason::RolledBack { current_incarnation }.into());
         }
         // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
         let event_index = self.events.len();

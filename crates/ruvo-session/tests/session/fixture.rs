@@ -13,6 +13,7 @@ use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
 use ruvo_session::{Action, Credentials, Event, Session, SessionConfig, SessionOptions};
 
 pub const CLUSTER_ID: ClusterId = ClusterId([7; 16]);
+pub const INCARNATION: u64 = 11;
 pub const EPOCH: u64 = 5;
 pub const CREDIT_BYTES: u64 = 1_000;
 
@@ -53,7 +54,7 @@ pub fn build_redirect(addresses: &[&str], is_leader_missing: bool) -> Server {
 impl Fixture {
     /// Returns a session that is about to connect.
     pub fn new(edit_credentials: impl FnOnce(&mut Credentials)) -> Self {
-        let mut credentials = Credentials::new(TestAccount::new(1).build_identity(FIRST_DEVICE_INDEX), 11);
+        let mut credentials = Credentials::new(TestAccount::new(1).build_identity(FIRST_DEVICE_INDEX), INCARNATION);
         edit_credentials(&mut credentials);
         let now = Instant::now();
         let mut session = Session::new(build_config(), credentials, now, 1);

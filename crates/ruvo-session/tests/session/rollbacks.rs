@@ -4,7 +4,7 @@ use ruvo_protocol::wire::server_message::Kind as Server;
 use ruvo_protocol::wire::{Deliver, Envelope, HistoryPosition, Welcome};
 use ruvo_session::{Event, StopReason};
 
-use crate::fixture::{EPOCH, Fixture};
+use crate::fixture::{EPOCH, Fixture, INCARNATION};
 
 #[test]
 fn a_login_gives_back_the_positions_of_the_last_welcome_and_the_last_deliver() {
@@ -27,7 +27,10 @@ fn a_login_gives_back_the_positions_of_the_last_welcome_and_the_last_deliver() {
         assert_eq!(login.position, position);
     }
     fixture.receive(Server::Welcome(Welcome { is_rolled_back: true, ..welcome }));
-    assert_eq!(fixture.take_events().pop(), Some(Event::Stopped(StopReason::RolledBack)));
+    assert_eq!(
+        fixture.take_events().pop(),
+        Some(Event::Stopped(StopReason::RolledBack { current_incarnation: INCARNATION }))
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use ruvo_protocol::wire::server_message::Kind as Server;
 use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, SendResult};
 use ruvo_session::{Event, SendError, StopReason};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, INCARNATION};
 
 fn extract_sends(messages: Vec<Client>) -> Vec<Send> {
     messages
@@ -77,7 +77,10 @@ fn welcome_that_forgets_a_send_stops_the_incarnation() {
     fixture.receive(Server::SendAck(accept_through(&sends[0])));
     fixture.lose_connection();
     fixture.log_in(SendAck::default());
-    assert_eq!(fixture.take_events().pop(), Some(Event::Stopped(StopReason::RolledBack)));
+    assert_eq!(
+        fixture.take_events().pop(),
+        Some(Event::Stopped(StopReason::RolledBack { current_incarnation: INCARNATION }))
+    );
 }
 
 #[test]

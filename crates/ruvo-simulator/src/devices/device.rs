@@ -7,7 +7,9 @@ use std::time::Duration;
 use ruvo_checker::{DeviceNumber, MailboxRecord, OperationId};
 use ruvo_protocol::wire::{self, ErrorCode, ResyncReason, ResyncRequired, Send, Welcome, request};
 use ruvo_replication::is_recovered_epoch;
-use ruvo_session::{Credentials, DisconnectReason, Event, Session, SessionConfig, StopReason};
+use ruvo_session::{
+    Credentials, DisconnectReason, Event, Session, SessionConfig, StopReason, UNVERIFIABLE_CURSOR_EPOCH,
+};
 
 use super::DeviceTask;
 use super::ledger::{Exclusion, Ledger, MailboxKey};
@@ -32,6 +34,8 @@ pub struct Device {
     pub online_probability: f64,
     /// Whether it has stopped because its account was unknown, and will try again.
     pub awaits_retry: bool,
+    /// Whether the incarnation started during the home shard's present risk.
+    pub has_incarnation_from_risk: bool,
     pub timeout_alarm: Alarm,
     pub store_alarm: Alarm,
 }
@@ -217,7 +221,11 @@ impl Device {
                 );
                 self.store.record.is_drained |= process.final_check_id.is_some_and(|final_id| final_id <= check_id);
             }
-            Event::ResyncRequired(resync) => {
+            Event::ResyncRequired(mut resync) => {
+                // The device itself asked for this one, because of a rollback.
+                if self.store.credentials.cursor.as_ref().is_some_and(|it| it.epoch == UNVERIFIABLE_CURSOR_EPOCH) {
+                    resync.set_reason(ResyncReason::CursorAhead);
+                }
                 scheduler.add_count(&format!("resyncs.{:?}", resync.reason()), 1);
                 // The device has been told that the sequences after its new cursor start again.
                 if resync.reason() == ResyncReason::CursorAhead {
@@ -267,7 +275,10 @@ impl Device {
             "Welcome has no position, although no node ever had feature version 1"
         );
         let account = &mut context.ledger.accounts[self.mailbox.account_index];
-        account.has_unverifiable_cursor |= welcome.position.is_none() && account.risk.loss_time == Some(Time::MAX);
+        // A device that has noticed the other history has an incarnation that the surviving one lacks.
+        let is_at_risk = account.risk.loss_time == Some(Time::MAX);
+        self.has_incarnation_from_risk &= is_at_risk;
+        account.has_unverifiable_cursor |= welcome.position.is_none() && is_at_risk && !self.has_incarnation_from_risk;
         let epoch = welcome.epoch;
         if is_recovered_epoch(epoch) {
             ensure!(context.may_change_epoch, "the epoch changed, although no data could be lost");
@@ -294,21 +305,17 @@ impl Device {
             StopReason::EpochChanged { .. } if context.may_change_epoch => {
                 ("stops.EpochChanged", Some(own_incarnation))
             }
-            StopReason::RolledBack if context.ledger.accounts[self.mailbox.account_index].risk.loss_time.is_some() => {
-                ("stops.RolledBack", Some(own_incarnation))
+            StopReason::RolledBack { current_incarnation }
+                if context.ledger.accounts[self.mailbox.account_index].risk.loss_time.is_some() =>
+            {
+                if let Some(cursor) = self.store.credentials.cursor.as_mut().filter(|cursor| cursor.position.is_none())
+                {
+                    cursor.epoch = UNVERIFIABLE_CURSOR_EPOCH;
+                }
+                ("stops.RolledBack", Some(*current_incarnation))
             }
             StopReason::CloneDetected { .. } if context.ledger.get_mailbox(self.mailbox).is_cloned => {
                 ("stops.CloneDetected", Some(own_incarnation))
-            }
-            // With feature version 1, no position proves that the shard has lost the start of this incarnation.
-            StopReason::Refused(error)
-                if error.code() == ErrorCode::DeviceSuperseded
-                    && context.ledger.has_feature_version_1
-                    && self.store.credentials.position.is_none()
-                    && !context.ledger.get_mailbox(self.mailbox).is_cloned
-                    && context.ledger.accounts[self.mailbox.account_index].risk.loss_time.is_some() =>
-            {
-                ("stops.SupersededByRollback", Some(error.current_incarnation))
             }
             StopReason::Refused(error) if is_access_error_justified(error, self.mailbox, context.ledger) => match error
                 .code()
@@ -329,10 +336,13 @@ impl Device {
         context.scheduler.add_count(counter_name, 1);
         if let Some(replaced_incarnation) = replaced_incarnation {
             let credentials = &mut self.store.credentials;
+            credentials.former_incarnations.extend([own_incarnation, replaced_incarnation]);
             credentials.incarnation = context.scheduler.random.draw_nonzero();
             (credentials.replaced_incarnation, credentials.epoch) = (replaced_incarnation, None);
             (credentials.confirmed_sequence, credentials.confirmed_send_id) = (0, 0);
             self.store.sends.clear();
+            self.has_incarnation_from_risk =
+                context.ledger.accounts[self.mailbox.account_index].risk.loss_time == Some(Time::MAX);
             self.restart(context);
         }
         Ok(())

@@ -58,7 +58,7 @@ pub struct AccountModel {
     pub exists_at_end: bool,
     /// What the faults so far may have done to the home shard.
     pub risk: Risk,
-    /// Whether a device logged in to a history of feature version 1 during a risk, so that its cursor has no position.
+    /// Whether a device logged in to a history of feature version 1 during a risk without noticing a rollback.
     pub has_unverifiable_cursor: bool,
     /// False for an account that never signs up.
     pub has_devices: bool,
