@@ -39,19 +39,21 @@ Not tried: forks of a process, Kotlin and Swift.
 - A 0.1.0 device ignored a successor's changes of members.
 - A restored backup sent a cancelled message, and a device that had revoked itself returned receipts.
 - After a relay restore, one deleted member held its group for all others, for good.
-
-Two more faults have fixes, which the reviewer has not run. An add or a promotion that looked redundant to an admin that had not synced
-was acknowledged without any effect. The command that found damage omitted the message, and reported no gap.
+- An add or a promotion that looked redundant to an admin that had not synced was acknowledged without any effect.
+- The command that found damage omitted the message, and reported no gap.
+- A deleted member became the successor of the last admin.
+- A member that left during a block still got the messages of one that the blocked admin had added, even after both had synced.
 
 Reading the code found most of the first review's faults. Random sequences found the restored sender, and the redundant add, which the
 simulator's users never made. In 10 sequences, an account outside the group showed a lasting gap after a relay restore, which is right: it cannot know.
 
-## Open at 1b90b36
+## Open
+
+Each directed case ran at 1b90b36. Those of rows 1, 4, 8 and 9, and two of row 5, also fail at 60cd9f9.
 
 | Rule | Steps | Result |
 |---|---|---|
-| 5 | The operator deletes a group's only admin, or a member that then becomes the successor | Nobody can change the members again |
-| 2 | B blocks the admin, which adds N. B leaves, and N sends | B reads it, until an admin syncs. N shows neither a gap nor a hold |
+| 5 | The operator deletes a group's only admin | Nobody can change the members again |
 | 2 | Every store that had a removal is lost or restored, and all members answer | The hold ends by itself, and the removed member reads later messages |
 | 4 | M1 is in a backup's outbox, is sent, and expires or is withheld by a block. M2 is sent, and the backup is restored | All show M2 before M1, with a gap |
 | 5 | After a relay restore, one member of five stays offline | Each other member's operations are held until it returns, or until they release them |
@@ -62,7 +64,7 @@ simulator's users never made. In 10 sequences, an account outside the group show
 | 3 | A 0.1.0 device is added after a title was overwritten | It shows a gap until it upgrades |
 | 5 | `headers` or `contents` is 5 bytes short | Every call fails with `corrupt_store`, whereas a changed byte is only a gap |
 
-The third row occurred in one random sequence, and was not reduced to a directed case. Three others leaked a message after a release, as documented.
+The second row occurred in one random sequence, and was not reduced to a directed case. Three others leaked a message after a release, as documented.
 
 Minor: only the sending device marks a message to a deleted account as failed. While 2 of 6 nodes were down, 3 of 10 approvals of a link
 timed out although the account's shard was available, and each left its device in the list. A group's first message has no preview
@@ -99,15 +101,15 @@ It generates no account deletion or old device, and rule 6's cancellations, full
 
 ### Later changes
 
-These verdicts come from reading the changes from 4360997 to 4c1dec1.
+These verdicts come from reading the changes from 4360997 to 60cd9f9.
 
 | Change | As strict |
 |---|---|
 | `wrong_failure` for removals and demotions; operation numbers instead of times; every order of nine operations; livelocks; redundant adds | Yes, stricter |
 | `display_order` for a restored outbox | **No.** It excuses the reordering above, which rule 4 forbids. Any possible loss or gap suffices, also if the first copy survived |
-| `leak` after leaving during a block | **No.** It excuses the leak above |
+| `leak` after leaving during a block | **No.** It would accept that leak again, although it is fixed once the former member and the new one have synced |
 | A cancelled operation may succeed after a restore | It demanded success before, which was wrong. Accepting both **cannot detect** a backup that sends it despite the acknowledged no-op |
-| `wrong_failure` for a restored outbox whose author lost its role | Right for that case, but **wider**: any earlier removal counts, even if an add followed it before the operation |
+| `wrong_failure` for a restored outbox whose author lost its role | Yes, now that the removal must overlap the operation. At first any earlier one counted |
 | A damaged header counts as a lost store | Only with `--damage-headers`. It **disables** `false_gap` for that device, and so excuses the read marker's gap above |
 | `failed_but_shown` exempts a former member | Yes. The sender is told, as rule 1 demands |
 | `silent_gap` for an erased direct conversation, and for a reissue after a new add | Yes. The first still needs a gap for unknown conversations |
