@@ -381,6 +381,13 @@ Not yet checked by a second reader.
 | `deleted_text` | A delete does not bind if a restore discarded it before its message was first acknowledged, from a restored outbox | The message had failed, so its delete went to no other account, and no store has it |
 | `has_gap` of an observation | It is read after the state and the members | Reading those may find the damage that opens the gap |
 | With `--damage-headers` only | A device with a damaged header counts as one that has lost a store, and may get `unknown_message` | The header may have been the only copy |
+| With `--damage-headers` only | That now holds only for the header's conversation and lane | It hid false gaps of the whole account |
+
+| Test | Change | Reason |
+|---|---|---|
+| The history model's `has_gap` | A hole in the private lane is compared as `has_private_gap` | No message is missing then |
+| `open_refuses_a_truncated_payload_file` | A missing file is refused, and a truncated one is extended | Sync repairs it, as `truncated_file_is_a_gap_until_sync_supplies_it` checks |
+| Three tests of damaged changes of members | They first delete the second copy | It would repair the damage before the checked rules apply |
 
 In 3 of 160,000 seeds, a majority was rolled back unnoticed, and one node later got an image from the history that was lost then.
 Its term was higher than the leader's, so its log won the next recovery. Raft cannot tell that from a newer log of the same history.

@@ -34,10 +34,26 @@ Directed tests passed, even with a zeroed file. With flipped bits in random head
 | `silent_gap`, `leak` | An admin that lost its first add listed only itself, so nobody's answer was awaited | The group is held while a change waits behind damage, and the accounts that it names are asked |
 | `stale_state`, `wrong_members` | The monitor read `has_gap` before the query that found the damage. So did `history` and `list-conversations` | They read it last |
 
-The oracle now treats such a device like one that has lost its store. With `--damage-headers`, 22 of seeds 0 to 2,499 still fail:
-17 with `false_gap`, 3 with a missing message and no gap (1373, 1615, 2245), 2 with `not_supplied` and 1 with `stale_state`; one has
-two of these. They are not diagnosed. A seed flips several headers, often on several devices. The option is therefore off by default, also with `--all-features`.
+The oracle first treated such a device like one that has lost its store. With `--damage-headers`, 22 of seeds 0 to 2,499 failed.
 
-A group whose creation is damaged, and in which no other account has written, knows nobody to ask but the account's other devices.
-Its gap lasts until a member writes or syncs. A damaged read marker of an account with one device leaves `has_gap` set for good,
-where `has_private_gap` would be the better signal.
+## Membership operations have a permanent copy
+
+Three of those seeds (1373, 1615, 2245) missed a message without a gap. In each, a device had damaged its own creation or its only add
+of a group. That header was its only record of the members, so it asked nobody, sent to nobody else, and reported no gap to them.
+No rule can name the accounts that a lost header named. Every membership operation therefore keeps its second copy, at one row each.
+The migration does not copy those of format 5, for which the rules above remain.
+
+## Private lane and truncated files
+
+A hole in the private lane set `has_gap`, for good on an account with one device. It now sets `has_private_gap`.
+
+A truncated file is extended with zeros, which makes its lost items damaged ones. A missing file stays an error, because it may only
+be misplaced, and the repair would discard every record.
+
+## Open failures
+
+The oracle now excuses only the conversation and the lane of the damaged header, and no longer a gap of the whole account. With it,
+79 of seeds 0 to 2,499 fail, and none misses a message: 78 with `false_gap` (4, 36, 62), and 1256 with `state_leak`, which is not
+diagnosed. The probable cause of most is that an answer reports damage as a gap in all of the author's operations, which the requester
+shows in other conversations, as a private gap, or as missing conversations. The option is therefore off by default, also with
+`--all-features`.

@@ -81,7 +81,7 @@ impl<'a> SqliteHistoryStore<'a> {
         self.operations.borrow_mut().query_records(&sql, parameters, limit)
     }
 
-    /// Repairs the damaged headers of the operations in the outbox from their second copies, and returns their number.
+    /// Repairs the damaged headers that have a second copy, and returns their number.
     pub(crate) fn restore_headers(&mut self) -> Result<usize, StoreError> {
         self.operations.get_mut().restore_headers()
     }

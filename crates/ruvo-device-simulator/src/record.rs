@@ -53,8 +53,8 @@ pub struct Device {
     /// Whether its user has stopped using it for good.
     pub is_lost: bool,
     pub was_restored: bool,
-    /// Whether a header was damaged, which may have been the only copy of any operation.
-    pub has_damaged_header: bool,
+    /// The operations whose ID was in a damaged header: their own, or that of an edit, a delete or a confirmation.
+    pub damaged_headers: BTreeSet<OperationNumber>,
     /// Whether it was restored in place, and has not logged in since.
     pub has_undetected_restore: bool,
     /// When its last successful sync began.

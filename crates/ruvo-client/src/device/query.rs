@@ -30,7 +30,7 @@ pub struct Conversation {
     /// Whether operations may be missing. The device keeps asking other devices for them.
     pub has_gap: bool,
     /// Whether the account's read markers or account state may be missing, so that messages may count as unread again.
-    /// Only the account's own devices can supply them, so it is the same for all conversations.
+    /// Only the account's own devices can supply them.
     pub has_private_gap: bool,
     /// Why the group's unsent operations are held, if they are.
     pub hold_reason: Option<HoldReason>,
@@ -219,7 +219,8 @@ impl Device {
         let describe_conversation = |id| {
             let hold_reason = self.find_hold_reason(Some(id))?;
             let (conversation, last_messages) = self.context.history.run(&self.context.store, |history| {
-                let ConversationSummary { direct_peer, unread_count, has_gap, .. } = history.get_conversation(id)?;
+                let ConversationSummary { direct_peer, unread_count, has_gap, has_private_gap, .. } =
+                    history.get_conversation(id)?;
                 let has_gap = has_gap || gaps.affects_conversation(history, id)?;
                 let digest = history.compute_digest(id)?;
                 let conversation = Conversation {
@@ -228,7 +229,7 @@ impl Device {
                     unread_count,
                     last_message: None,
                     has_gap,
-                    has_private_gap: gaps.has_private_gap,
+                    has_private_gap: has_private_gap || gaps.has_private_gap,
                     hold_reason,
                     digest,
                 };

@@ -71,8 +71,13 @@ impl Store {
         reseed_after_fork();
         let lock = DirectoryLock::acquire(&options.directory, lock_timeout)?;
         // SQLite gives the log the database's permissions, and syncs the directory when it creates the log.
-        for name in [DATABASE_FILE_NAME, HEADER_FILE_NAME, CONTENT_FILE_NAME] {
-            create_private_file(&options.directory.join(name))?;
+        let database_path = options.directory.join(DATABASE_FILE_NAME);
+        create_private_file(&database_path)?;
+        // A file that an existing store lacks may only be misplaced. An empty replacement would discard its history.
+        if database_path.metadata().map_err(Error::build_io(&database_path))?.len() == 0 {
+            for name in [HEADER_FILE_NAME, CONTENT_FILE_NAME] {
+                create_private_file(&options.directory.join(name))?;
+            }
         }
         prepare_salt(&options)?;
         let mut connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_WRITE)?;

@@ -56,14 +56,15 @@ pub struct PayloadFile {
 }
 
 impl PayloadFile {
-    /// Opens an existing file, of which the database refers to `committed_length` bytes.
+    /// Opens an existing file, of which the database refers to `committed_length` bytes. A writable file that is shorter
+    /// is extended with zeros, so that its lost items are damaged ones.
     pub fn open(path: PathBuf, is_writable: bool, committed_length: u64, key: Option<[u8; 32]>) -> Result<Self> {
         let open_file = || File::options().read(true).write(is_writable).open(&path).map_err(Error::build_io(&path));
         let (file, writer) = (open_file()?, Arc::new(open_file()?));
         let length = file.metadata().map_err(Error::build_io(&path))?.len();
-        if length < committed_length {
-            let reason = format!("{} has {length} bytes instead of {committed_length}", path.display());
-            return Err(Error::build_corruption("history", reason));
+        if length < committed_length && is_writable {
+            tracing::warn!(path = %path.display(), length, committed_length, "a file of the store is truncated");
+            file.set_len(committed_length).map_err(Error::build_io(&path))?;
         }
         let build_key = |key: [u8; 32]| UnboundKey::new(&AES_256_GCM, &key).expect("AES-256 takes 32 bytes");
         let (key, buffer_offset) = (key.map(build_key).map(LessSafeKey::new), committed_length);
@@ -115,7 +116,10 @@ impl PayloadFile {
             Some((offset, items)) => {
                 items.get((start - offset) as usize..(end - offset) as usize).ok_or_else(build_error)?.to_vec()
             }
-            None => self.read_range(start..end).map_err(Error::build_io(&self.path))?,
+            None => self.read_range(start..end).map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => build_error(),
+                _ => Error::build_io(&self.path)(error),
+            })?,
         };
         let Some(key) = &self.key else { return Ok(item.into()) };
         let (nonce, text) = item.split_first_chunk_mut::<NONCE_LEN>().ok_or_else(build_error)?;

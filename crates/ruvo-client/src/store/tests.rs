@@ -55,13 +55,18 @@ fn either_kind_of_lock_excludes_both_until_it_is_dropped() {
 }
 
 #[test]
-fn open_refuses_a_truncated_payload_file() {
+fn open_refuses_a_missing_payload_file_and_extends_a_truncated_one() {
     let (store, directory) = create_store();
     store.run_transaction(|| Ok(append_content(&store, b"text"))).unwrap();
     drop(store);
-    fs::write(directory.path().join(CONTENT_FILE_NAME), b"te").unwrap();
+    let path = directory.path().join(CONTENT_FILE_NAME);
+    fs::remove_file(&path).unwrap();
     let error = Store::open(directory.path(), Duration::ZERO).err().unwrap();
-    assert!(error.to_string().ends_with("contents has 2 bytes instead of 4"), "{error}");
+    assert!(error.to_string().contains(CONTENT_FILE_NAME) && !path.exists(), "{error}");
+
+    fs::write(&path, b"te").unwrap();
+    Store::open(directory.path(), Duration::ZERO).unwrap();
+    assert_eq!(fs::read(path).unwrap(), b"te\0\0");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What must hold at the end: gaps are filled and closed where that is possible, and devices agree.
 
+use ruvo_client::StateScope;
+
 use super::membership::{Status, Window};
 use super::{Findings, Oracle};
 use crate::record::{AccountNumber, Action, ConversationNumber, DisplayedMessage, NEVER, Observation, Operation};
@@ -19,7 +21,8 @@ impl Oracle<'_> {
             {
                 findings.report("false_gap", format_args!("shows a gap in c{conversation}, and lacks nothing"));
             }
-            if view.has_private_gap && self.has_all_devices(self.get_account(observation)) {
+            let account = self.get_account(observation);
+            if view.has_private_gap && self.has_all_devices(account) && !self.has_damaged_header(account, is_private) {
                 findings.report("false_gap", "shows a private gap, although its account has lost no device");
             }
         }
@@ -98,21 +101,22 @@ impl Oracle<'_> {
     /// Whether an operation that may be addressed to the device may be missing, and no device can supply it.
     fn may_lack_operation(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
         let account = self.get_account(observation);
-        self.record.devices[observation.device].has_damaged_header
-            || self.record.list_operations(conversation).any(|operation| {
-                let is_missing = match operation.action {
-                    Action::Send => {
-                        operation.failed_at == NEVER
-                            && observation.find_message(operation).is_none()
-                            && (!observation.earlier_messages.contains(&operation.number)
-                                || self.record.devices[observation.device].damaged_messages.contains(&operation.number))
-                    }
-                    // An edit is erased with its message.
-                    Action::Edit { message, .. } if self.is_pruned_anywhere(&self.record.operations[message]) => true,
-                    _ => !self.is_durable(operation),
-                };
-                is_missing && self.find_addressee_status(operation, account) != Status::NonMember
-            })
+        self.record.list_operations(conversation).any(|operation| {
+            let is_missing = match operation.action {
+                Action::Send => {
+                    operation.failed_at == NEVER
+                        && observation.find_message(operation).is_none()
+                        && (!observation.earlier_messages.contains(&operation.number)
+                            || self.record.devices[observation.device].damaged_messages.contains(&operation.number))
+                }
+                // An edit is erased with its message.
+                Action::Edit { message, .. } if self.is_pruned_anywhere(&self.record.operations[message]) => true,
+                _ => !self.is_durable(operation),
+            };
+            let is_damaged = !is_private(operation)
+                && self.record.devices[observation.device].damaged_headers.contains(&operation.number);
+            is_damaged || is_missing && self.find_addressee_status(operation, account) != Status::NonMember
+        })
     }
 
     fn is_pruned_anywhere(&self, message: &Operation) -> bool {
@@ -141,14 +145,28 @@ impl Oracle<'_> {
             other.views.get(&conversation).is_some_and(|view| !view.has_gap)
                 && (other_account == account || is_member && was_always_member(other_account))
         };
-        (0..self.record.account_ids.len()).filter(|&it| was_member(it)).all(|it| self.has_all_devices(it))
+        (0..self.record.account_ids.len()).filter(|&it| was_member(it)).all(|it| self.has_all_headers(it, conversation))
             || self.final_observations.iter().any(is_witness)
     }
 
-    /// Whether no device of `account` was lost or restored, or had a damaged header.
-    pub(super) fn has_all_devices(&self, account: AccountNumber) -> bool {
-        self.record.devices.iter().all(|device| {
-            device.account != account || !device.is_lost && !device.was_restored && !device.has_damaged_header
-        })
+    /// Whether no device of `account` was lost or restored.
+    fn has_all_devices(&self, account: AccountNumber) -> bool {
+        self.record.devices.iter().all(|device| device.account != account || !device.is_lost && !device.was_restored)
     }
+
+    /// Whether `account` has all of its devices, and none had a damaged header in a shared lane of `conversation`.
+    pub(super) fn has_all_headers(&self, account: AccountNumber, conversation: ConversationNumber) -> bool {
+        self.has_all_devices(account)
+            && !self.has_damaged_header(account, |it| it.conversation == conversation && !is_private(it))
+    }
+
+    /// Whether a device of `account` had a damaged header of an operation that `is_selected`.
+    fn has_damaged_header(&self, account: AccountNumber, is_selected: impl Fn(&Operation) -> bool) -> bool {
+        let devices = self.record.devices.iter().filter(|device| device.account == account);
+        devices.flat_map(|device| &device.damaged_headers).any(|&number| is_selected(&self.record.operations[number]))
+    }
+}
+
+fn is_private(operation: &Operation) -> bool {
+    matches!(operation.action, Action::MarkRead(_) | Action::SetState(StateScope::Account))
 }

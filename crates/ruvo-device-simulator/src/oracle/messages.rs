@@ -129,8 +129,9 @@ impl Oracle<'_> {
     /// Whether no account of the group has lost a store, or the device lists two other accounts that are certainly
     /// members. One cannot confirm its own membership.
     fn can_confirm_members(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
-        let is_intact =
-            |account| self.has_all_devices(account) || self.list_adds(conversation, account).next().is_none();
+        let is_intact = |account| {
+            self.has_all_headers(account, conversation) || self.list_adds(conversation, account).next().is_none()
+        };
         if (0..self.record.account_ids.len()).all(is_intact) {
             return true;
         }

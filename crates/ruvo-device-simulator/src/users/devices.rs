@@ -85,7 +85,7 @@ impl Users {
             world::increment_counter(&format!("errors.{}", error.code()));
             // The call has found that the message's header is damaged.
             let is_explained =
-                error.code() == "unknown_message" && self.record.borrow().devices[device].has_damaged_header;
+                error.code() == "unknown_message" && !self.record.borrow().devices[device].damaged_headers.is_empty();
             if !EXPECTED_ERROR_CODES.contains(&error.code()) && !is_explained {
                 self.record.borrow_mut().report_violation("unexpected_error", device, format_args!("{error:?}"));
             }
@@ -260,7 +260,7 @@ impl Users {
         self.log_action(device, format_args!("has a flipped bit in the header of #{number}"));
         bytes[offset] ^= 1;
         fs::write(path, bytes).expect("a store can be written");
-        self.record.borrow_mut().devices[device].has_damaged_header = true;
+        self.record.borrow_mut().devices[device].damaged_headers.insert(number);
     }
 
     pub(super) fn set_clock(&mut self, device: DeviceNumber) {

@@ -22,9 +22,11 @@ pub struct Hole {
 }
 
 impl History<'_> {
-    /// Returns the causes of the conversation's `has_gap`, by ascending account. They may include the local account.
+    /// Returns the causes of the conversation's `has_gap` and `has_private_gap`, by ascending account. They may include
+    /// the local account.
     pub fn list_holes(&mut self, conversation_id: ConversationId) -> Result<Vec<Hole>, HistoryError> {
-        if !self.get_conversation(conversation_id)?.has_gap {
+        let summary = self.get_conversation(conversation_id)?;
+        if !summary.has_gap && !summary.has_private_gap {
             return Ok(Vec::new());
         }
         let mut holes = BTreeMap::new();
@@ -33,10 +35,15 @@ impl History<'_> {
             hole.missing_count = hole.missing_count.saturating_add(missing_count).min(i64::MAX as u64);
             hole.is_control |= is_control;
         };
-        for (stream, state) in self.list_streams(conversation_id, None)?.iter().filter(|entry| entry.1.has_hole()) {
+        let mut streams = self.list_streams(conversation_id, None)?;
+        streams.retain(|(stream, state)| state.has_hole() && (summary.has_gap || stream.lane == Lane::Private));
+        for (stream, state) in &streams {
             let missing = subtract(&subtract(&[1..=state.last_known_counter()].into(), &state.known), &state.omitted);
             let missing_count = missing.iter().map(|range| range.end() - range.start() + 1).sum();
             add_hole(stream.device.account_id, missing_count, stream.lane == Lane::Control);
+        }
+        if !summary.has_gap {
+            return Ok(holes.into_values().collect());
         }
         let (membership, mut unusable_ids) = (self.load_membership(conversation_id)?, BTreeSet::new());
         self.scan_waiting(conversation_id, |_, Record { header, resolution, .. }| {

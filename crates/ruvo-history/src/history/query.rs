@@ -10,7 +10,7 @@ use super::state::decode_state;
 use super::{History, StateScope};
 use crate::merge::Subject;
 use crate::{
-    Action, Content, ConversationId, Direction, HistoryError, Identity, Operation, OperationHandle, OperationId,
+    Action, Content, ConversationId, Direction, HistoryError, Identity, Lane, Operation, OperationHandle, OperationId,
     Position, Record, Status, StoreError, VersionVector, compute_hash, wire,
 };
 
@@ -25,8 +25,10 @@ pub struct ConversationSummary {
     pub unread_count: u64,
     /// The operations that wait for a dependency.
     pub buffered_count: u64,
-    /// Whether the stored operations show that one is missing.
+    /// Whether the stored operations show that one is missing outside the private lane.
     pub has_gap: bool,
+    /// Whether they show that one is missing in the private lane, which only the account's own devices can supply.
+    pub has_private_gap: bool,
 }
 
 /// A current member of a conversation.
@@ -178,14 +180,20 @@ impl History<'_> {
         id: ConversationId,
         state: &wire::ConversationState,
     ) -> Result<ConversationSummary, StoreError> {
+        let mut private_count = 0;
+        if state.incomplete_stream_count > 0 {
+            let streams = self.list_streams(id, Some(self.local_account_id()))?;
+            private_count = streams.iter().filter(|it| it.0.lane == Lane::Private && it.1.has_hole()).count() as u64;
+        }
         Ok(ConversationSummary {
             id,
             direct_peer: state.decode_direct_peer()?,
             unread_count: state.unread_count,
             buffered_count: state.buffered_count,
-            has_gap: (state.waiting_count > 0 || state.incomplete_stream_count > 0)
+            has_gap: (state.waiting_count > 0 || state.incomplete_stream_count > private_count)
                 && !self.lacks_only_unreadable_operations(id)?
                 || self.has_unknown_members(id)?,
+            has_private_gap: private_count > 0,
         })
     }
 

@@ -118,7 +118,8 @@ impl History<'_> {
         if membership.exclude_pending_operations().is_some_and(|it| it.has_role(account_id, Role::Member)) {
             return Ok(false);
         }
-        let streams = self.list_streams(id, None)?;
+        let mut streams = self.list_streams(id, None)?;
+        streams.retain(|(stream, _)| stream.lane != Lane::Private);
         // It could read an operation whose header is damaged, which may even be its add.
         if streams.iter().any(|(_, state)| state.has_hole_through(state.last_removed_counter)) {
             return Ok(false);

@@ -63,6 +63,7 @@ pub fn read_outcome(device: &mut TestDevice, conversation_id: ConversationId) ->
         unread_count: summary.unread_count as usize,
         buffered_count: summary.buffered_count as usize,
         has_gap: summary.has_gap,
+        has_private_gap: summary.has_private_gap,
         content_dots: stored
             .iter()
             .filter(|stored| stored.content.is_some())

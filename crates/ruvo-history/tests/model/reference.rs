@@ -18,6 +18,7 @@ pub struct Outcome {
     pub unread_count: usize,
     pub buffered_count: usize,
     pub has_gap: bool,
+    pub has_private_gap: bool,
     /// The version vector that the device sends to its own account.
     pub known_dots: BTreeSet<Dot>,
     /// The dot of each stored operation that still has its content.
@@ -88,12 +89,14 @@ impl<'a> Model<'a> {
             && !self.membership.has_role(self.account_id, Role::Member)
             && !self.select(is_own_add).any(|header| self.is_waiting(header));
         let is_expected = |dot: Dot| !is_former_member || dot.stream.lane != Lane::Control;
-        let has_hole = known_dots.iter().any(|&dot| {
+        let follows_hole = |&dot: &Dot| {
             let mut earlier_dots = (1..dot.counter).map(|counter| Dot { counter, ..dot });
             is_expected(dot)
                 && earlier_dots
                     .any(|dot| !known_dots.contains(&dot) && !self.membership.is_omitted(self.account_id, dot))
-        });
+        };
+        let (private_dots, shared_dots): (Vec<_>, Vec<_>) =
+            known_dots.iter().copied().filter(follows_hole).partition(|dot| dot.stream.lane == Lane::Private);
         let lacks_dependency = self.select(|header| is_expected(header.dot())).any(|header| {
             self.is_waiting(header)
                 || !is_former_member && !self.is_loser(header) && !self.membership.contains_all(list_parents(header))
@@ -109,7 +112,8 @@ impl<'a> Model<'a> {
             members: self.list_members(),
             registers,
             buffered_count,
-            has_gap: has_hole || lacks_dependency || lacks_creation,
+            has_gap: !shared_dots.is_empty() || lacks_dependency || lacks_creation,
+            has_private_gap: !private_dots.is_empty(),
             known_dots,
             content_dots: self.select(|header| self.find_content(header).is_some()).map(Header::dot).collect(),
             conflicting_dots: self.select(|header| self.is_outranked(header)).map(Header::dot).collect(),

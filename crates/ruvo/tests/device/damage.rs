@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ruvo_client::{Change, ConversationId, FailureReason, StateScope};
+use ruvo_client::{Change, ConversationId, FailureReason, OperationId, StateScope};
 
 use crate::fixture::{TestCluster, run_command};
 use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
@@ -15,6 +15,14 @@ fn damage_file(device: SdkDevice, file_name: &str, bytes: &[u8]) -> SdkDevice {
     data[index] ^= 8;
     fs::write(directory.join(file_name), data).unwrap();
     SdkDevice::open(directory)
+}
+
+/// Damages the header of a membership operation that has no second copy, like one that store format 5 wrote.
+fn damage_only_copy(device: SdkDevice, operation_id: OperationId) -> SdkDevice {
+    let directory = device.close();
+    let sql = "DELETE FROM history_header_copies WHERE handle < 0";
+    rusqlite::Connection::open(directory.join("device.sqlite")).unwrap().execute_batch(sql).unwrap();
+    damage_file(SdkDevice::open(directory), "headers", &operation_id.0[8..])
 }
 
 #[test]
@@ -56,12 +64,17 @@ fn only_admin_of_a_large_group_gets_its_damaged_message_from_a_member() {
 
 #[test]
 fn supplier_finds_its_damaged_content_and_repairs_both_devices() {
+    check_damaged_supplier(|phone, _| damage_file(phone, "contents", b"100"));
+}
+
+/// A device that is linked after `damage_message` shows a gap until the author has supplied the message to both.
+fn check_damaged_supplier(damage_message: impl FnOnce(SdkDevice, OperationId) -> SdkDevice) {
     let cluster = TestCluster::start();
     let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let conversation_id = friend.open_conversation(&phone);
-    friend.send(conversation_id, "pay 100");
+    let message_id = friend.send(conversation_id, "pay 100");
     run_sync_rounds(&[&phone, &friend]);
-    let phone = damage_file(phone, "contents", b"100");
+    let phone = damage_message(phone, message_id);
 
     let laptop = phone.link_device(&cluster);
     run_sync_rounds(&[&laptop, &phone]);
@@ -165,7 +178,7 @@ fn damaged_removal_holds_the_group_until_sync_supplies_it() {
     run_sync_rounds(&[&admin, &phone, &removed]);
 
     // The removal and its confirmation have one ID.
-    let phone = (0..2).fold(phone, |phone, _| damage_file(phone, "headers", &removal.operation_id.0[8..]));
+    let phone = (0..2).fold(phone, |phone, _| damage_only_copy(phone, removal.operation_id));
     phone.send_text(group_id, "after").unwrap();
     assert_eq!(phone.sync_once().held_count, 1);
     run_sync_rounds(&[&admin, &phone, &removed]);
@@ -182,7 +195,7 @@ fn member_whose_second_add_is_damaged_shows_a_gap_and_regains_the_group() {
     let add = admin.upload(admin.submit(group_id, Change::AddMembers(vec![phone.account_id()])));
     run_sync_rounds(&[&admin, &phone]);
 
-    let phone = damage_file(phone, "headers", &add.operation_id.0[8..]);
+    let phone = damage_only_copy(phone, add.operation_id);
     assert_eq!((phone.list_members(group_id).unwrap().len(), phone.has_gap(group_id)), (1, true));
     run_sync_rounds(&[&phone, &admin]);
     assert_eq!((phone.list_members(group_id).unwrap().len(), phone.has_gap(group_id)), (2, false));
@@ -197,26 +210,73 @@ fn admin_whose_first_add_is_damaged_omits_no_member() {
         .map(|device| admin.upload(admin.submit(group_id, Change::AddMembers(vec![device.account_id()]))));
     run_sync_rounds(&[&admin, &first, &second]);
 
-    let admin = damage_file(admin, "headers", &first_add.operation_id.0[8..]);
+    let admin = damage_only_copy(admin, first_add.operation_id);
     admin.send_text(group_id, "to all").unwrap();
     run_sync_rounds(&[&admin, &first, &second]);
     assert_converged(&[&admin, &first, &second], group_id, &["to all"]);
 }
 
 #[test]
+fn admin_whose_creation_and_only_add_are_damaged_omits_no_member() {
+    let cluster = TestCluster::start();
+    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let creation = admin.upload(admin.create_group(&[]));
+    let group_id = creation.conversation_id;
+    let add = admin.upload(admin.submit(group_id, Change::AddMembers(vec![member.account_id()])));
+
+    let admin = [add, creation].iter().fold(admin, |admin, it| damage_file(admin, "headers", &it.operation_id.0[8..]));
+    admin.send(group_id, "to all");
+    member.sync_once();
+    assert_converged(&[&admin, &member], group_id, &["to all"]);
+}
+
+#[test]
 fn supplier_that_finds_a_damaged_header_closes_no_gap() {
+    check_damaged_supplier(|phone, message_id| damage_file(phone, "headers", &message_id.0[8..]));
+}
+
+#[test]
+fn damaged_read_marker_is_only_a_private_gap() {
     let cluster = TestCluster::start();
     let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let conversation_id = friend.open_conversation(&phone);
     let message_id = friend.send(conversation_id, "pay 100");
+    phone.sync_once();
+    phone.publish(conversation_id, Change::MarkRead);
     run_sync_rounds(&[&phone, &friend]);
-    let phone = damage_file(phone, "headers", &message_id.0[8..]);
 
-    let laptop = phone.link_device(&cluster);
-    run_sync_rounds(&[&laptop, &phone]);
-    assert!(laptop.read_texts(conversation_id).is_empty() && laptop.has_gap(conversation_id));
-    run_sync_rounds(&[&laptop, &phone, &friend]);
-    assert_converged(&[&laptop, &phone, &friend], conversation_id, &["pay 100"]);
+    // The marker is the last header. Finding the message's damaged header verifies all.
+    let directory = phone.close();
+    let headers = fs::read(directory.join("headers")).unwrap();
+    let phone = damage_file(SdkDevice::open(directory), "headers", &headers[headers.len() - 8..]);
+    let phone = damage_file(phone, "headers", &message_id.0[8..]);
+    assert!(phone.read_texts(conversation_id).is_empty());
+    run_sync_rounds(&[&phone, &friend]);
+    assert_converged(&[&phone, &friend], conversation_id, &["pay 100"]);
+    assert!(!phone.has_gap(conversation_id) && phone.has_private_gap(conversation_id));
+}
+
+#[test]
+fn truncated_file_is_a_gap_until_sync_supplies_it() {
+    let cluster = TestCluster::start();
+    let [mut phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    friend.send(conversation_id, "first");
+    run_sync_rounds(&[&phone, &friend]);
+    let last_id = friend.send(conversation_id, "last");
+    run_sync_rounds(&[&phone, &friend]);
+
+    for (file_name, bytes) in [("headers", &last_id.0[8..]), ("contents", b"last")] {
+        let directory = phone.close();
+        let data = fs::read(directory.join(file_name)).unwrap();
+        let length = data.windows(bytes.len()).rposition(|window| window == bytes).unwrap();
+        fs::write(directory.join(file_name), &data[..length]).unwrap();
+        phone = SdkDevice::open(directory);
+        assert_eq!(phone.read_texts(conversation_id), ["first"]);
+        assert!(phone.has_gap(conversation_id));
+        run_sync_rounds(&[&phone, &friend]);
+        assert_converged(&[&phone, &friend], conversation_id, &["first", "last"]);
+    }
 }
 
 #[test]

@@ -32,7 +32,8 @@ impl HistorySync {
             self.schedule_exchange(context, device)?;
         }
         let summaries = context.history.run(&context.store, |history| history.list_conversations())?;
-        self.changed_conversations.extend(summaries.iter().filter(|summary| summary.has_gap).map(|summary| summary.id));
+        let incomplete_summaries = summaries.iter().filter(|summary| summary.has_gap || summary.has_private_gap);
+        self.changed_conversations.extend(incomplete_summaries.map(|summary| summary.id));
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! Damaged headers: the second copy that an operation in the outbox has, and the removal of the other records.
+//! Damaged headers: the second copy of a membership operation or one in the outbox, and the removal of other records.
 
 use rusqlite::Row;
 use ruvo_history::{ConversationId, Dot, Header, OperationHandle, RemovedRecord, StoreError, Stream, SubjectKey};
@@ -14,7 +14,9 @@ pub const REMOVED_LOCATION: i64 = 0;
 impl Operations<'_> {
     /// Writes each damaged header that has an intact copy to the file again, and returns their number.
     pub fn restore_headers(&mut self) -> Result<usize, StoreError> {
-        let sql = select_records!("history_operations AS operation JOIN history_header_copies USING (handle)");
+        let sql = select_records!(
+            "history_operations AS operation WHERE handle IN (SELECT abs(handle) FROM history_header_copies)"
+        );
         let mut restored_count = 0;
         for row in self.database.query_rows(sql, (), usize::MAX, StoredRow::parse)? {
             if self.read_first_copy(&row)?.is_none()
@@ -43,10 +45,13 @@ impl Operations<'_> {
         removed_rows.iter().map(|row| self.remove_record(row)).collect()
     }
 
-    /// Stores a second copy of an own operation's `header`, which is deleted with its entry in the outbox.
+    /// Stores a second copy of `header`, which is deleted with its entry in the outbox. A membership operation may be the
+    /// only record of the accounts that could supply it, so its copy is permanent: its key is the negated handle.
     pub(super) fn copy_header(&self, handle: OperationHandle, header: &Header) -> Result<(), StoreError> {
         let item = encode_header(header, |parts| parts.concat());
-        self.database.execute("INSERT OR REPLACE INTO history_header_copies VALUES (?, ?)", (handle.0, item))
+        let key = if header.payload.is_membership_operation() { -handle.0 } else { handle.0 };
+        self.database.execute("DELETE FROM history_header_copies WHERE handle = ?", [-key])?;
+        self.database.execute("INSERT OR REPLACE INTO history_header_copies VALUES (?, ?)", (key, item))
     }
 
     /// Returns `None` if every copy of the header is damaged.
@@ -54,7 +59,7 @@ impl Operations<'_> {
         if let Some(header) = self.read_first_copy(row)? {
             return Ok(Some(header));
         }
-        let sql = "SELECT item FROM history_header_copies WHERE handle = ?";
+        let sql = "SELECT item FROM history_header_copies WHERE handle IN (?1, -?1)";
         Ok(self.database.query_bytes(sql, [row.handle.0])?.and_then(decode_header))
     }
 
