@@ -53,7 +53,9 @@ be misplaced, and the repair would discard every record.
 ## Open failures
 
 The oracle now excuses only the conversation and the lane of the damaged header, and no longer a gap of the whole account. With it,
-79 of seeds 0 to 2,499 fail, and none misses a message: 78 with `false_gap` (4, 36, 62), and 1256 with `state_leak`, which is not
-diagnosed. The probable cause of most is that an answer reports damage as a gap in all of the author's operations, which the requester
+79 of seeds 0 to 2,499 fail, and none misses a message: 78 with `false_gap` (4, 36, 62), and 1256 with `state_leak`. There, a device
+lost the only copy of a newer value of state, and gave the overwritten one to a member that it then added.
+
+The probable cause of most false gaps is that an answer reports damage as a gap in all of the author's operations, which the requester
 shows in other conversations, as a private gap, or as missing conversations. The option is therefore off by default, also with
 `--all-features`.
