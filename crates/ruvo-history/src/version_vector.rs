@@ -61,6 +61,11 @@ impl VersionVector {
         }
     }
 
+    /// Removes the streams for which `is_kept` is false.
+    pub fn retain_streams(&mut self, mut is_kept: impl FnMut(Stream) -> bool) {
+        self.0.retain(|&stream, _| is_kept(stream));
+    }
+
     /// Returns those `counters` of `stream` that are not in the set.
     pub fn find_missing(&self, stream: Stream, counters: &Counters) -> Counters {
         self.0.get(&stream).map_or_else(|| counters.clone(), |own_counters| subtract(counters, own_counters))

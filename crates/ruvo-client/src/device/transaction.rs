@@ -95,8 +95,13 @@ impl Device {
         if !has_damaged_contents && !is_corrupt {
             return Ok(false);
         }
-        self.run_transaction(|Self { context, .. }| {
-            Ok((is_corrupt && context.history.discard_damaged_headers(&context.store)?) || has_damaged_contents)
+        self.run_transaction(|Self { context, sync, .. }| {
+            let has_damaged_headers = is_corrupt && context.history.discard_damaged_headers(&context.store)?;
+            if has_damaged_headers {
+                // An answer reports only the damage that was known when it was planned.
+                sync.restart_answers(context)?;
+            }
+            Ok(has_damaged_headers || has_damaged_contents)
         })
     }
 

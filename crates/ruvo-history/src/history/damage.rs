@@ -8,7 +8,9 @@ use ruvo_protocol::AccountId;
 use super::History;
 use crate::membership::list_new_roles;
 use crate::merge::Subject;
-use crate::{Content, ConversationId, HistoryError, OperationHandle, Record, RemovedRecord, StoreError, Stream};
+use crate::{
+    Content, ConversationId, HistoryError, Lane, OperationHandle, Record, RemovedRecord, StoreError, VersionVector,
+};
 
 impl History<'_> {
     /// Erases the contents of `handles`, which are among [`Changes::damaged_handles`](super::Changes::damaged_handles).
@@ -54,21 +56,52 @@ impl History<'_> {
         Ok(removed_records.len())
     }
 
-    /// Returns the streams of the conversation `id` that still lack an operation whose header was damaged.
-    pub fn list_damaged_streams(&mut self, id: ConversationId) -> Result<Vec<Stream>, HistoryError> {
-        if self.load_conversation(id)?.state.incomplete_stream_count == 0 {
-            return Ok(Vec::new());
+    /// Returns the missing dots of the conversation `id` whose header may have been damaged, here or on a supplier.
+    pub fn list_damaged_dots(&mut self, id: ConversationId) -> Result<VersionVector, HistoryError> {
+        let mut dots = VersionVector::default();
+        if self.load_conversation(id)?.state.incomplete_stream_count > 0 {
+            for (stream, state) in self.list_streams(id, None)? {
+                dots.insert(stream, state.list_missing(state.last_removed_counter));
+            }
         }
-        let mut streams = self.list_streams(id, None)?;
-        streams.retain(|(_, state)| state.has_hole_through(state.last_removed_counter));
-        Ok(streams.into_iter().map(|(stream, _)| stream).collect())
+        Ok(dots)
     }
 
-    /// If the group `id` has a damaged header, returns the accounts that its waiting membership operations give a role.
-    /// They may be members, although the group does not list them.
+    /// Turns the missing ones of a supplier's damaged `dots` into holes. An unknown conversation `id` is created, for
+    /// which a direct one needs its `direct_peer`.
+    pub fn add_reported_dots(
+        &mut self,
+        id: ConversationId,
+        direct_peer: Option<AccountId>,
+        dots: &VersionVector,
+    ) -> Result<(), HistoryError> {
+        for (stream, counters) in dots.iter() {
+            let missing = self.load_stream(id, stream)?.select_missing(counters);
+            if !missing.is_empty() {
+                self.edit_conversation(id)?.direct_peer = direct_peer.map(AccountId::to_bytes).unwrap_or_default();
+                self.edit_stream(id, stream)?.reported.extend(missing);
+            }
+        }
+        Ok(self.flush()?)
+    }
+
+    /// Records that the reported dots of `author` in the shared lanes of the group `id` were not addressed to the local
+    /// account.
+    pub fn omit_reported_dots(&mut self, id: ConversationId, author: AccountId) -> Result<(), HistoryError> {
+        for (stream, state) in self.list_streams(id, Some(author))? {
+            let missing = state.select_missing(&state.reported);
+            if stream.lane != Lane::Private && !missing.is_empty() {
+                self.edit_stream(id, stream)?.omitted.extend(missing);
+            }
+        }
+        Ok(self.flush()?)
+    }
+
+    /// If the group `id` has a damaged header in a control stream, returns the accounts that its waiting membership
+    /// operations give a role. They may be members, although the group does not list them.
     pub fn list_members_behind_damage(&mut self, id: ConversationId) -> Result<BTreeSet<AccountId>, HistoryError> {
         let mut account_ids = BTreeSet::new();
-        if !self.list_damaged_streams(id)?.is_empty() {
+        if self.list_damaged_dots(id)?.iter().any(|(stream, _)| stream.lane == Lane::Control) {
             self.scan_waiting(id, |_, record| {
                 account_ids.extend(list_new_roles(&record.header.payload).map(|(account_id, _)| account_id));
                 Ok(())

@@ -7,7 +7,6 @@ use ruvo_protocol::AccountId;
 
 use super::History;
 use crate::merge::Subject;
-use crate::version_vector::subtract;
 use crate::{ConversationId, Header, HistoryError, Lane, Record, Status, VersionVector};
 
 /// What is missing of, or for, one account's operations in a conversation.
@@ -38,7 +37,7 @@ impl History<'_> {
         let mut streams = self.list_streams(conversation_id, None)?;
         streams.retain(|(stream, state)| state.has_hole() && (summary.has_gap || stream.lane == Lane::Private));
         for (stream, state) in &streams {
-            let missing = subtract(&subtract(&[1..=state.last_known_counter()].into(), &state.known), &state.omitted);
+            let missing = state.list_missing(state.last_known_counter());
             let missing_count = missing.iter().map(|range| range.end() - range.start() + 1).sum();
             add_hole(stream.device.account_id, missing_count, stream.lane == Lane::Control);
         }

@@ -12,7 +12,7 @@ use super::History;
 use crate::codec::decode_optional_account;
 use crate::membership::Membership;
 use crate::merge::Subject;
-use crate::version_vector::{decode_ranges, encode_ranges};
+use crate::version_vector::{decode_ranges, encode_ranges, subtract};
 use crate::{
     ConversationId, Counters, Dot, HistoryError, Record, Resolution, StoreError, Stream, compute_short_hash, wire,
 };
@@ -42,6 +42,7 @@ pub(super) struct StreamState {
     pub read: Counters,
     pub sealed_read: Counters,
     pub omitted: Counters,
+    pub reported: Counters,
     pub unread_count: u64,
     pub last_issued_counter: u64,
     pub last_audience_hash: Bytes,
@@ -228,9 +229,20 @@ impl StreamState {
         self.known.last().map_or(0, |range| *range.end()).max(self.last_removed_counter)
     }
 
-    /// Whether a counter through [`Self::last_known_counter`] is missing.
+    /// Whether a counter through [`Self::last_known_counter`] or a reported one is missing.
     pub fn has_hole(&self) -> bool {
         self.has_hole_through(self.known.last().map_or(0, |last| *last.start() - 1).max(self.last_removed_counter))
+            || !self.select_missing(&self.reported).is_empty()
+    }
+
+    /// Returns those of `counters` that are neither known nor omitted.
+    pub fn select_missing(&self, counters: &Counters) -> Counters {
+        subtract(&subtract(counters, &self.known), &self.omitted)
+    }
+
+    /// Returns the missing counters that are at most `end` or were reported.
+    pub fn list_missing(&self, end: u64) -> Counters {
+        self.select_missing(&self.reported.iter().cloned().chain((end > 0).then_some(1..=end)).collect())
     }
 
     /// Whether a counter from 1 through `end` is missing.
@@ -245,6 +257,7 @@ impl StreamState {
             read: decode_ranges(&message.read_ranges).map_err(StoreError::new)?,
             sealed_read: decode_ranges(&message.sealed_read_ranges).map_err(StoreError::new)?,
             omitted: decode_ranges(&message.omitted_ranges).map_err(StoreError::new)?,
+            reported: decode_ranges(&message.reported_ranges).map_err(StoreError::new)?,
             unread_count: message.unread_count,
             last_issued_counter: message.last_issued_counter,
             last_audience_hash: message.last_audience_hash,
@@ -260,6 +273,7 @@ impl StreamState {
             read_ranges: encode_ranges(&self.read),
             sealed_read_ranges: encode_ranges(&self.sealed_read),
             omitted_ranges: encode_ranges(&self.omitted),
+            reported_ranges: encode_ranges(&self.reported),
             unread_count: self.unread_count,
             last_issued_counter: self.last_issued_counter,
             last_audience_hash: self.last_audience_hash.clone(),

@@ -14,9 +14,11 @@
 //! The exchange:
 //! - `requester` sends requests and takes their answers.
 //! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
+//! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 
 mod answers;
 mod blocked_accounts;
+mod damage;
 mod delivered;
 mod gap_view;
 mod gaps;
@@ -142,14 +144,21 @@ impl HistorySync {
         self.delivered_dots.add_operations(context.progress.stored_sequence() + 1, headers);
     }
 
-    /// Starts the exchanges again whose messages were discarded with an incarnation's sends. The rest of an answer
-    /// would claim to be complete, so it is dropped, and the peer's reply to a new request replaces its old request.
+    /// Starts the exchanges again whose messages were discarded with an incarnation's sends.
     pub(super) fn restart_sync_exchanges(&mut self, context: &mut Context) -> Result<()> {
+        self.restart_answers(context)?;
+        context.store.sync_peers().repeat_unanswered_requests()
+    }
+
+    /// Drops the unfinished answers, which would claim to be complete. Each peer's reply to a new request replaces its
+    /// old request.
+    pub(super) fn restart_answers(&mut self, context: &mut Context) -> Result<()> {
         for peer in context.store.sync_transfers().list_peers()? {
             context.store.sync_transfers().delete_peer(peer)?;
+            self.delivered_dots.remove_request(peer);
             self.schedule_exchange(context, peer)?;
         }
-        context.store.sync_peers().repeat_unanswered_requests()
+        Ok(())
     }
 }
 

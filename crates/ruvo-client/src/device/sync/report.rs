@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{ConversationId, Lane, SyncFilter};
+use ruvo_history::{ConversationId, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::HistorySync;
@@ -59,37 +59,6 @@ pub(super) fn report_gaps(
     };
     let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
     Ok(ReportedGaps { device_list_version, ..report })
-}
-
-/// Adds to `report` that this device lacks operations whose header was damaged. Reading the answer may have found them.
-pub(super) fn report_damage(context: &mut Context, requester: AccountId, report: &mut ReportedGaps) -> Result<()> {
-    let own_account_id = context.account_id();
-    context.history.run(&context.store, |history| {
-        for id in history.list_shared_conversations(requester)? {
-            let mut streams = history.list_damaged_streams(id)?;
-            report.has_lost_private_operations |=
-                requester == own_account_id && streams.iter().any(|stream| stream.lane == Lane::Private);
-            streams.retain(|stream| stream.lane != Lane::Private);
-            if streams.is_empty() {
-                continue;
-            }
-            for group_ids in
-                [&mut report.complete_group_ids, &mut report.current_group_ids, &mut report.offered_complete_group_ids]
-            {
-                group_ids.retain(|group_id| *group_id != id.0[..]);
-            }
-            for author in streams.iter().map(|stream| stream.device.account_id) {
-                report.is_restored |= author == own_account_id;
-                if (requester == own_account_id || [own_account_id, requester].contains(&author))
-                    && !report.includes(author)
-                    && report.account_ids.len() < MAX_REPORTED_ID_COUNT
-                {
-                    report.account_ids.push(author.to_bytes());
-                }
-            }
-        }
-        Ok(())
-    })
 }
 
 fn report_to_own_device(context: &Context) -> Result<ReportedGaps> {

@@ -7,6 +7,7 @@ use prost::Message;
 use ruvo_history::{ConversationId, Dot, History, HistoryError, Lane, MAX_OPERATION_BYTES, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
+use super::damage::{omit_reported_dots, record_reported_damage};
 use super::group_suppliers::select_filter;
 use super::own_gap::record_late_groups;
 use super::{HistorySync, Reachability, check_reachability, compute_past_time};
@@ -126,6 +127,7 @@ impl HistorySync {
     ) -> Result<()> {
         let gaps = complete.gaps.unwrap_or_default();
         let (old_answered_at, old_gaps) = context.store.sync_peers().load_answer(peer)?;
+        record_reported_damage(context, peer, complete.damaged_conversations)?;
         if !context.store.sync_peers().record_answer(peer, complete.request_id, &gaps)? {
             return Ok(());
         }
@@ -138,11 +140,13 @@ impl HistorySync {
         context.directory.refresh_list(&context.store, peer.account_id, gaps.device_list_version)?;
         self.must_review = true;
         context.report_gap_change();
-        let lost_ids = context.store.gaps().list_unrecoverable()?;
-        for &id in complete_ids.intersection(&lost_ids).filter(|id| id.is_group()) {
+        let mut incomplete_ids = context.store.gaps().list_unrecoverable()?;
+        incomplete_ids.extend(context.store.holes().list_conversations()?);
+        for &id in complete_ids.intersection(&incomplete_ids).filter(|id| id.is_group()) {
             let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
             if peer.account_id == context.account_id() || members.iter().any(|it| it.account_id == peer.account_id) {
                 context.store.gaps().delete_unrecoverable(id)?;
+                omit_reported_dots(context, id, complete.request_id)?;
             }
         }
         if gaps.is_restored && !old_gaps.is_restored && context.store.gaps().find(peer.account_id)?.is_some() {
@@ -183,7 +187,9 @@ fn send_sync_request(
         ids.into_iter().map(describe).collect()
     })?;
     let has_no_gap = !context.store.gaps().has_repairable()? && context.store.holes().list_conversations()?.is_empty();
-    let request = Bytes::from(SyncRequest { request_id, conversations, is_reply, has_no_gap }.encode_to_vec());
+    let request = Bytes::from(
+        SyncRequest { request_id, conversations, is_reply, has_no_gap, reads_damage: true }.encode_to_vec(),
+    );
     for offset in (0..request.len()).step_by(MAX_OPERATION_BYTES) {
         let end = request.len().min(offset + MAX_OPERATION_BYTES);
         let fragment = SyncRequestFragment {
@@ -204,7 +210,7 @@ fn describe_conversation(
     asks_all_authors: bool,
 ) -> Result<ConversationVersion, HistoryError> {
     let has_own_gap = has_own_gap
-        || history.list_damaged_streams(conversation_id)?.iter().any(|stream| stream.device.account_id == requester);
+        || history.list_damaged_dots(conversation_id)?.iter().any(|(stream, _)| stream.device.account_id == requester);
     let mut vector = history.get_version_vector(conversation_id, responder)?;
     let mut awaited_contents = history.list_awaited_contents(conversation_id)?;
     if !asks_all_authors && select_filter(history, conversation_id, requester, responder, false)? != SyncFilter::All {

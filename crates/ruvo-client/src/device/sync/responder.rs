@@ -7,8 +7,9 @@ use prost::Message;
 use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, SyncCursor, VersionVector};
 use ruvo_protocol::{DeviceAddress, Schema};
 
+use super::damage::report_damage;
 use super::group_suppliers::select_filter;
-use super::report::{report_damage, report_gaps};
+use super::report::report_gaps;
 use super::{HistorySync, Reachability, check_reachability};
 use crate::crypto::outbound_megolm;
 use crate::device::context::Context;
@@ -81,7 +82,9 @@ impl HistorySync {
         // It reports the current gaps, because the pages may lack the operations that close one during the transfer.
         let known_ids = parse_ids(request.conversations.iter().map(|version| &version.conversation_id)).collect();
         let gaps = Some(report_gaps(context, peer.account_id, &known_ids, &named_group_ids)?);
-        context.store.sync_transfers().insert_completion(peer, &SyncComplete { request_id: request.request_id, gaps })
+        let mut complete = SyncComplete { request_id: request.request_id, gaps, ..SyncComplete::default() };
+        report_damage(context, peer.account_id, request.reads_damage, &mut complete)?;
+        context.store.sync_transfers().insert_completion(peer, &complete)
     }
 
     pub(super) fn upload_transfers(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
@@ -112,8 +115,7 @@ impl HistorySync {
                     Transfer::Conversation(transfer, cursor) => {
                         next_cursor = self.send_page(context, uplink, peer, transfer, cursor)?;
                     }
-                    Transfer::Completion(mut complete) => {
-                        report_damage(context, peer.account_id, complete.gaps.get_or_insert_default())?;
+                    Transfer::Completion(complete) => {
                         uplink.send_olm_message(context, peer, device_message::Kind::SyncComplete(complete))?;
                     }
                 }
