@@ -6,7 +6,7 @@ CREATE INDEX history_operations_displayed ON history_operations (conversation_ke
 CREATE INDEX history_operations_silent ON history_operations (conversation_key, timestamp) WHERE resolution >= 128;
 
 -- A second copy of the header of each operation in the outbox, which no other device could supply, and under
--- the negated handle, of each membership operation.
+-- the negated handle, of each operation of the control lane.
 CREATE TABLE history_header_copies (handle INTEGER PRIMARY KEY, item BLOB NOT NULL) STRICT;
 CREATE TRIGGER delete_header_copy AFTER DELETE ON outbox BEGIN
     DELETE FROM history_header_copies WHERE handle = old.handle;

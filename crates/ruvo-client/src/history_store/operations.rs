@@ -108,7 +108,7 @@ impl<'a> Operations<'a> {
             header_location: self.append_header(keys, header)?,
             content_location: content.map(|content| self.append_content(content)).transpose()?,
         };
-        if header.is_pending() || header.payload.is_membership_operation() {
+        if header.is_pending() || damage::has_permanent_copy(header) {
             self.copy_header(OperationHandle(handle), header)?;
         }
         self.dots.insert(DotEntry {

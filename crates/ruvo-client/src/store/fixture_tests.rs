@@ -172,3 +172,30 @@ fn migration_turns_a_damaged_header_into_a_gap() {
     assert_eq!(read_texts(&mut device, conversation.id), ["+1"]);
     assert_eq!((conversation.unread_count, conversation.has_gap), (0, true));
 }
+
+/// Migrates the fixture `name` of format 5, and opens it again with all of its headers zeroed.
+fn open_migrated_store_without_headers(name: &str, key: Option<StoreKey>) -> ScriptedDevice {
+    let copy = tempfile::tempdir().unwrap();
+    copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-5").join(name), copy.path());
+    let open_store = || Store::open(StoreOptions::new(&copy).with_key(key.clone()), Duration::ZERO).unwrap();
+    drop(open_store());
+    let path = copy.path().join(super::HEADER_FILE_NAME);
+    fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    ScriptedDevice::open(open_store(), copy)
+}
+
+#[test]
+fn migration_copies_the_headers_of_members_state_and_the_outbox() {
+    let mut device = open_migrated_store_without_headers("removal", None);
+    let error = device.device.list_conversations(usize::MAX).unwrap_err();
+    assert!(device.device.discard_damage(Some(&error)).unwrap());
+    let group = device.device.list_conversations(usize::MAX).unwrap().into_iter().find(|it| it.id.is_group()).unwrap();
+    assert_eq!(device.device.get_state(group.id, StateScope::Conversation, "title").unwrap().unwrap(), "Title");
+    assert_eq!((device.device.list_members(group.id).unwrap().len(), group.has_gap), (2, true));
+
+    for (name, key) in list_variants() {
+        let mut device = open_migrated_store_without_headers(name, key);
+        let own_id = device.conversation_id;
+        assert_eq!(read_texts(&mut device, own_id), ["unacknowledged", "unsent"]);
+    }
+}

@@ -17,12 +17,9 @@ fn damage_file(device: SdkDevice, file_name: &str, bytes: &[u8]) -> SdkDevice {
     SdkDevice::open(directory)
 }
 
-/// Damages the header of a membership operation that has no second copy, like one that store format 5 wrote.
-fn damage_only_copy(device: SdkDevice, operation_id: OperationId) -> SdkDevice {
-    let directory = device.close();
-    let sql = "DELETE FROM history_header_copies WHERE handle < 0";
-    rusqlite::Connection::open(directory.join("device.sqlite")).unwrap().execute_batch(sql).unwrap();
-    damage_file(SdkDevice::open(directory), "headers", &operation_id.0[8..])
+/// Damages the last header that contains `bytes`, and deletes its second copy, like damage before a migration.
+fn damage_only_copy(device: SdkDevice, bytes: &[u8]) -> SdkDevice {
+    damage_file(device.corrupt_store("DELETE FROM history_header_copies WHERE handle < 0"), "headers", bytes)
 }
 
 #[test]
@@ -131,18 +128,18 @@ fn damaged_title_is_a_gap_for_a_query_a_change_and_a_sync() {
     friend.publish(group_id, build_title_change("Budget"));
     run_sync_rounds(&[&phone, &friend]);
 
-    phone = damage_file(phone, "headers", b"Budget");
+    phone = damage_only_copy(phone, b"Budget");
     assert_eq!(read_title(&phone, group_id), None);
     assert!(phone.list_conversations().unwrap()[0].has_gap);
     run_sync_rounds(&[&phone, &friend]);
     assert_eq!(read_title(&phone, group_id).unwrap(), "Budget");
 
-    phone = damage_file(phone, "headers", b"Budget");
+    phone = damage_only_copy(phone, b"Budget");
     phone.submit(group_id, build_title_change("Costs")).unwrap();
     run_sync_rounds(&[&phone, &friend]);
 
     // Sealing an add reads all conversation state.
-    phone = damage_file(phone, "headers", b"Costs");
+    phone = damage_only_copy(phone, b"Costs");
     phone.submit(group_id, Change::AddMembers(vec![newcomer.account_id()])).unwrap();
     let devices = [&phone, &friend, &newcomer];
     run_sync_rounds(&devices);
@@ -160,7 +157,7 @@ fn command_that_finds_damage_reports_its_gap() {
     friend.publish(group_id, build_title_change("Budget"));
     phone.sync_once();
 
-    let directory = damage_file(damage_file(phone, "contents", b"100"), "headers", b"Budget").close();
+    let directory = damage_only_copy(damage_file(phone, "contents", b"100"), b"Budget").close();
     let run = |arguments: &[&str]| {
         run_command(&[&["device", "--offline", "--dir", directory.to_str().unwrap()], arguments].concat()).1
     };
@@ -178,7 +175,7 @@ fn damaged_removal_holds_the_group_until_sync_supplies_it() {
     run_sync_rounds(&[&admin, &phone, &removed]);
 
     // The removal and its confirmation have one ID.
-    let phone = (0..2).fold(phone, |phone, _| damage_only_copy(phone, removal.operation_id));
+    let phone = (0..2).fold(phone, |phone, _| damage_only_copy(phone, &removal.operation_id.0[8..]));
     phone.send_text(group_id, "after").unwrap();
     assert_eq!(phone.sync_once().held_count, 1);
     run_sync_rounds(&[&admin, &phone, &removed]);
@@ -195,7 +192,7 @@ fn member_whose_second_add_is_damaged_shows_a_gap_and_regains_the_group() {
     let add = admin.upload(admin.submit(group_id, Change::AddMembers(vec![phone.account_id()])));
     run_sync_rounds(&[&admin, &phone]);
 
-    let phone = damage_only_copy(phone, add.operation_id);
+    let phone = damage_only_copy(phone, &add.operation_id.0[8..]);
     assert_eq!((phone.list_members(group_id).unwrap().len(), phone.has_gap(group_id)), (1, true));
     run_sync_rounds(&[&phone, &admin]);
     assert_eq!((phone.list_members(group_id).unwrap().len(), phone.has_gap(group_id)), (2, false));
@@ -210,7 +207,7 @@ fn admin_whose_first_add_is_damaged_omits_no_member() {
         .map(|device| admin.upload(admin.submit(group_id, Change::AddMembers(vec![device.account_id()]))));
     run_sync_rounds(&[&admin, &first, &second]);
 
-    let admin = damage_only_copy(admin, first_add.operation_id);
+    let admin = damage_only_copy(admin, &first_add.operation_id.0[8..]);
     admin.send_text(group_id, "to all").unwrap();
     run_sync_rounds(&[&admin, &first, &second]);
     assert_converged(&[&admin, &first, &second], group_id, &["to all"]);
@@ -233,6 +230,64 @@ fn admin_whose_creation_and_only_add_are_damaged_omits_no_member() {
 #[test]
 fn supplier_that_finds_a_damaged_header_closes_no_gap() {
     check_damaged_supplier(|phone, message_id| damage_file(phone, "headers", &message_id.0[8..]));
+}
+
+#[test]
+fn new_device_inherits_a_lost_header_only_as_a_gap_of_its_conversation() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let direct_id = phone.open_conversation(&friend);
+    phone.send(direct_id, "intact");
+    let [damaged_id, intact_id] = [(); 2].map(|()| phone.upload(phone.create_group(&[])).conversation_id);
+    phone.send(intact_id, "intact");
+    let message_id = phone.send(damaged_id, "lost");
+    let phone = damage_file(phone, "headers", &message_id.0[8..]);
+
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    // Its only supplier has never stored the header.
+    let tablet = laptop.link_device(&cluster);
+    run_sync_rounds(&[&tablet, &laptop]);
+    for device in [&laptop, &tablet] {
+        assert!(device.has_gap(damaged_id) && !device.has_private_gap(damaged_id));
+        assert_eq!(device.list_gaps().unwrap(), []);
+        [direct_id, intact_id].into_iter().for_each(|id| assert_converged(&[&phone, device], id, &["intact"]));
+    }
+}
+
+#[test]
+fn lost_header_for_other_accounts_leaves_no_gap() {
+    let cluster = TestCluster::start();
+    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (phone, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let group_id = admin.upload(admin.create_group(&[author.account_id()])).conversation_id;
+    author.sync_once();
+    let message_id = author.send(group_id, "before the add");
+    admin.publish(group_id, Change::AddMembers(vec![phone.account_id()]));
+    run_sync_rounds(&[&admin, &author, &phone]);
+    let author = damage_file(author, "headers", &message_id.0[8..]);
+
+    // The author no longer knows the audience of its message.
+    let laptop = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&laptop, &author]);
+    assert!(laptop.has_gap(group_id));
+    run_sync_rounds(&[&laptop, &admin]);
+    assert_converged(&[&laptop], group_id, &[""; 0]);
+}
+
+#[test]
+fn new_member_gets_no_overwritten_title_after_damage_to_the_current_one() {
+    let cluster = TestCluster::start();
+    let [admin, newcomer] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[])).conversation_id;
+    ["Layoffs", "Budget"].into_iter().for_each(|title| admin.publish(group_id, build_title_change(title)));
+
+    let admin = damage_file(admin, "headers", b"Budget");
+    admin.submit(group_id, Change::AddMembers(vec![newcomer.account_id()])).unwrap();
+    run_sync_rounds(&[&admin, &newcomer]);
+    assert_eq!(read_title(&newcomer, group_id).unwrap(), "Budget");
+    assert_converged(&[&admin, &newcomer], group_id, &[""; 0]);
+    assert!(!fs::read(newcomer.close().join("headers")).unwrap().windows(7).any(|window| window == b"Layoffs"));
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! Damaged headers: the second copy of a membership operation or one in the outbox, and the removal of other records.
+//! Damaged headers: the second copy of a control operation or one in the outbox, and the removal of other records.
 
 use rusqlite::Row;
-use ruvo_history::{ConversationId, Dot, Header, OperationHandle, RemovedRecord, StoreError, Stream, SubjectKey};
+use ruvo_history::{ConversationId, Dot, Header, Lane, OperationHandle, RemovedRecord, StoreError, Stream, SubjectKey};
 
 use super::{Operations, StoredRow, select_records};
 use crate::Error;
@@ -22,14 +22,27 @@ impl Operations<'_> {
             if self.read_first_copy(&row)?.is_none()
                 && let Some(header) = self.read_header(&row)?
             {
-                self.erase_header(row.handle)?;
-                let location = encode_header(&header, |parts| self.store.headers.borrow_mut().append(parts));
-                let sql = "UPDATE history_operations SET header_location = ? WHERE handle = ?";
-                self.database.execute(sql, (location.map_err(StoreError::new)?.0, row.handle.0))?;
+                self.rewrite_header(row.handle, &header)?;
                 restored_count += 1;
             }
         }
         Ok(restored_count)
+    }
+
+    /// Gives the headers that format 5 stored in the control lane and the outbox a checksum and a second copy.
+    pub fn add_header_copies(&mut self) -> Result<(), StoreError> {
+        // The last byte of a stream is its lane.
+        let sql = select_records!(
+            "history_operations AS operation WHERE handle IN (SELECT handle FROM outbox)
+                 OR stream_key IN (SELECT key FROM history_streams WHERE substr(stream, -1) = ?)"
+        );
+        for row in self.database.query_rows(sql, [[Lane::Control as u8]], usize::MAX, StoredRow::parse)? {
+            if let Some(header) = self.read_first_copy(&row)? {
+                self.rewrite_header(row.handle, &header)?;
+                self.copy_header(row.handle, &header)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn remove_damaged_records(&mut self) -> Result<Vec<RemovedRecord>, StoreError> {
@@ -45,11 +58,11 @@ impl Operations<'_> {
         removed_rows.iter().map(|row| self.remove_record(row)).collect()
     }
 
-    /// Stores a second copy of `header`, which is deleted with its entry in the outbox. A membership operation may be the
-    /// only record of the accounts that could supply it, so its copy is permanent: its key is the negated handle.
+    /// Stores a second copy of `header`, which is deleted with its entry in the outbox. The key of a permanent copy is the
+    /// negated handle.
     pub(super) fn copy_header(&self, handle: OperationHandle, header: &Header) -> Result<(), StoreError> {
         let item = encode_header(header, |parts| parts.concat());
-        let key = if header.payload.is_membership_operation() { -handle.0 } else { handle.0 };
+        let key = if has_permanent_copy(header) { -handle.0 } else { handle.0 };
         self.database.execute("DELETE FROM history_header_copies WHERE handle = ?", [-key])?;
         self.database.execute("INSERT OR REPLACE INTO history_header_copies VALUES (?, ?)", (key, item))
     }
@@ -68,6 +81,13 @@ impl Operations<'_> {
             Err(Error::CorruptStore { .. }) => Ok(None),
             result => result.map(decode_header).map_err(StoreError::new),
         }
+    }
+
+    fn rewrite_header(&mut self, handle: OperationHandle, header: &Header) -> Result<(), StoreError> {
+        self.erase_header(handle)?;
+        let location = encode_header(header, |parts| self.store.headers.borrow_mut().append(parts));
+        let sql = "UPDATE history_operations SET header_location = ? WHERE handle = ?";
+        self.database.execute(sql, (location.map_err(StoreError::new)?.0, handle.0))
     }
 
     fn remove_record(&mut self, row: &StoredRow) -> Result<RemovedRecord, StoreError> {
@@ -94,4 +114,10 @@ impl Operations<'_> {
             resolution: row.decode_resolution()?,
         })
     }
+}
+
+/// A membership operation may be the only record of the accounts that could supply it, and conversation state the only
+/// record that an earlier value is overwritten, which new members must not get.
+pub fn has_permanent_copy(header: &Header) -> bool {
+    header.payload.lane == Lane::Control
 }
