@@ -588,7 +588,7 @@ fn mutated_device_messages_cause_no_error() {
             .into();
         let gaps = Some(ReportedGaps { account_ids: vec![peer.account_id().to_bytes()], ..ReportedGaps::default() });
         kinds.push(device_message::Kind::SyncRequestFragment(SyncRequestFragment { offset: 0, data, is_last: true }));
-        kinds.push(device_message::Kind::SyncComplete(SyncComplete { request_id, gaps }));
+        kinds.push(device_message::Kind::SyncComplete(SyncComplete { request_id, gaps, ..Default::default() }));
     }
     let encode_message = |kind| DeviceMessage { kind: Some(kind), ..DeviceMessage::default() }.encode_to_vec();
     let samples: Vec<_> = kinds.into_iter().map(encode_message).collect();
