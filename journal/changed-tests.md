@@ -387,7 +387,7 @@ Not yet checked by a second reader.
 |---|---|---|
 | The history model's `has_gap` | A hole in the private lane is compared as `has_private_gap` | No message is missing then |
 | `open_refuses_a_truncated_payload_file` | A missing file is refused, and a truncated one is extended | Sync repairs it, as `truncated_file_is_a_gap_until_sync_supplies_it` checks |
-| Three tests of damaged changes of members | They first delete the second copy | It would repair the damage before the checked rules apply |
+| Three tests of damaged changes of members, and two of damaged titles | They first delete the second copy | It would repair the damage before the checked rules apply |
 
 In 3 of 160,000 seeds, a majority was rolled back unnoticed, and one node later got an image from the history that was lost then.
 Its term was higher than the leader's, so its log won the next recovery. Raft cannot tell that from a newer log of the same history.

@@ -588,7 +588,12 @@ fn mutated_device_messages_cause_no_error() {
             .into();
         let gaps = Some(ReportedGaps { account_ids: vec![peer.account_id().to_bytes()], ..ReportedGaps::default() });
         kinds.push(device_message::Kind::SyncRequestFragment(SyncRequestFragment { offset: 0, data, is_last: true }));
-        kinds.push(device_message::Kind::SyncComplete(SyncComplete { request_id, gaps, ..Default::default() }));
+        let damaged_conversations = vec![crate::wire::DamagedConversation {
+            conversation_id: version.conversation_id.clone(),
+            dots: version.version_vector.clone(),
+            direct_peer: peer.account_id().to_bytes(),
+        }];
+        kinds.push(device_message::Kind::SyncComplete(SyncComplete { request_id, gaps, damaged_conversations }));
     }
     let encode_message = |kind| DeviceMessage { kind: Some(kind), ..DeviceMessage::default() }.encode_to_vec();
     let samples: Vec<_> = kinds.into_iter().map(encode_message).collect();
