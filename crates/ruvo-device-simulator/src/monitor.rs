@@ -11,8 +11,8 @@ use ruvo_client::{
 };
 
 use crate::record::{
-    Action, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, OperationNumber, Record,
-    Reordering, Stage, TEXT_PREFIX, View, parse_text,
+    Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation,
+    OperationNumber, Record, Reordering, Stage, TEXT_PREFIX, View, parse_text,
 };
 use crate::{system, world};
 
@@ -77,6 +77,7 @@ impl Monitor {
         }
         if client.get_sync_progress().pending_count == 0 {
             record.list_unsettled_operations(self.device).for_each(Operation::acknowledge);
+            record.resolve_cancellations(self.device, Cancellation::Acknowledged);
         }
         if record.list_unsettled_operations(self.device).any(|operation| !operation.was_held) {
             let held_ids: Vec<_> = client.list_held_operations(None)?.iter().map(|held| held.operation_id).collect();

@@ -124,7 +124,7 @@ impl Oracle<'_> {
     fn is_durable(&self, operation: &Operation) -> bool {
         let is_held_again = operation.is_restored && operation.settled_at == NEVER;
         operation.discarded_at == NEVER && !is_held_again
-            || self.record.last_loss_at < operation.created_at && !self.has_lost_account()
+            || !self.record.may_be_undelivered(operation) && !self.has_lost_account()
     }
 
     /// Whether any account has lost what all of its devices had.

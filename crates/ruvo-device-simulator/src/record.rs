@@ -29,14 +29,22 @@ pub struct Record {
     pub message_numbers: BTreeMap<OperationId, OperationNumber>,
     pub observations: Vec<Observation>,
     pub reorderings: Vec<Reordering>,
-    /// The last time at which the relay may have dropped an acknowledged envelope.
+    /// The last time at which an acknowledged envelope may have expired, or was lost by a restore of the relay.
     pub last_loss_at: Time,
-    /// Each attempt to block: by whom, of whom and when.
-    pub blocks: Vec<(AccountNumber, AccountNumber, Time)>,
+    pub blocks: Vec<Block>,
     /// When the relay was last restored.
     pub relay_restored_at: Option<Time>,
     /// Those that need no oracle, such as an unexpected error.
     pub violations: Vec<Violation>,
+}
+
+/// An attempt to block, which may have succeeded even if its call failed.
+pub struct Block {
+    pub blocker: AccountNumber,
+    pub blocked: AccountNumber,
+    pub started_at: Time,
+    /// When an unblocking succeeded, or [`NEVER`] if none did since the last restore of the relay.
+    pub ended_at: Time,
 }
 
 #[derive(Clone)]
@@ -121,7 +129,7 @@ pub struct Operation {
     /// When its device was lost, or restored from a backup that lacks it.
     pub discarded_at: Time,
     pub was_held: bool,
-    pub is_cancelled: bool,
+    pub cancellation: Option<Cancellation>,
     /// Whether an earlier copy of its store may have uploaded it.
     pub is_restored: bool,
     /// Whether a restore in place took it from its device, and a restore of the relay took the evidence of that before
@@ -129,6 +137,16 @@ pub struct Operation {
     pub is_untraceable: bool,
     /// Whether its user accepted that it may be sealed with an outdated membership.
     pub is_released: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cancellation {
+    /// Another copy of the store may have uploaded the operation, or may still upload it.
+    Unreliable,
+    /// The no-op that replaces the operation may still be in the outbox.
+    Pending,
+    /// That no-op is acknowledged.
+    Acknowledged,
 }
 
 /// How far a seed was when a device was observed.
@@ -215,13 +233,48 @@ impl Record {
         }
     }
 
-    pub fn note_loss_until(&mut self, time: Time) {
-        self.last_loss_at = self.last_loss_at.max(time);
+    pub fn note_relay_restore(&mut self) {
+        self.relay_restored_at = Some(system::get_time());
+        self.last_loss_at = self.last_loss_at.max(system::get_time());
+        self.blocks.iter_mut().for_each(|block| block.ended_at = NEVER);
+        self.mark_untraceable_operations();
+    }
+
+    /// Whether a recipient may not have got `operation` or its key from the relay.
+    pub fn may_be_undelivered(&self, operation: &Operation) -> bool {
+        self.last_loss_at >= operation.created_at
+            || self.blocks.iter().any(|it| it.blocked == operation.account && it.started_at <= operation.settled_at)
+    }
+
+    /// Returns the blocks that may have withheld `operation` from `account`.
+    pub fn list_withholding_blocks(
+        &self,
+        operation: &Operation,
+        account: AccountNumber,
+    ) -> impl Iterator<Item = &Block> {
+        self.blocks
+            .iter()
+            .filter(move |it| (it.blocker, it.blocked) == (account, operation.account) && it.overlaps(operation))
+    }
+
+    /// Changes each [`Cancellation::Pending`] of `device` to `result`.
+    pub fn resolve_cancellations(&mut self, device: DeviceNumber, result: Cancellation) {
+        let operations = self.operations.iter_mut().filter(|it| it.device == device);
+        for operation in operations.filter(|it| it.cancellation == Some(Cancellation::Pending)) {
+            operation.cancellation = Some(result);
+        }
     }
 
     pub fn report_violation(&mut self, kind: &'static str, device: DeviceNumber, description: impl fmt::Display) {
         let description = format!("{} at {:.3?}: {description}", self.devices[device].name, system::get_time());
         self.violations.push(Violation { kind, description });
+    }
+}
+
+impl Block {
+    /// Whether it may have been in effect while `operation` was on its way.
+    pub fn overlaps(&self, operation: &Operation) -> bool {
+        self.started_at <= operation.settled_at && operation.created_at <= self.ended_at
     }
 }
 

@@ -89,6 +89,7 @@ impl Oracle<'_> {
                 let revision = &self.record.operations[displayed.revision.unwrap_or(message.number)];
                 let is_damaged = self.record.devices.iter().any(|it| it.damaged_messages.contains(&message.number));
                 !(is_damaged || self.is_pruned_anywhere(message))
+                    || self.record.devices[supplier.device].stored_texts.contains(&message.number)
                     || self.find_addressee_status(revision, account) == Status::Member
             };
             supplier.find_message(message).is_some_and(has_readable_text)
@@ -110,7 +111,10 @@ impl Oracle<'_> {
                             || self.record.devices[observation.device].damaged_messages.contains(&operation.number))
                 }
                 // An edit is erased with its message.
-                Action::Edit { message, .. } if self.is_pruned_anywhere(&self.record.operations[message]) => true,
+                Action::Edit { message, .. } if self.is_pruned_anywhere(&self.record.operations[message]) => {
+                    !self.record.devices[observation.device].stored_texts.contains(&operation.number)
+                        || !self.is_durable(operation)
+                }
                 _ => !self.is_durable(operation),
             };
             let is_damaged = !is_private(operation)

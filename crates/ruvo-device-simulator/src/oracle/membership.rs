@@ -118,18 +118,38 @@ impl Oracle<'_> {
         }
     }
 
-    /// Whether `removal` is a leaving, which no block holds, and a block may have hidden the add of the window's account
-    /// from its author. That account may then send to the author without any sign of a gap.
+    /// Whether `removal` is a leaving during a block, which does not hold it, and that block may have withheld the add of
+    /// the window's account. That account has no sign of the leaving until a device that knows both reveals it.
     fn may_omit_device(&self, removal: &Operation, window: &Window) -> bool {
-        let is_hidden = |add: &Operation| {
-            let is_blocked = |&(blocker, blocked, time): &(_, _, Time)| {
-                (blocker, blocked) == (removal.account, add.account) && time <= add.settled_at.min(removal.settled_at)
+        let account = self.record.devices[window.device].account;
+        let is_withheld = |add: &Operation| {
+            matches!(add.action, Action::Add(_))
+                && add.created_at <= removal.settled_at
+                && self.record.list_withholding_blocks(add, removal.account).next().is_some()
+                && self
+                    .record
+                    .blocks
+                    .iter()
+                    .any(|it| (it.blocker, it.blocked) == (removal.account, add.account) && it.overlaps(removal))
+        };
+        let has_revealed_leaving = |observation: &Observation| {
+            let knows_both = |view: &View| {
+                view.members.contains_key(&account)
+                    && !view.members.contains_key(&removal.account)
+                    && !view.has_gap
+                    && (observation.device == removal.device
+                        || view.members.get(&self.get_account(observation)) == Some(&true))
             };
-            matches!(add.action, Action::Add(_)) && self.record.blocks.iter().any(is_blocked)
+            removal.settled_at < observation.synced_at
+                && observation.time <= window.removal_time
+                && (observation.stage >= Stage::Settled
+                    || observation.views.get(&removal.conversation).is_some_and(knows_both))
         };
         removal.action == Action::Remove(removal.account)
+            && account != removal.account
             && !window.is_settled
-            && self.list_adds(removal.conversation, self.record.devices[window.device].account).any(is_hidden)
+            && self.list_adds(removal.conversation, account).any(is_withheld)
+            && !self.record.observations.iter().any(has_revealed_leaving)
     }
 
     pub(super) fn list_adds(

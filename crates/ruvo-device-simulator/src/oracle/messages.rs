@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use super::membership::{Status, Window};
 use super::{Findings, Oracle, is_earlier_in_store};
 use crate::record::{
-    Action, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Stage, View,
+    Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Stage,
+    View,
 };
 
 impl Oracle<'_> {
@@ -69,7 +70,7 @@ impl Oracle<'_> {
     /// Checks what `device` reported about its own operations.
     pub(super) fn check_results(&self, device: DeviceNumber, findings: &mut Findings) {
         for operation in self.record.operations.iter().filter(|operation| operation.device == device) {
-            if operation.failed_at != NEVER && !operation.is_cancelled && self.must_succeed(operation) {
+            if operation.failed_at != NEVER && operation.cancellation.is_none() && self.must_succeed(operation) {
                 findings.report("wrong_failure", format_args!("reports the authorized {operation} as failed"));
             }
             let observation = self.final_observations.iter().find(|observation| observation.device == device);
@@ -122,8 +123,7 @@ impl Oracle<'_> {
             self.has_original_device(account) && self.find_addressee_status(operation, account) == Status::Member
         };
         operation.is_restored
-            && (self.record.last_loss_at > operation.created_at
-                || !(0..self.record.account_ids.len()).any(has_first_copy))
+            && (self.record.may_be_undelivered(operation) || !(0..self.record.account_ids.len()).any(has_first_copy))
     }
 
     /// Whether no account of the group has lost a store, or the device lists two other accounts that are certainly
@@ -172,7 +172,7 @@ impl Oracle<'_> {
     fn may_miss_voiding(&self, operation: &Operation, observation: &Observation) -> bool {
         let (account, conversation) = (self.get_account(observation), operation.conversation);
         operation.failed_at != NEVER
-            && !operation.is_cancelled
+            && operation.cancellation.is_none()
             && self.precedes_failure(&Action::Remove(operation.account), operation)
             && self.precedes_failure(&Action::Remove(account), operation)
             && self.find_status(conversation, account, &Window::cover_observation(observation)) != Status::Member
@@ -215,6 +215,9 @@ impl Oracle<'_> {
         if displayed.revision.is_some() && self.find_addressee_status(operation, account) == Status::NonMember {
             findings.report("leak", format_args!("displays {operation}"));
         }
+        if account != operation.account && self.must_stay_cancelled(operation) {
+            findings.report("failed_but_shown", format_args!("displays the cancelled {operation}"));
+        }
         if account != operation.account
             && !view.has_gap
             && observation.stage == Stage::Final
@@ -226,6 +229,13 @@ impl Oracle<'_> {
                 findings.report("removed_author", format_args!("displays {operation} of a former member"));
             }
         }
+    }
+
+    /// Whether a backup with `operation` in its outbox can learn of its cancellation before the hold ends.
+    fn must_stay_cancelled(&self, operation: &Operation) -> bool {
+        operation.cancellation == Some(Cancellation::Acknowledged)
+            && !(operation.is_restored && operation.is_released)
+            && !self.may_lack_first_copy(operation)
     }
 
     fn check_revision(

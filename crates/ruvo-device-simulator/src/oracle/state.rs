@@ -62,6 +62,7 @@ impl Oracle<'_> {
                     && is_overwritten(write, later)
                     && self.is_binding(later, add.created_at.min(add.membership_time))
                     && self.record.last_loss_at < write.created_at
+                    && self.record.list_withholding_blocks(later, add.account).next().is_none()
                     && self.is_durable(later)
             };
             add.settled_at >= write.created_at && !self.record.list_operations(write.conversation).any(hides_value)

@@ -10,7 +10,8 @@ use ruvo_client::{AccountId, Change, Client, Content, ConversationId, Error, Ope
 use super::Users;
 use crate::monitor::{self, STATE_KEY};
 use crate::record::{
-    AccountNumber, Action, Conversation, ConversationNumber, DeviceNumber, NEVER, Operation, View, format_text,
+    AccountNumber, Action, Block, Cancellation, Conversation, ConversationNumber, DeviceNumber, NEVER, Operation, View,
+    format_text,
 };
 use crate::system::{self, Time};
 use crate::world;
@@ -117,7 +118,8 @@ impl Users {
             let cancelled_ids = self.call(device, cancel).unwrap_or_default();
             let record = &mut *self.record.borrow_mut();
             for operation in record.operations.iter_mut().filter(|it| cancelled_ids.contains(&it.id)) {
-                operation.is_cancelled = true;
+                let cancellation = if operation.is_restored { Cancellation::Unreliable } else { Cancellation::Pending };
+                operation.cancellation.get_or_insert(cancellation);
                 operation.fail(device);
             }
         } else if self.call(device, |client| client.release_held_operations(held.conversation_id)).is_ok() {
@@ -133,14 +135,17 @@ impl Users {
         let (account, is_blocked, timeout) =
             (self.choose_other_account(device), self.random.random(), self.draw_timeout());
         self.log_action(device, format_args!("{} a{account}", if is_blocked { "blocks" } else { "unblocks" }));
+        let (blocker, account_id) = (self.get_account(device), self.get_account_id(account));
+        let block = Block { blocker, blocked: account, started_at: system::get_time(), ended_at: NEVER };
+        let result = self.call(device, |client| client.set_blocked(account_id, is_blocked, timeout));
         if is_blocked {
-            let block = (self.get_account(device), account, system::get_time());
             self.record.borrow_mut().blocks.push(block);
+        } else if result.is_ok() {
+            let blocks = &mut self.record.borrow_mut().blocks;
+            for block in blocks.iter_mut().filter(|it| (it.blocker, it.blocked) == (blocker, account)) {
+                block.ended_at = block.ended_at.min(system::get_time());
+            }
         }
-        self.record.borrow_mut().note_loss_until(NEVER);
-        let account_id = self.get_account_id(account);
-        // The oracle allows for either outcome.
-        let _ = self.call(device, |client| client.set_blocked(account_id, is_blocked, timeout));
         self.end_call(device);
     }
 
@@ -300,7 +305,7 @@ impl Users {
             settled_at: NEVER,
             discarded_at: NEVER,
             was_held: false,
-            is_cancelled: false,
+            cancellation: None,
             is_restored: false,
             is_untraceable: false,
             is_released: view_time.is_zero() && state.released_groups.contains(&conversation),

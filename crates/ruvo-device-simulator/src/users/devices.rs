@@ -11,7 +11,7 @@ use ruvo_client::{Client, DeviceId, Error, Result};
 
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor::{self, Monitor};
-use crate::record::{AccountNumber, Action, Device, DeviceNumber, NEVER, Operation, Stage};
+use crate::record::{AccountNumber, Action, Cancellation, Device, DeviceNumber, NEVER, Operation, Stage};
 use crate::system::{self, Time};
 use crate::world;
 
@@ -225,6 +225,7 @@ impl Users {
                 }
             }
         }
+        record.resolve_cancellations(device, Cancellation::Unreliable);
         let state = &mut record.devices[device];
         (state.was_restored, state.synced_at, state.pruned_before) = (true, Time::ZERO, pruned_before);
         state.displayed_messages.clear();

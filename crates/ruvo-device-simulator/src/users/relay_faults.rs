@@ -9,7 +9,7 @@ use ruvo_protocol::NodeId;
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor;
 use crate::record::{Action, DeviceNumber};
-use crate::system::{self, Time};
+use crate::system::Time;
 use crate::world::{self, Backup, Relay};
 
 const CHECKPOINT_DURATION: Duration = Duration::from_millis(300);
@@ -72,9 +72,7 @@ impl Users {
         stop_nodes(0..self.scenario.node_count);
         tracing::info!("the relay is restored");
         world::access(|world| world.relay.restore_backup(&backup));
-        self.record.borrow_mut().relay_restored_at = Some(system::get_time());
-        self.record.borrow_mut().mark_untraceable_operations();
-        self.record.borrow_mut().note_loss_until(system::get_time());
+        self.record.borrow_mut().note_relay_restore();
         start_nodes();
     }
 
