@@ -8,7 +8,7 @@ use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, HashRange, NodeId, ShardId};
 use ruvo_replication::{RecoveryScope, RecoveryWaitReason};
 
-use crate::{NodeStatus, ShardStatus, build_configuration};
+use crate::{BootstrapConflict, NodeStatus, ShardStatus, build_configuration};
 
 /// A cluster's map, and the status of each node that has answered.
 pub struct RecoveryAdvisor<'a> {
@@ -27,7 +27,8 @@ pub enum HistoryConflict {
     /// They descend from different bootstraps or recoveries of the controller.
     /// The voters in `unreachable_ids` have not answered, and may change which side that is.
     Cluster { node_ids: Vec<NodeId>, unreachable_ids: Vec<NodeId> },
-    /// The nodes of the other history no longer answer, and a restart makes `stopped_ids` forget them.
+    /// No status shows the other history on `silent_ids`: they are down or emptied, or the map does not list them. Once none
+    /// of them runs with that history, serving nodes forget it, and a restart makes `stopped_ids` do so.
     SilentNodes { silent_ids: Vec<NodeId>, stopped_ids: Vec<NodeId> },
     /// Other nodes have continued the shard without the entries of these replicas.
     Shard { shard_id: ShardId, node_ids: Vec<NodeId> },
@@ -84,23 +85,17 @@ impl<'a> RecoveryAdvisor<'a> {
     /// Returns a conflict in which the node with `status` takes part.
     pub fn find_conflict(&self, status: &NodeStatus) -> Option<HistoryConflict> {
         if let Some(conflict) = &status.bootstrap_conflict {
-            let node_ids = self.select_discarded_side()?;
-            return if node_ids.iter().any(|node_id| self.statuses.contains_key(node_id)) {
-                Some(HistoryConflict::Cluster { node_ids, unreachable_ids: self.list_unreachable_voters() })
-            } else {
-                let is_stopped = |it: &&&NodeStatus| it.bootstrap_conflict.as_ref().is_some_and(|it| it.is_stopped);
-                let stopped_ids = self.statuses.values().filter(is_stopped).map(|it| it.node_id).collect();
-                conflict.is_stopped.then_some(HistoryConflict::SilentNodes { silent_ids: node_ids, stopped_ids })
-            };
+            return self.find_cluster_conflict(status.history_id, conflict);
         }
-        let find_nodes = |is_selected: &dyn Fn(&ShardStatus) -> bool| {
-            let shard_id = status.shards.iter().find(|shard| is_selected(shard))?.shard_id;
-            let has_replica = |it: &&&NodeStatus| it.shards.iter().any(|it| it.shard_id == shard_id && is_selected(it));
+        let find_nodes = |is_selected: &dyn Fn(&NodeStatus, &ShardStatus) -> bool| {
+            let shard_id = status.shards.iter().find(|shard| is_selected(status, shard))?.shard_id;
+            let has_replica =
+                |node: &&&NodeStatus| node.shards.iter().any(|it| it.shard_id == shard_id && is_selected(node, it));
             Some((shard_id, self.statuses.values().filter(has_replica).map(|it| it.node_id).collect()))
         };
-        match find_nodes(&|shard| shard.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)) {
+        match find_nodes(&|_, shard| shard.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)) {
             Some((shard_id, node_ids)) => Some(HistoryConflict::Shard { shard_id, node_ids }),
-            None => find_nodes(&|shard| shard.is_unlisted && self.is_served(shard.range.map(|range| range.first)))
+            None => find_nodes(&|node, shard| self.is_replica_obsolete(node, shard))
                 .map(|(shard_id, node_ids)| HistoryConflict::UnlistedReplicas { shard_id, node_ids }),
         }
     }
@@ -152,6 +147,30 @@ impl<'a> RecoveryAdvisor<'a> {
     pub fn select_recovery_scope(&self, shard_id: ShardId) -> RecoveryScope {
         let has_former_range = self.former_ranges.iter().any(|&(id, _)| id == shard_id);
         if has_former_range { RecoveryScope::FormerRange } else { RecoveryScope::OwnRange }
+    }
+
+    /// Returns what ends `conflict`, which a node with `history_id` has reported.
+    fn find_cluster_conflict(&self, history_id: Option<u64>, conflict: &BootstrapConflict) -> Option<HistoryConflict> {
+        let mut history_ids = conflict.nodes.iter().filter_map(|node_id| self.statuses.get(node_id)?.history_id);
+        let silent_ids = match self.select_discarded_side() {
+            Some(node_ids) if node_ids.iter().any(|node_id| self.statuses.contains_key(node_id)) => {
+                return Some(HistoryConflict::Cluster { node_ids, unreachable_ids: self.list_unreachable_voters() });
+            }
+            Some(node_ids) => node_ids,
+            // The node may lack their addresses, and then cannot learn that they have lost their history.
+            None if conflict.is_stopped && history_ids.all(|id| Some(id) == history_id) => conflict.nodes.clone(),
+            None => return None,
+        };
+        let is_stopped = |it: &&&NodeStatus| it.bootstrap_conflict.as_ref().is_some_and(|it| it.is_stopped);
+        let stopped_ids = self.statuses.values().filter(is_stopped).map(|it| it.node_id).collect();
+        Some(HistoryConflict::SilentNodes { silent_ids, stopped_ids })
+    }
+
+    /// Whether other nodes serve the range of `shard`, and `node` finds it unlisted although its map has the current row.
+    fn is_replica_obsolete(&self, node: &NodeStatus, shard: &ShardStatus) -> bool {
+        let hash = shard.range.map(|range| range.first);
+        let find_row = || hash.map_or(&self.map.controller, |hash| self.map.find_shard(hash));
+        shard.is_unlisted && node.map_version >= find_row().version && self.is_served(hash)
     }
 
     /// Lists the newest voters that a replica of `group` knows. Without a leader, the map does not learn of them.

@@ -40,7 +40,7 @@ impl Node {
         }
     }
 
-    /// Whether the confirmed map has no place for the replica of `shard_id`, and no leader's report will change that.
+    /// Whether the confirmed map omits the replica of `shard_id`, and neither a leader's report nor a removal will end that.
     pub(crate) fn is_replica_unlisted(&self, shard_id: ShardId) -> bool {
         let (map, configuration) = (&self.cluster_map, self.replication.configuration(shard_id));
         let row = configuration.range().map_or(&map.controller, |range| map.find_shard(range.first));
@@ -49,6 +49,7 @@ impl Node {
             row.has_node(self.node_id) && !build_configuration(map, row).is_some_and(|it| configuration.refutes(&it))
         };
         self.control.reporter.is_map_confirmed(map)
+            && !self.replication.is_removal_pending(shard_id)
             && (row.shard_id != shard_id
                 || (self.replication.replica_status(shard_id).leader.is_none() && !is_member()))
     }

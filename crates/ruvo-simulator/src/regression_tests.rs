@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use crate::cluster::FaultPoint;
 use crate::devices::Activity;
 use crate::faults::Fault;
+use crate::operator::Change;
 use crate::scenario::{Scenario, Severity};
 use crate::simulation::Simulation;
 
@@ -74,5 +75,17 @@ fn cluster_converges_after_former_voters_return_with_old_and_empty_disks() {
     assert_seeds_pass(40, Severity::MajorityPerShard, &[Fault::DamageFormerReplicas], |scenario| {
         scenario.fault_duration = Duration::from_secs(30);
         scenario.fault_interval = Duration::from_secs(10);
+    });
+}
+
+#[test]
+fn removed_replica_that_waits_for_a_slow_disk_needs_no_command() {
+    assert_seeds_pass(60, Severity::EpochChange, &[], |scenario| {
+        scenario.activity_interval = Duration::from_millis(500);
+        scenario.change_weights = vec![(Change::AddNode, 1), (Change::DrainNode, 1), (Change::SplitShard, 3)];
+        scenario.change_interval = Duration::from_millis(500);
+        scenario.disk_latency = Duration::from_millis(100);
+        scenario.fault_duration = Duration::from_secs(20);
+        scenario.absent_node_id = None;
     });
 }

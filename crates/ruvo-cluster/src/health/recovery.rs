@@ -93,12 +93,17 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
             format_conflict(),
             node_ids.iter().join(" ")
         ),
-        HistoryConflict::SilentNodes { silent_ids, stopped_ids } => format!(
-            "stopped by nodes {}, which are from another history and do not answer. Start them, or restart nodes {} to \
-             continue without them",
-            silent_ids.iter().join(" "),
-            stopped_ids.iter().join(" ")
-        ),
+        HistoryConflict::SilentNodes { silent_ids, stopped_ids } => {
+            let restart =
+                (!stopped_ids.is_empty()).then(|| format!(" and restart nodes {}", stopped_ids.iter().join(" ")));
+            format!(
+                "{}. No status of nodes {} shows that history. Start them and run `ruvo admin status` with their \
+                 cluster.toml. Or shut down any that still have it{} to continue without them",
+                format_conflict(),
+                silent_ids.iter().join(" "),
+                restart.unwrap_or_default()
+            )
+        }
         HistoryConflict::Shard { shard_id, node_ids } => {
             let (shard, node_ids) = (format_shard_argument(shard_id), node_ids.iter().join(" "));
             format!(

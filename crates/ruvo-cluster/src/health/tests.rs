@@ -297,9 +297,37 @@ fn no_discard_is_advised_while_a_voter_is_unreachable() {
 }
 
 #[test]
-fn an_unlisted_replica_is_discarded_only_if_its_range_is_served() {
-    for is_served in [false, true] {
+fn a_running_node_of_another_history_that_the_map_lacks_gets_advice() {
+    let mut survey = build_survey(3);
+    for id in 0..3 {
+        let conflict = BootstrapConflict { nodes: vec![NodeId(3)], is_stopped: false, has_unknown_node: true };
+        let node = &mut get_status(&mut survey, id).node;
+        (node.history_id, node.bootstrap_conflict) = (Some(1), Some(conflict));
+    }
+    let health = survey.assess_health();
+    let [Problem { description, .. }] = &health.node_problems[..] else { panic!("{health:?}") };
+    assert!(description.contains("No status of nodes 3") && description.contains("shut down"), "{description}");
+    assert!(!description.contains("restart") && !description.contains("discard-history"), "{description}");
+}
+
+#[test]
+fn a_stopped_node_is_restarted_only_if_the_other_history_is_gone() {
+    for (other_history_id, is_restart_expected) in [(None, true), (Some(1), true), (Some(2), false)] {
+        let mut survey = build_survey(4);
+        let conflict = BootstrapConflict { nodes: vec![NodeId(3)], is_stopped: true, has_unknown_node: true };
+        let node = &mut get_status(&mut survey, 0).node;
+        (node.history_id, node.bootstrap_conflict) = (Some(1), Some(conflict));
+        get_status(&mut survey, 3).node.history_id = other_history_id;
+        let problems = survey.assess_health().node_problems;
+        assert_eq!(problems.iter().any(|it| it.description.contains("restart nodes 0 to")), is_restart_expected);
+    }
+}
+
+#[test]
+fn an_unlisted_replica_is_discarded_only_if_its_range_is_served_and_its_node_has_the_current_row() {
+    for (is_served, row_version) in [(false, 0), (true, 0), (true, 1)] {
         let mut survey = build_survey(6);
+        survey.cluster_map.controller.version = row_version;
         let row = survey.cluster_map.controller.clone();
         let node_id = (0..6).find(|&id| !row.has_node(NodeId(id))).unwrap();
         let replica = ShardStatus { is_unlisted: true, ..build_shard_status(&row, NodeId(node_id)) };
@@ -308,6 +336,9 @@ fn an_unlisted_replica_is_discarded_only_if_its_range_is_served() {
         leader.replica.is_leader = is_served;
         let problems = survey.assess_health().node_problems;
         let command = format!("discard-history {node_id}`");
-        assert_eq!(problems.iter().any(|problem| problem.description.contains(&command)), is_served);
+        assert_eq!(
+            problems.iter().any(|problem| problem.description.contains(&command)),
+            is_served && row_version == 0
+        );
     }
 }

@@ -107,7 +107,6 @@ impl Replica {
             self.update_active_configuration(context);
             if std::mem::take(&mut self.recovery.fences.has_conflict) {
                 // The other history has added this node again, so its leader now gets the proof of the conflict.
-                self.recovery.is_discard_requested = false;
                 self.require_write(context);
             }
             if configuration.entry_position().is_some() && self.find_missed_entry().is_some() {

@@ -36,8 +36,6 @@ pub(super) struct Recovery {
     has_seen_entries: bool,
     /// The term in which this replica led without a committed entry. After a restart, the next leader gets that proof.
     loss_term: Option<u64>,
-    /// Whether an operator has discarded the conflict. After a restart, the removal that caused it may arrive later.
-    pub is_discard_requested: bool,
     pub fences: Fences,
 }
 
@@ -51,7 +49,6 @@ impl Recovery {
             leaderless_ticks: 0,
             has_seen_entries: false,
             loss_term: None,
-            is_discard_requested: false,
             fences,
         }
     }

@@ -40,6 +40,12 @@ enum Evidence {
     Unlisted,
 }
 
+impl Removal {
+    fn new_unlisted() -> Self {
+        Self { configuration: Configuration::default(), evidence: Evidence::Unlisted }
+    }
+}
+
 impl Replica {
     /// Returns whether the replica has been removed, and can be destroyed now. Otherwise a later tick tries again.
     pub fn prepare_removal(&mut self, context: &mut Context) -> bool {
@@ -72,12 +78,23 @@ impl Replica {
         self.cancel_incoming_snapshot(context);
     }
 
-    /// Lets the configuration that conflicts with this replica remove it. Returns false if there is none.
+    /// Whether the replica knows of its removal. It then goes or reports a conflict, however long its disk takes.
+    pub fn has_removal(&self) -> bool {
+        self.find_removal().is_some()
+    }
+
+    /// Removes the replica if it has a conflict, and returns whether it has.
     pub fn discard_conflicting_history(&mut self) -> bool {
-        let removal = self.membership.removal.as_mut().filter(|_| self.recovery.has_conflict());
-        removal.into_iter().for_each(|removal| removal.evidence = Evidence::Discarded);
-        self.recovery.is_discard_requested = self.recovery.has_conflict();
-        self.recovery.is_discard_requested
+        if self.recovery.has_conflict() {
+            self.membership.removal = Some(match self.find_removal().filter(|it| it.evidence != Evidence::Unlisted) {
+                Some(removal) => {
+                    Removal { configuration: removal.configuration.clone(), evidence: Evidence::Discarded }
+                }
+                // The conflict is durable. Its configuration is not, and every other node may have lost that too.
+                None => Removal::new_unlisted(),
+            });
+        }
+        self.recovery.has_conflict()
     }
 
     /// Stops the replica, and removes it without a configuration.
@@ -85,8 +102,7 @@ impl Replica {
         if self.membership.removal.as_ref().is_some_and(|removal| removal.evidence == Evidence::Unlisted) {
             return;
         }
-        self.membership.removal =
-            Some(Removal { configuration: Configuration::default(), evidence: Evidence::Unlisted });
+        self.membership.removal = Some(Removal::new_unlisted());
         self.start_recovery(ReplicaCondition::Recovering, context);
         context.removable_shards.insert(self.shard);
     }
@@ -120,7 +136,6 @@ impl Replica {
         let is_unverified = self.leader().is_some() || self.recovery.fences.has_unverified_majority;
         let evidence = if is_unverified { Evidence::Unverified } else { Evidence::OwnHistory };
         let evidence = self.find_removal().map_or(evidence, |removal| removal.evidence);
-        let evidence = if self.recovery.is_discard_requested { Evidence::Discarded } else { evidence };
         self.membership.removal = Some(Removal { configuration, evidence });
         if self.find_removal().is_some() {
             self.reads.verify_state();

@@ -89,6 +89,11 @@ impl Replication {
         self.update_peers();
     }
 
+    /// Whether the replica of `shard` knows of its removal, so that [`Event::ReplicaRemoved`] or a conflict follows.
+    pub fn is_removal_pending(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(Replica::has_removal)
+    }
+
     /// Returns the committed configuration that removed this node's replica of `shard`, unless it has a new one.
     pub fn find_removal(&self, shard: ShardId) -> Option<&Configuration> {
         match self.context.claims.get(&shard)? {

@@ -143,6 +143,20 @@ fn a_group_that_outlives_its_removal_stops_until_an_operator_discards_it() {
 }
 
 #[test]
+fn a_conflict_is_discarded_although_no_node_remembers_its_configuration() {
+    let mut cluster = fork_shard();
+    (0..6).for_each(|node| cluster.stop_node(node, true));
+    cluster.start_node_without_map(0);
+    cluster.run_for(1000);
+    assert_eq!(list_wait_reasons(&cluster)[0], Some(RecoveryWaitReason::Conflict));
+    assert!(!cluster.get_process(0).replication.is_removal_pending(SHARD));
+
+    cluster.update_node(0, |process, _| process.replication.discard_conflicting_replicas());
+    cluster.run_until(1000, |cluster| cluster.get_status(0, SHARD).is_none());
+    assert_eq!(count_superseded_files(&cluster, 0), 1);
+}
+
+#[test]
 fn a_forced_recovery_of_a_conflicting_group_supersedes_the_other() {
     let mut cluster = fork_shard();
     force_recovery(&mut cluster, 1);

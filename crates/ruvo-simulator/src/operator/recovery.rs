@@ -78,7 +78,13 @@ fn follow_remedy(remedy: Remedy, cluster: &mut Cluster, scheduler: &mut Schedule
             }
             return Ok(());
         }
-        Remedy::ResolveConflict(HistoryConflict::SilentNodes { stopped_ids, .. }) => {
+        Remedy::ResolveConflict(HistoryConflict::SilentNodes { silent_ids, stopped_ids }) => {
+            // Every member has answered without that history.
+            for node_id in silent_ids {
+                if cluster.get_host(node_id).membership != Membership::Member {
+                    cluster.stop_node(node_id, false, scheduler);
+                }
+            }
             for node_id in stopped_ids {
                 cluster.stop_node(node_id, false, scheduler);
                 scheduler.schedule_at(scheduler.now, ClusterTask::Start(node_id));
