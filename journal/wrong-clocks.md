@@ -44,6 +44,14 @@ a clone, and that `Welcome` stops the session.
 
 A node with an old map ignored the reading of a newer node, which sends only one, and then took the earlier of its two clocks.
 
+In 2 of 200,000 seeds, a node had the wrong time until the next periodic reading. The first guess, the dropped readings of removed
+nodes, was wrong for both.
+
+| Cause | Fix |
+|---|---|
+| Three late frames brought back readings from before a correction | A reading that contradicts the last one requests another. Sequence numbers would need an order between processes too |
+| A node with an old map dropped its peers' first frames, which named a recovery that it lacked | Readings count in every frame, and a node without a median asks every 200 ms |
+
 ## Retention
 
 Each delta of the map carries the retention from feature version 2 on. Raising the version takes the longest that a node

@@ -9,10 +9,12 @@ use ruvo_controller::ClusterMap;
 use ruvo_protocol::{NodeId, Now};
 
 use crate::node::Node;
-use crate::peer_wire::{ClockReading, peer_message};
+use crate::peer_wire::{ClockReading, PeerFrame, peer_message};
 
 /// How often replication peers get a reading, which replaces one that was delayed.
 const READING_INTERVAL: Duration = Duration::from_secs(5);
+/// The same while the node knows too few clocks to outvote its own.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// All peers get a reading at once if the own clock is set by more than this.
 const MAX_UNANNOUNCED_STEP_MS: u64 = 250;
 
@@ -23,7 +25,7 @@ pub struct ClusterClock {
     /// The median is the own offset, limited to this range.
     median_range_ms: (i64, i64),
     announced_offset_ms: i64,
-    next_reading_at: Instant,
+    last_reading_at: Instant,
 }
 
 /// The fields of [`ClockReading`], as offsets.
@@ -39,7 +41,7 @@ impl ClusterClock {
             peers: BTreeMap::new(),
             median_range_ms: (i64::MIN, i64::MAX),
             announced_offset_ms: 0_i64.saturating_add_unsigned(now.wall_time_ms),
-            next_reading_at: now.instant,
+            last_reading_at: now.instant,
         }
     }
 
@@ -49,11 +51,19 @@ impl ClusterClock {
         self.compute_elapsed_ms(now).saturating_add_signed(offset_ms)
     }
 
-    pub fn record_reading(&mut self, node_id: NodeId, reading: ClockReading, now: Now) {
+    /// Records `reading`, and returns the answer to it, if it needs one.
+    fn handle_reading(&mut self, node_id: NodeId, reading: ClockReading, now: Now) -> Option<ClockReading> {
+        let is_changed = self.record_reading(node_id, reading, now);
+        (is_changed || reading.needs_answer).then(|| self.build_reading(is_changed, now))
+    }
+
+    /// Returns whether `reading` contradicts the last one of `node_id`. Either of the two may be the later one.
+    fn record_reading(&mut self, node_id: NodeId, reading: ClockReading, now: Now) -> bool {
         let own_ms = self.compute_offset_ms(reading.wall_time_ms, now);
         let median_ms = reading.median_time_ms.map(|time_ms| self.compute_offset_ms(time_ms, now));
-        self.peers.insert(node_id, PeerOffsets { own_ms, median_ms });
+        let previous = self.peers.insert(node_id, PeerOffsets { own_ms, median_ms });
         self.update_median_range();
+        previous.is_some_and(|previous| previous.own_ms.abs_diff(own_ms) > MAX_UNANNOUNCED_STEP_MS)
     }
 
     pub fn forget_peer(&mut self, node_id: NodeId) {
@@ -67,9 +77,13 @@ impl ClusterClock {
         self.update_median_range();
     }
 
-    fn build_reading(&self, now: Now) -> ClockReading {
-        let median_time_ms = (self.peers.len() >= 2).then(|| self.estimate_time_ms(now));
-        ClockReading { wall_time_ms: now.wall_time_ms, median_time_ms }
+    fn build_reading(&self, needs_answer: bool, now: Now) -> ClockReading {
+        let median_time_ms = self.has_median().then(|| self.estimate_time_ms(now));
+        ClockReading { wall_time_ms: now.wall_time_ms, median_time_ms, needs_answer }
+    }
+
+    fn has_median(&self) -> bool {
+        self.peers.len() >= 2
     }
 
     fn update_median_range(&mut self) {
@@ -100,19 +114,31 @@ impl Node {
         self.cluster_clock.estimate_time_ms(self.now)
     }
 
+    /// Call it also for a frame whose other messages are ignored: a clock is valid in any history.
+    pub(crate) fn handle_clock_readings(&mut self, source: NodeId, frame: &PeerFrame) {
+        for message in &frame.messages {
+            if let Some(peer_message::Kind::ClockReading(reading)) = message.kind
+                && let Some(answer) = self.cluster_clock.handle_reading(source, reading, self.now)
+            {
+                self.output.send_to_peer(source, peer_message::Kind::ClockReading(answer));
+            }
+        }
+    }
+
     pub(crate) fn send_clock_reading(&mut self, node_id: NodeId) {
-        let reading = self.cluster_clock.build_reading(self.now);
+        let reading = self.cluster_clock.build_reading(!self.cluster_clock.peers.contains_key(&node_id), self.now);
         self.output.send_to_peer(node_id, peer_message::Kind::ClockReading(reading));
     }
 
     pub(crate) fn send_due_clock_readings(&mut self) {
         let (clock, now) = (&mut self.cluster_clock, self.now);
         let offset_ms = clock.compute_offset_ms(now.wall_time_ms, now);
+        let interval = if clock.has_median() { READING_INTERVAL } else { REQUEST_INTERVAL };
         let node_ids = if offset_ms.abs_diff(clock.announced_offset_ms) > MAX_UNANNOUNCED_STEP_MS {
             clock.announced_offset_ms = offset_ms;
             clock.peers.keys().copied().collect()
-        } else if now.instant >= clock.next_reading_at {
-            clock.next_reading_at = now.instant + READING_INTERVAL;
+        } else if now.instant >= clock.last_reading_at + interval {
+            clock.last_reading_at = now.instant;
             self.list_replication_peers()
         } else {
             return;
@@ -123,11 +149,15 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
     use ruvo_controller::{NodeState, Policy};
     use ruvo_protocol::ClusterId;
+    use ruvo_storage::SimulatedDisk;
 
     use super::*;
+    use crate::NodeConfig;
     use crate::grid::tests::build_nodes;
+    use crate::peer_wire::PeerMessage;
 
     const TIME_MS: u64 = 1_800_000_000_000;
     const DAY_MS: u64 = 86_400_000;
@@ -137,7 +167,11 @@ mod tests {
         let now = Now { instant: Instant::now(), wall_time_ms };
         let mut clock = ClusterClock::new(now);
         for (node_id, &(wall_time_ms, median_time_ms)) in (1..).zip(readings) {
-            clock.record_reading(NodeId(node_id), ClockReading { wall_time_ms, median_time_ms }, now);
+            clock.record_reading(
+                NodeId(node_id),
+                ClockReading { wall_time_ms, median_time_ms, needs_answer: false },
+                now,
+            );
         }
         let later = Now { instant: now.instant + Duration::from_secs(1), wall_time_ms: wall_time_ms + 1_000 };
         clock.estimate_time_ms(later) - 1_000
@@ -163,12 +197,43 @@ mod tests {
         let (mut clock, nodes) = (ClusterClock::new(now), build_nodes(6, |index| index % 3));
         let mut map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
         for node in &mut map.nodes[..3] {
-            let reading = ClockReading { wall_time_ms: TIME_MS + DAY_MS, median_time_ms: None };
+            let reading = ClockReading { wall_time_ms: TIME_MS + DAY_MS, ..ClockReading::default() };
             clock.record_reading(node.node_id, reading, now);
             node.state = NodeState::Removed;
         }
         clock.forget_removed_peers(&map);
         assert_eq!(clock.estimate_time_ms(now), TIME_MS);
+    }
+
+    #[test]
+    fn overtaken_readings_from_before_a_correction_are_replaced_in_one_round_trip() {
+        let now = Now { instant: Instant::now(), wall_time_ms: TIME_MS };
+        let mut clock = ClusterClock::new(now);
+        for peer_id in [1, 2].map(NodeId) {
+            let mut peer = ClusterClock::new(now);
+            let overtaken_reading = peer.build_reading(false, Now { wall_time_ms: TIME_MS + DAY_MS, ..now });
+            assert_eq!(clock.handle_reading(peer_id, peer.build_reading(false, now), now), None);
+            let request = clock.handle_reading(peer_id, overtaken_reading, now).unwrap();
+            let answer = peer.handle_reading(NodeId(0), request, now).unwrap();
+            let request = clock.handle_reading(peer_id, answer, now).unwrap();
+            assert_eq!(clock.estimate_time_ms(now), TIME_MS);
+            let answer = peer.handle_reading(NodeId(0), request, now).unwrap();
+            assert_eq!(clock.handle_reading(peer_id, answer, now), None);
+        }
+    }
+
+    #[test]
+    fn readings_count_although_the_map_lacks_the_recovery_that_their_frames_name() {
+        let now = Now { instant: Instant::now(), wall_time_ms: TIME_MS + DAY_MS };
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
+        let mut node = Node::open(config, SimulatedDisk::new(0).open().unwrap(), now, [0; 32]).unwrap();
+        let reading = ClockReading { wall_time_ms: TIME_MS, ..ClockReading::default() };
+        let messages = vec![PeerMessage { kind: Some(peer_message::Kind::ClockReading(reading)) }];
+        let frame = PeerFrame { messages, recovery_id: 7, ..PeerFrame::default() };
+        (1..3).for_each(|peer_id| node.handle_peer_frame(NodeId(peer_id), frame.encode_to_vec().into(), now));
+        assert_eq!(node.estimate_cluster_time_ms(), TIME_MS);
     }
 
     #[test]

@@ -51,7 +51,7 @@ impl Node {
         } else if !is_member && self.cluster_map.find_node(node_id).is_some() {
             return tracing::warn!(%node_id, "ignoring a frame from a node that was removed");
         }
-        let frame = match PeerFrame::decode(frame) {
+        let frame = match PeerFrame::decode(frame).inspect(|frame| self.handle_clock_readings(node_id, frame)) {
             Ok(frame) if self.check_recoveries(node_id, &frame) && self.check_bootstrap_id(node_id, &frame) => frame,
             Ok(_) => return,
             Err(error) => return tracing::warn!(%node_id, %error, "ignoring a malformed peer frame"),
@@ -60,7 +60,7 @@ impl Node {
             match kind {
                 // The sender joined after this node's map, so it has a newer one.
                 Kind::Control(message) if !is_member => self.handle_gossip_of_unlisted_node(node_id, &message),
-                Kind::Removal(_) | Kind::ClockReading(_) => self.handle_peer_message(node_id, kind),
+                Kind::Removal(_) => self.handle_peer_message(node_id, kind),
                 _ if !is_member => {}
                 _ if is_routed(&kind) => self.handle_routed_message(node_id, node_id, kind),
                 _ => self.handle_peer_message(node_id, kind),
@@ -90,11 +90,10 @@ impl Node {
             Kind::Control(message) => self.handle_control_message(source, &message),
             Kind::Relayed(relayed) => self.handle_relayed(source, relayed),
             Kind::Unreachable(unreachable) => self.handle_unreachable(source, NodeId(unreachable.node_id)),
-            Kind::Probe(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) => {}
+            Kind::Probe(_) | Kind::ClockReading(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) => {}
             Kind::Removal(_) => self.handle_removal(),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.output.send_to_peer(source, Kind::Probe(Probe {})),
-            Kind::ClockReading(reading) => self.cluster_clock.record_reading(source, reading, self.now),
             Kind::Retention(retention) => self.handle_retention(source, retention),
             Kind::DiskLevel(level) => self.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),
         }
