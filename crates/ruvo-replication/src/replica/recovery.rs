@@ -156,7 +156,12 @@ impl Replica {
             self.send_configuration(learner, context);
             self.send_when_durable(learner, Body::Nomination(()), context);
         }
-        if self.recovery.leaderless_ticks < SURVEY_INTERVAL_TICKS || self.recovery.survey.is_some() {
+        if self.recovery.leaderless_ticks >= SURVEY_INTERVAL_TICKS
+            && self.newest_committed_configuration().refutes(&self.membership.active)
+        {
+            // Only the former voters that started this log's epoch can elect it, and it outranks the present voters' logs.
+            self.discard(context);
+        } else if self.recovery.leaderless_ticks < SURVEY_INTERVAL_TICKS || self.recovery.survey.is_some() {
             self.send_recovery_requests(context);
         } else if !self.recovery.is_intact() || self.is_empty() {
             // If all replicas have skipped their split, only a forced recovery starts them, and that needs a survey.

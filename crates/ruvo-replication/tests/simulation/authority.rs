@@ -488,3 +488,33 @@ fn a_reverted_voter_elects_no_log_that_lacks_the_entries_of_a_running_voter() {
         assert_eq!(restart_and_converge(&mut cluster), (0, 25));
     }
 }
+
+#[test]
+fn a_controller_replica_is_discarded_if_a_move_refutes_its_uncommitted_epoch() {
+    const CONTROLLER: ShardId = ShardId(9);
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let elect_from_empty_disks = |cluster: &mut Cluster| {
+        let configuration = Configuration::new(None, &[2, 0, 1].map(NodeId));
+        for node in 0..3 {
+            cluster.start_node(node);
+            cluster.update_node(node, |process, _| process.replication.create_replica(CONTROLLER, &configuration));
+        }
+        cluster.run_for(2000);
+        cluster.force_recovery(2, CONTROLLER, RecoveryScope::OwnRange, false).unwrap().unwrap();
+        cluster.step_until(5000, |cluster| cluster.list_leaders(CONTROLLER) == [2]);
+    };
+    elect_from_empty_disks(&mut cluster);
+    let voters = [2, 3, 4].map(NodeId).into();
+    cluster.update_node(2, |process, _| process.replication.set_target_members(CONTROLLER, 1, voters));
+    cluster.run_until(5000, |cluster| cluster.get_status(0, CONTROLLER).is_none());
+    let moved_configuration = cluster.get_process(2).replication.configuration(CONTROLLER).clone();
+
+    (0..5).for_each(|node| wipe_node(&mut cluster, node));
+    elect_from_empty_disks(&mut cluster);
+    [0, 1].into_iter().for_each(|node| cluster.stop_node(node, true));
+    cluster.run_for(5000);
+    assert!(cluster.get_status(2, CONTROLLER).is_some());
+    cluster.update_node(2, |process, _| process.replication.observe_configuration(CONTROLLER, &moved_configuration));
+    cluster.run_until(5000, |cluster| cluster.get_status(2, CONTROLLER).is_none());
+}

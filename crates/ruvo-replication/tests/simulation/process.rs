@@ -10,7 +10,7 @@ use ruvo_replication::{
 };
 use ruvo_storage::{Job, JobQueue, Storage, StorageError};
 
-use crate::checker::{BUCKET_SHIFT, Checker, History, ValueCounts, extract_hash, sum_counts};
+use crate::checker::{BUCKET_SHIFT, Checker, History, ValueCounts, build_initial_range, extract_hash, sum_counts};
 
 pub struct Process {
     pub replication: Replication,
@@ -71,7 +71,7 @@ impl Process {
                 }
                 Event::RunJob(job) => effects.push(Effect::Run(job)),
                 Event::StateLoaded { shard, state, epoch, range } => {
-                    let (values, range) = (read_values(&state)?, range.unwrap());
+                    let (values, range) = (read_values(&state)?, range.unwrap_or_else(|| build_initial_range(shard)));
                     assert!(values.iter().all(|&value| range.contains(value)), "shard {shard} has another's keys");
                     let state = ShardState {
                         stored_count: values.len(),
