@@ -401,3 +401,10 @@ Not yet checked by a second reader.
 | `DeviceSuperseded` without a clone | No longer excused | A former incarnation proves the rollback |
 | `has_unverifiable_cursor` | Not set by an incarnation that started during the risk | The other history lacks that incarnation, so the device notices its return |
 | The resync of a cursor with `UNVERIFIABLE_CURSOR_EPOCH` | Counts as `CursorAhead`, which needs a risk | The device asks for it after `RolledBack`, and the shard's epoch may be the same |
+
+## Child IDs and removals in forks of the map
+
+- A child's ID now depends on its parent's version. The controller's tests have the new constants, and
+  `split_that_cannot_happen_gets_a_new_id` expects any unused ID instead of the next one.
+- `change_reaches_the_subtree_of_a_removed_node_that_still_answers` removed a node that had replicas, which the controller refuses
+  and a merge now reverts. It moves them first.

@@ -169,6 +169,9 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | A node stays stopped for one that was discarded | Its map lacked that node's address, so it could not ask again | A node withdraws its requests before it discards its disk. If that message is lost, the stopped node needs a restart |
 | A drain never ends | A report of a node's previous process arrived last, and named the only receiver as silent | The receipt for another process causes a new report |
 | A move never starts, and the map changes forever | The shard had met a target of an abandoned controller, whose versions start at the wall time. Each new target was higher by 1 | The next target's version exceeds the met one, whatever the map's version is |
+| A split never happens | Two forks of the map gave one ID to children of different versions of the parent, and a replica of the abandoned child held it | The ID depends on that version too. Discarding the replica would leave a tombstone, which blocks the split as well |
+| A shard and the controller never get a leader | A stale controller removed two nodes that had the current majority, and the merged map kept both facts | A removed node that a row lists is draining again |
+| A forced recovery of the controller never gets a leader | The best log ended with an uncommitted epoch of former voters, which had returned to their tombstones | That replica is discarded. Letting it campaign among the present voters could overwrite intact ones |
 | `DeviceSuperseded` without a copy | A new incarnation had no position, or a request reached another history | The position is kept, and only a login decides |
 
 On real processes, `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` failed in 2 of 7 runs. A replica first

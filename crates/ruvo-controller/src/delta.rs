@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{CONTROLLER_SHARD_ID, ClusterMap, ControllerRecovery, NodeInfo, Policy, ShardInfo};
 
@@ -161,7 +161,7 @@ impl MapDelta {
         first_hash: u64,
         retired_ids: Vec<ShardId>,
     ) {
-        let child_id = self.select_child_id(map, first_hash);
+        let child_id = self.select_child_id(map, first_hash, parent.configuration_version);
         self.add_group(ShardInfo {
             is_splitting: true,
             parent_version: Some(parent.configuration_version),
@@ -170,13 +170,13 @@ impl MapDelta {
         });
     }
 
-    /// Returns an unused ID that follows from `first_hash`. A controller that has lost data would otherwise give the ID of
-    /// a forgotten shard to another range, and the replicas of one would supersede those of the other.
-    fn select_child_id(&self, map: &ClusterMap, first_hash: u64) -> ShardId {
+    /// Returns an unused ID that follows from `first_hash` and `parent_version`. A controller that has lost data or has
+    /// forked would otherwise give one ID to two shards, and the replicas of one would block or supersede those of the other.
+    fn select_child_id(&self, map: &ClusterMap, first_hash: u64, parent_version: u64) -> ShardId {
         let is_unused = |id: &ShardId| {
             map.shards.iter().chain(&self.groups).all(|row| row.shard_id != *id && !row.retired_ids.contains(id))
         };
-        let offset = xxh3_64(&first_hash.to_le_bytes()) % CHILD_IDS.len() as u64;
+        let offset = xxh3_64_with_seed(&first_hash.to_le_bytes(), parent_version) % CHILD_IDS.len() as u64;
         (CHILD_IDS.start + offset as u32..).map(ShardId).find(is_unused).expect("a map has fewer than 2^31 shards")
     }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, ShardInfo, encode_json};
+use crate::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, NodeState, ShardInfo, encode_json};
 
 impl ClusterMap {
     /// Covers the leader, the retention and the rows that have changed since bootstrap, and takes time linear in their number.
@@ -47,7 +47,20 @@ impl ClusterMap {
         if has_new_id {
             self.remove_duplicate_ids();
         }
+        if is_changed {
+            self.revert_conflicting_removals();
+        }
         is_changed
+    }
+
+    /// One fork may have removed a node on which the other has a replica. That group may have no quorum without it.
+    fn revert_conflicting_removals(&mut self) {
+        let listed_ids = self.list_groups().flat_map(ShardInfo::list_nodes);
+        let removed_ids = BTreeSet::from_iter(listed_ids.filter(|&node_id| !self.has_member(node_id)));
+        for node in self.nodes.iter_mut().filter(|node| removed_ids.contains(&node.node_id)) {
+            tracing::warn!(node_id = %node.node_id, "a fork of the map has replicas on a removed node, which drains again");
+            node.state = NodeState::Draining;
+        }
     }
 
     /// Two forks may have given one ID to different children. The later row stays.

@@ -53,9 +53,9 @@ fn record_children(map: &ClusterMap, report: &ShardReport, delta: &mut MapDelta)
         // The row is missing only if the controller has lost data.
         let missing_row = ShardInfo::new(*child_id, configuration.first_hash, configuration.voters.clone());
         let row = if row.first_hash == configuration.first_hash { row } else { &missing_row };
-        // A fork of the map has given a pending row another ID. If it has retired this one, the row stays empty.
+        // A fork of the map has given the row another ID. If it has retired this one, a pending row stays empty.
         let shard_id = if row.retired_ids.contains(child_id) { row.shard_id } else { *child_id };
-        if (row.shard_id == *child_id || row.parent_version.is_some())
+        if (shard_id == *child_id || row.parent_version.is_some())
             && let Some(child) = update_row(map, row, configuration)
         {
             delta.add_group(ShardInfo { shard_id, ..child });

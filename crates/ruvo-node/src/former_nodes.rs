@@ -54,11 +54,14 @@ impl Node {
 
     /// Stops this node, which keeps its files. One without replicas serves nothing, and waits for the map.
     pub(crate) fn handle_removal(&mut self) {
-        if self.replication.list_shards().next().is_some() && self.cluster_map.has_member(self.node_id) {
+        if self.replication.list_shards().next().is_some() && !self.is_removed() {
             tracing::error!("this node was removed from the cluster, and its disk is from before that");
             self.conflicts.is_removed = true;
-            let rows = self.cluster_map.nodes.iter_mut().filter(|node| node.node_id == self.node_id);
-            rows.for_each(|node| node.state = NodeState::Removed);
         }
+    }
+
+    /// Whether the map or a peer says that this node was removed from the cluster. Its process should then exit.
+    pub fn is_removed(&self) -> bool {
+        self.conflicts.is_removed || !self.cluster_map.has_member(self.node_id)
     }
 }

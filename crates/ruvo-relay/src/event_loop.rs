@@ -63,7 +63,7 @@ impl EventLoop {
             self.node.flush(now)?;
             self.execute_effects();
             self.write_to_devices(now)?;
-            if !self.node.cluster_map().has_member(self.node_id) {
+            if self.node.is_removed() {
                 self.begin_shutdown("the node was removed from the cluster", now);
             }
             let round_time = now.instant.elapsed();

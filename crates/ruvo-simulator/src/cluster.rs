@@ -193,7 +193,7 @@ impl Cluster {
     pub fn update_risks(&mut self, now: Time) {
         for host in self.hosts.iter().filter(|host| host.membership == Membership::Removed) {
             // The relay exits once its map has removed it, and is never started again.
-            if host.process.as_ref().is_none_or(|process| !process.node.cluster_map().has_member(host.node_id())) {
+            if host.process.as_ref().is_none_or(|process| process.node.is_removed()) {
                 self.oracle.clear_views(host.node_id());
             }
         }
@@ -217,7 +217,7 @@ impl Cluster {
         let mut processes = removed_nodes.flat_map(|node| &self.hosts[node.node_id.0 as usize].process);
         let status = processes.find_map(|process| {
             let status = process.node.status();
-            (!status.shards.is_empty() && process.node.cluster_map().has_member(status.node_id)).then_some(status)
+            (!status.shards.is_empty() && !process.node.is_removed()).then_some(status)
         })?;
         Some(format!("the exit of the removed node {}", status.node_id))
     }

@@ -108,8 +108,30 @@ fn change_reaches_the_subtree_of_a_removed_node_that_still_answers() {
     let map = &mut network.nodes[0].1;
     let mut delta = MapDelta::start(map);
     delta.add_node(NodeInfo { state: NodeState::Removed, ..map.nodes[3].clone() });
+    for group in map.list_node_groups(removed_id) {
+        delta.add_group(ShardInfo { replicas: [0, 1, 2].map(NodeId).into(), ..group.clone() });
+    }
     map.apply_delta(delta);
+    assert!(!map.has_member(removed_id));
     network.run_seconds(6);
     network.stopped_nodes.insert(removed_id);
     assert_eq!(network.count_stale_nodes(0), 0);
+}
+
+#[test]
+fn removed_node_drains_again_if_another_fork_has_moved_a_shard_to_it() {
+    let mut base_map = build_map(3, 3, 1);
+    let mut delta = MapDelta::start(&base_map);
+    (3..5).for_each(|index| delta.add_node(build_node(index, 3, 1)));
+    base_map.apply_delta(delta);
+    let (mut removal, mut relocation) = (MapDelta::start(&base_map), MapDelta::start(&base_map));
+    for node in &base_map.nodes[3..] {
+        removal.add_node(NodeInfo { state: NodeState::Removed, ..node.clone() });
+    }
+    relocation.set_target(&base_map.shards[0], [3, 1, 2].map(NodeId).into());
+    for deltas in [[&removal, &relocation], [&relocation, &removal]] {
+        let mut map = base_map.clone();
+        deltas.into_iter().for_each(|delta| _ = map.apply_delta(delta.clone()));
+        assert_eq!((map.nodes[3].state, map.nodes[4].state), (NodeState::Draining, NodeState::Removed));
+    }
 }

@@ -254,7 +254,7 @@ fn split_command_takes_effect_once() {
         model.run_command(command.clone()).unwrap();
         model.run_until_settled();
     }
-    assert_eq!(model.map.shards.iter().map(|shard| shard.shard_id.0).collect_vec(), [0, 3_190_598, 1, 2, 3, 4, 5]);
+    assert_eq!(model.map.shards.iter().map(|shard| shard.shard_id.0).collect_vec(), [0, 9_710_429, 1, 2, 3, 4, 5]);
 }
 
 #[test]

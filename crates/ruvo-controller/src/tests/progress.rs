@@ -5,7 +5,7 @@ use crate::progress::record_progress;
 
 const MIDDLE: u64 = u64::MAX / 12;
 /// The first ID of a child that starts at `MIDDLE`.
-const CHILD_ID: ShardId = ShardId(3_190_598);
+const CHILD_ID: ShardId = ShardId(9_710_429);
 
 /// Returns a map in which shard 0 should give its upper half to `CHILD_ID`, and the end of that half.
 fn plan_split() -> (ClusterMap, u64) {
@@ -88,10 +88,9 @@ fn split_that_cannot_happen_gets_a_new_id() {
     let (mut map, last_hash) = plan_split();
     report_parent(&mut map, 2, last_hash, Vec::new());
     let child = &map.shards[1];
-    assert_eq!(
-        (child.shard_id, child.parent_version, &child.retired_ids),
-        (ShardId(CHILD_ID.0 + 1), Some(2), &vec![CHILD_ID])
-    );
+    assert_ne!(child.shard_id, CHILD_ID);
+    assert_eq!((child.parent_version, &child.retired_ids), (Some(2), &vec![CHILD_ID]));
+    assert_eq!(map.validate(), Ok(()));
 }
 
 #[test]
@@ -154,4 +153,23 @@ fn pending_row_that_its_parent_gave_up_without_a_split_becomes_an_empty_shard() 
     let (mut map, _) = plan_split();
     report_parent(&mut map, 2, MIDDLE - 1, Vec::new());
     assert_eq!((map.shards[1].shard_id, map.shards[1].parent_version), (CHILD_ID, None));
+}
+
+#[test]
+fn fork_that_splits_another_version_of_the_parent_selects_another_id() {
+    let mut map = build_map(3, 3, 1);
+    let last_hash = map.find_range(0).last;
+    report_parent(&mut map, 9, last_hash, Vec::new());
+    map.apply_delta(Command::SplitShard { shard_id: ShardId(0), last_hash }.build_delta(&map).unwrap().unwrap());
+    assert_eq!(map.shards[1].first_hash, MIDDLE);
+    assert_ne!(map.shards[1].shard_id, CHILD_ID);
+}
+
+#[test]
+fn row_of_a_fork_takes_the_id_of_a_child_with_a_later_version() {
+    let (mut map, last_hash) = plan_split();
+    for (version, child_id) in [(2, CHILD_ID), (10, ShardId(77))] {
+        report_parent(&mut map, version, MIDDLE - 1, vec![(child_id, build_configuration(version, MIDDLE, last_hash))]);
+        assert_eq!(map.find_shard(MIDDLE).shard_id, child_id);
+    }
 }
