@@ -10,6 +10,7 @@ use ruvo_checker::{DeviceNumber, Operation, OperationId, Report};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::latency_groups::FaultPlan;
 use crate::measurements::Measurements;
 use crate::population::{Partition, SlowReaders};
 use crate::schedule::Phase;
@@ -48,7 +49,7 @@ pub enum Command {
     /// Computes the worker's part of the phase with this index. The reply is [`Reply::AwaitedCounts`].
     Prepare { phase_index: usize, phase: Phase, excluded_devices: BTreeSet<DeviceNumber> },
     /// Executes the prepared phase and waits until it has settled. The reply is [`Reply::Measurements`].
-    Execute { start_us: u64, awaited_envelope_count: u64 },
+    Execute { start_us: u64, awaited_envelope_count: u64, faults: FaultPlan },
     /// Connects every device until it has caught up. The reply is [`Reply::Drained`].
     Drain,
     /// Ends the recording. The reply is [`Reply::Digests`].

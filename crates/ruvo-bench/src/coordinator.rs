@@ -2,8 +2,11 @@
 
 mod capacity;
 mod check;
+mod cpu_throttle;
+mod fault_plan;
 mod faults;
 mod local_relay;
+mod machines;
 mod sdk_sample;
 mod traffic;
 mod worker_pool;
@@ -20,12 +23,14 @@ use ruvo_checker::DeviceNumber;
 use ruvo_controller::ClusterMap;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use self::fault_plan::validate_external_faults;
 use self::local_relay::LocalRelay;
+use self::machines::DEVICE_HOST_INDEX;
 use self::sdk_sample::SdkSample;
 use self::worker_pool::{WorkerPool, WorkerReply};
 use crate::clock::Clock;
 use crate::control::{Command, Reply, ShardRoute, WorkerSetup};
-use crate::options::{BenchOptions, CpuList, RelayTarget};
+use crate::options::{BenchOptions, CpuList, ExternalFaults, RelayTarget};
 use crate::population::{Partition, Population};
 use crate::report::{Report, SetupReport};
 use crate::workload::Workload;
@@ -46,6 +51,10 @@ struct Coordinator<'a> {
     workers: WorkerPool,
     /// `None` for an existing cluster.
     relay: Option<&'a LocalRelay>,
+    /// The resident memory of `relay` before the devices logged in.
+    rss_before_logins_bytes: Option<u64>,
+    /// Present for an existing cluster whose map is known.
+    external_faults: Option<(&'a ExternalFaults, &'a ClusterMap)>,
     has_remote_workers: bool,
     /// The index of the next phase.
     phase_count: usize,
@@ -116,16 +125,18 @@ fn run_in_directory(
     generator_cpus.apply_affinity()?;
 
     let clock_origin = SystemTime::now();
+    let mut external_faults = None;
     let (relay, client_config, cluster_map) = match &options.relay {
-        RelayTarget::Local { node_count, spec, .. } => {
+        RelayTarget::Local { node_count, spec, program, .. } => {
             let cpus = relay_cpus.unwrap_or(&available_cpus);
-            let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus, spec)?;
+            let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus, spec, program.as_deref())?;
             let (client_config, cluster_map) =
                 (relay.read_cluster().client_config().clone(), relay.read_cluster().cluster_map().clone());
             (Some(relay), client_config, Some(cluster_map))
         }
-        RelayTarget::Existing { client_config, cluster_map, .. } => {
-            ensure!(workload.faults.is_empty(), "[[fault]] cannot be used with an existing cluster");
+        RelayTarget::Existing { client_config, cluster_map, faults, .. } => {
+            validate_external_faults(faults, &workload, cluster_map.as_deref())?;
+            external_faults = Some(faults).zip(cluster_map.as_deref());
             if let Some(cluster_map) = cluster_map {
                 cluster_map.validate()?;
                 ensure!(
@@ -149,15 +160,19 @@ fn run_in_directory(
         shards,
     };
     let clock = Clock::new(clock_origin);
-    let workers = match remote_generators {
-        Some(generators) => WorkerPool::attach(generators, setup, clock),
-        None => WorkerPool::spawn(&options.binary_path, &setup, clock_origin)?,
+    let spawn_workers = || WorkerPool::spawn(&options.binary_path, &setup, clock_origin);
+    let workers = match (remote_generators, &relay) {
+        (Some(generators), _) => WorkerPool::attach(generators, setup, clock),
+        (None, Some(relay)) => relay.machines.run_on_host(DEVICE_HOST_INDEX, spawn_workers)?,
+        (None, None) => spawn_workers()?,
     };
     let has_remote_workers = remote_generators.is_some();
     let mut coordinator = Coordinator {
         workload,
         workers,
         relay: relay.as_ref(),
+        rss_before_logins_bytes: None,
+        external_faults,
         has_remote_workers,
         phase_count: 0,
         excluded_devices: BTreeSet::new(),
@@ -231,6 +246,7 @@ impl Coordinator<'_> {
         let started_at = Instant::now();
         self.broadcast_command(Command::CreateAccounts, |_| Ok(()))?;
         let sign_up_s = started_at.elapsed().as_secs_f64();
+        self.rss_before_logins_bytes = self.relay.map(LocalRelay::sum_rss_bytes);
 
         let online_count = population.online_count();
         self.log_progress(&format!("logging in {online_count} devices"));

@@ -1,10 +1,14 @@
 //! Latency histograms that can be sent between processes and merged.
 
+use std::collections::BTreeMap;
+
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 /// Values are rounded up by less than 1%.
 const SIGNIFICANT_DIGIT_COUNT: u8 = 2;
+/// The leading bits that determine a value's bucket at that precision.
+const SIGNIFICANT_BIT_COUNT: u32 = 8;
 
 /// Latencies in microseconds. Serialized as (value, count) pairs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +52,28 @@ impl LatencyHistogram {
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1e3);
         Percentiles { p50, p99, p999, max, count: self.0.len() }
+    }
+}
+
+/// Has the buckets of a [`LatencyHistogram`], but takes memory only for those with samples.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SparseHistogram(BTreeMap<u64, u64>);
+
+impl SparseHistogram {
+    /// Adds `count` samples.
+    pub fn record_latency(&mut self, latency_us: u64, count: u64) {
+        let shift = (u64::BITS - latency_us.leading_zeros()).saturating_sub(SIGNIFICANT_BIT_COUNT);
+        *self.0.entry(latency_us >> shift << shift).or_default() += count;
+    }
+
+    /// Adds all samples of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&latency_us, &count)| self.record_latency(latency_us, count));
+    }
+
+    /// Adds all samples to `histogram`.
+    pub fn add_to(&self, histogram: &mut LatencyHistogram) {
+        self.0.iter().for_each(|(&latency_us, &count)| histogram.record_latency(latency_us, count));
     }
 }
 

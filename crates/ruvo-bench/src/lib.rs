@@ -9,6 +9,7 @@ mod control;
 mod coordinator;
 mod distribution;
 mod histogram;
+mod latency_groups;
 mod measurements;
 mod options;
 mod permutation;
@@ -26,7 +27,9 @@ use std::io::Write;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use coordinator::run_benchmark;
-pub use options::{BenchOptions, CpuList, CpuListError, RelayTarget, RemoteGenerators, WORKER_SUBCOMMAND};
+pub use options::{
+    BenchOptions, CpuList, CpuListError, ExternalFaults, NodeList, RelayTarget, RemoteGenerators, WORKER_SUBCOMMAND,
+};
 pub use remote::{ControlKey, GeneratorOptions, GeneratorServer};
 pub use report::Report;
 pub use usage::MonitorOptions;

@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::convert_to_us;
 use crate::histogram::LatencyHistogram;
+use crate::latency_groups::{GroupedLatencies, LatencyGroup};
+use crate::population::Population;
 use crate::schedule::{Audience, TrafficPlan};
 use crate::stall::StallTimelines;
 use crate::usage::Usage;
 
-/// The latency class of operations that have no conversation: read markers and preloaded operations.
+/// The latency class of operations without a conversation: read markers, preloaded ones and those to idle accounts.
 pub const UNSIZED_CLASS: u8 = 0;
 /// The latency class of operations to or from a hot account.
 pub const HOT_ACCOUNT_CLASS: u8 = 1;
@@ -19,11 +21,14 @@ pub const HOT_ACCOUNT_CLASS: u8 = 1;
 pub const FIRST_SIZE_CLASS: u8 = 2;
 /// Added to the latency class of an operation whose sender is not logged in when it is due.
 pub const DISCONNECTED_SENDER_FLAG: u8 = 0x80;
+/// Added to the latency class of an operation from or to a shard that loses its majority in some fault.
+pub const UNAVAILABLE_SHARD_FLAG: u8 = 0x40;
 
 /// Returns the index into [`Measurements::delivery_by_class`] of an operation.
-pub fn find_latency_class(audience: Audience) -> u8 {
+pub fn find_latency_class(audience: Audience, population: &Population) -> u8 {
     match audience {
         Audience::Conversation(class_index, _) => FIRST_SIZE_CLASS + class_index,
+        Audience::HotPair(account) if population.idle_accounts.contains(&account) => UNSIZED_CLASS,
         Audience::HotPair(_) => HOT_ACCOUNT_CLASS,
         Audience::OwnAccount | Audience::Backlog(..) => UNSIZED_CLASS,
     }
@@ -40,6 +45,9 @@ pub struct Measurements {
     pub delivery_by_class: Vec<LatencyHistogram>,
     /// By the second of the scheduled send time.
     pub delivery_by_second: Vec<LatencyHistogram>,
+    /// Without faults, it has only the deliveries to idle devices.
+    pub groups: GroupedLatencies,
+    pub has_faults: bool,
     /// By the second of the acknowledgement.
     pub acknowledged_by_second: Vec<u64>,
     /// The envelopes of the operations in `acknowledged_by_second`.
@@ -130,6 +138,23 @@ impl Measurements {
         }
     }
 
+    /// Records `count` samples of `group` that were scheduled at `scheduled_us` and ended at `now_us`.
+    pub fn record_group_latency(&mut self, group: LatencyGroup, scheduled_us: u64, now_us: u64, count: u64) {
+        if (self.has_faults || group.is_idle)
+            && let Some(second) = self.find_second(scheduled_us)
+        {
+            self.groups.record_latency(second, group, now_us.saturating_sub(scheduled_us), count);
+        }
+    }
+
+    /// Records that a send waited until `now_us`, if its device was at the candidate node with `node_index`.
+    pub fn record_node_ack(&mut self, node_index: Option<u32>, scheduled_us: u64, now_us: u64) {
+        if node_index.is_some() {
+            let group = LatencyGroup { is_ack: true, node_index, ..LatencyGroup::default() };
+            self.record_group_latency(group, scheduled_us, now_us, 1);
+        }
+    }
+
     /// Records a send that waited until `now_us`. `envelope_count` is absent if it is still not acknowledged.
     pub fn record_send(&mut self, shard_index: u32, scheduled_us: u64, now_us: u64, envelope_count: Option<u32>) {
         if self.interval_us.is_empty() || now_us < self.interval_us.start {
@@ -177,6 +202,7 @@ impl Measurements {
         self.acknowledged_envelope_count += other.acknowledged_envelope_count;
         self.received_envelope_count += other.received_envelope_count;
         merge_elements(&mut self.steps, &other.steps, StepMeasurements::merge);
+        self.groups.merge(&other.groups);
         self.stalls.merge(&other.stalls);
         self.unacknowledged_count += other.unacknowledged_count;
         self.undelivered_count += other.undelivered_count;

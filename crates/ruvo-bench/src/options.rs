@@ -1,5 +1,6 @@
 //! The settings of a run that are not part of its workload.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -28,7 +29,7 @@ pub struct BenchOptions {
     pub generator_cpus: Option<CpuList>,
     /// The default depends on the CPUs and the population.
     pub generator_count: Option<u32>,
-    /// The `ruvo` binary, which runs the relay nodes and the generators.
+    /// The `ruvo` binary, which runs the generators.
     pub binary_path: PathBuf,
     /// The directory in which the run creates its temporary directory.
     pub parent_directory: PathBuf,
@@ -46,6 +47,8 @@ pub enum RelayTarget {
         cpus: Option<CpuList>,
         /// The settings, except for the nodes and the retention.
         spec: Box<ClusterSpec>,
+        /// Another `ruvo` binary that creates the cluster and runs its nodes.
+        program: Option<PathBuf>,
     },
     /// A running cluster, in which the run creates new accounts.
     Existing {
@@ -55,7 +58,30 @@ pub enum RelayTarget {
         cluster_map: Option<Box<ClusterMap>>,
         /// The default is processes on this machine.
         generators: Option<RemoteGenerators>,
+        /// Describes how another tool injects the workload's faults.
+        faults: ExternalFaults,
     },
+}
+
+/// The faults that another tool injects into an existing cluster.
+pub struct ExternalFaults {
+    /// Per `[[fault]]`, the nodes that fail.
+    pub nodes: Vec<NodeList>,
+    /// A file that has the Unix time of each fault's start when the traffic ends. The default is each fault's `at_s`.
+    pub times_path: Option<PathBuf>,
+}
+
+/// Distinct indexes into the nodes of a cluster map, written like `2,5,8`.
+#[derive(Clone, Debug)]
+pub struct NodeList(pub(crate) Vec<usize>);
+
+impl std::str::FromStr for NodeList {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let indexes = text.split(',').map(|item| item.trim().parse()).collect::<Result<BTreeSet<_>, _>>()?;
+        Ok(Self(indexes.into_iter().collect()))
+    }
 }
 
 /// Generators that run as [`crate::GeneratorServer`]s.
@@ -71,7 +97,7 @@ impl RemoteGenerators {
         let addresses: Vec<_> =
             address_list.trim_start_matches('\u{feff}').split_whitespace().map(str::to_owned).collect();
         anyhow::ensure!(!addresses.is_empty(), "it has no address");
-        let mut distinct_addresses = std::collections::BTreeSet::new();
+        let mut distinct_addresses = BTreeSet::new();
         for address in &addresses {
             let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
             anyhow::ensure!(has_port, "{address:?} is not host:port");

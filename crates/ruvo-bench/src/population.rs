@@ -1,7 +1,7 @@
 //! The accounts, devices and conversations of a workload: a pure function of its keys and seed.
 //!
 //! Nothing here takes memory or time in proportion to the population, except [`Population::select_slow_readers`].
-//! Accounts are numbered from 0: first the ordinary ones, then the hot accounts, then one account per backlog device.
+//! Accounts are numbered from 0: first the ordinary ones, then the hot and the idle ones, then one per backlog device.
 //! The devices of an account have consecutive numbers.
 
 use std::collections::BTreeMap;
@@ -56,8 +56,10 @@ pub struct Population {
     segments: Vec<Segment>,
     /// The accounts that are members of conversations.
     pub ordinary_accounts: Range<AccountNumber>,
-    /// The accounts of each `[[hot_account]]` entry.
+    /// The accounts of each `[[hot_account]]` entry, and then of each `[[idle_account]]` entry.
     pub hot_accounts: Vec<Range<AccountNumber>>,
+    /// The accounts of all `[[idle_account]]` entries.
+    pub idle_accounts: Range<AccountNumber>,
     /// The accounts of each `[[backlog]]` entry.
     pub backlog_accounts: Vec<Range<AccountNumber>>,
     /// One per entry of `conversations.member_count`.
@@ -156,6 +158,7 @@ impl Population {
             segments: vec![Segment { first_account: 0, first_device: 0, devices_per_account: 0 }],
             ordinary_accounts: 0..spec.account_count,
             hot_accounts: Vec::new(),
+            idle_accounts: 0..0,
             backlog_accounts: Vec::new(),
             size_classes: class_indexes.map(|index| SizeClass::new(workload, index)).collect(),
             churn_order: Permutation { key: workload.seed, size: 0 },
@@ -171,6 +174,9 @@ impl Population {
             let accounts = population.add_accounts(spec.account_count, &spec.devices_per_account.to_distribution());
             population.hot_accounts.push(accounts);
         }
+        let idle_count: u32 =
+            workload.hot_accounts.iter().filter(|spec| spec.is_idle).map(|spec| spec.account_count).sum();
+        population.idle_accounts = population.account_count() - idle_count..population.account_count();
         for spec in &workload.backlogs {
             let accounts = population.add_accounts(spec.device_count, &Distribution::new_constant(1));
             population.backlog_accounts.push(accounts);

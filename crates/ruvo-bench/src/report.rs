@@ -1,5 +1,6 @@
 //! The result of a run. `docs/benchmark.md` describes each field.
 
+mod fault;
 mod step;
 
 use std::collections::BTreeMap;
@@ -8,13 +9,15 @@ use std::fmt;
 use ruvo_checker::{Verdict, ViolationCounts};
 use serde::Serialize;
 
+pub(crate) use self::fault::{FaultEffect, FaultOutcome, MidpointStatus};
+use self::fault::{FaultReport, build_fault_reports};
 use self::step::CostReport;
 pub(crate) use self::step::{RampReport, StepReport, build_step_reports};
 use crate::histogram::{LatencyHistogram, Percentiles};
 use crate::measurements::{FIRST_SIZE_CLASS, HOT_ACCOUNT_CLASS, Measurements};
 use crate::schedule::TrafficPlan;
 use crate::stall::Stalls;
-use crate::workload::{BacklogSpec, FaultSpec};
+use crate::workload::BacklogSpec;
 
 /// Above this, the generator may be the bottleneck.
 const MAX_GENERATOR_LAG_P99_MS: f64 = 5.0;
@@ -56,7 +59,22 @@ pub(crate) struct TrafficOutcome {
     pub stalls: Stalls,
     pub interrupted_generator_count: usize,
     pub relay_counters: Option<Counters>,
-    pub faults: Vec<FaultReport>,
+    pub faults: Vec<FaultOutcome>,
+    /// The time of second 0.
+    pub start_unix_s: f64,
+    /// The packets from and to all simulated devices during the measured interval, on a private network.
+    pub device_packet_count: Option<u64>,
+    /// Of a local cluster.
+    pub relay_memory: Option<RelayMemory>,
+}
+
+/// The sum of the nodes' resident memory.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct RelayMemory {
+    /// When the accounts exist and no simulated device is connected.
+    pub before_logins_bytes: u64,
+    /// At the end of the measured interval.
+    pub final_bytes: u64,
 }
 
 /// What the devices observed in one traffic phase, and its cost.
@@ -72,6 +90,8 @@ struct TrafficReport {
     delivery_ms: Percentiles,
     delivery_ms_by_member_count: BTreeMap<u32, Percentiles>,
     hot_account_delivery_ms: Percentiles,
+    idle_delivery_ms: Percentiles,
+    worst_second_p99_ms: f64,
     ack_ms: Percentiles,
     login_ms: Percentiles,
     generator_lag_p99_ms: f64,
@@ -80,10 +100,14 @@ struct TrafficReport {
     #[serde(flatten)]
     cost: CostReport,
     socket_writes_per_delivery: Option<f64>,
+    packets_per_device_per_minute: Option<f64>,
+    relay_bytes_per_device: Option<f64>,
+    relay_memory: Option<RelayMemory>,
     relay_counters: Option<Counters>,
     steps: Vec<StepReport>,
     backlogs: Vec<BacklogReport>,
     faults: Vec<FaultReport>,
+    start_unix_s: f64,
     windows: Vec<Window>,
 }
 
@@ -94,23 +118,12 @@ struct BacklogReport {
     max_drain_s: f64,
 }
 
-/// One injected fault.
-#[derive(Debug, Serialize)]
-pub(crate) struct FaultReport {
-    #[serde(flatten)]
-    pub spec: FaultSpec,
-    pub nodes: Vec<usize>,
-    /// From the end of the fault until its nodes were ready, or `None` if they never were.
-    pub recovery_s: Option<f64>,
-    /// The longest stall between this fault and the next.
-    pub max_stall_ms: u64,
-}
-
 #[derive(Debug, Serialize)]
 struct Window {
     second: usize,
     acknowledged_count: u64,
     delivery_p99_ms: f64,
+    delivery_max_ms: f64,
 }
 
 /// The nodes' cumulative counters, by their path in the node status.
@@ -168,12 +181,8 @@ pub(crate) struct Findings {
 impl TrafficReport {
     fn new(outcome: TrafficOutcome) -> Self {
         let steps = build_step_reports(&outcome);
-        let TrafficOutcome { plan, measurements, stalls, mut faults, relay_counters, .. } = outcome;
-        let fault_starts: Vec<_> = faults.iter().map(|fault| fault.spec.at_s).collect();
-        for fault in &mut faults {
-            let later_starts = fault_starts.iter().copied().filter(|&at_s| at_s > fault.spec.at_s);
-            fault.max_stall_ms = stalls.find_max_ms(fault.spec.at_s..later_starts.fold(f64::MAX, f64::min));
-        }
+        let TrafficOutcome { plan, measurements, stalls, faults, relay_counters, .. } = outcome;
+        let faults = build_fault_reports(faults, &measurements, &stalls, plan.duration_s);
         let mut size_histograms = BTreeMap::<u32, LatencyHistogram>::new();
         for (size, class) in outcome.member_counts.into_iter().zip(FIRST_SIZE_CLASS.into()..) {
             let histogram = size_histograms.entry(size).or_default();
@@ -186,7 +195,10 @@ impl TrafficReport {
             second,
             acknowledged_count: measurements.acknowledged_by_second.get(second).copied().unwrap_or(0),
             delivery_p99_ms: summarize(&measurements.delivery_by_second, second).p99,
+            delivery_max_ms: summarize(&measurements.delivery_by_second, second).max,
         };
+        let windows: Vec<_> = (0..plan.duration_s.ceil() as usize).map(build_window).collect();
+        let divide_by_devices = |amount: f64| amount / measurements.connection_count.max(1) as f64;
         let (total, operation_count) = (measurements.merge_steps(), measurements.count_acknowledged_operations());
         let write_count = relay_counters.as_ref().and_then(|counters| counters.get("transport.device_write_count"));
         let backlogs = outcome.backlogs.iter().enumerate().map(|(index, spec)| BacklogReport {
@@ -207,6 +219,8 @@ impl TrafficReport {
                 .map(|(size, histogram)| (size, histogram.compute_percentiles()))
                 .collect(),
             hot_account_delivery_ms: summarize(&measurements.delivery_by_class, HOT_ACCOUNT_CLASS.into()),
+            idle_delivery_ms: measurements.groups.select_samples(.., |group| group.is_idle).compute_percentiles(),
+            worst_second_p99_ms: windows.iter().map(|window| window.delivery_p99_ms).fold(0.0, f64::max),
             ack_ms: total.ack.compute_percentiles(),
             login_ms: total.login.compute_percentiles(),
             generator_lag_p99_ms: total.generator_lag.compute_percentiles().p99,
@@ -215,11 +229,19 @@ impl TrafficReport {
             cost: CostReport::new(&total, operation_count),
             socket_writes_per_delivery: write_count
                 .map(|&count| count as f64 / measurements.received_envelope_count.max(1) as f64),
+            packets_per_device_per_minute: outcome
+                .device_packet_count
+                .map(|count| divide_by_devices(count as f64) * 60.0 / plan.duration_s),
+            relay_bytes_per_device: outcome
+                .relay_memory
+                .map(|memory| divide_by_devices(memory.final_bytes as f64 - memory.before_logins_bytes as f64)),
+            relay_memory: outcome.relay_memory,
             relay_counters,
             steps,
             backlogs: backlogs.collect(),
             faults,
-            windows: (0..plan.duration_s.ceil() as usize).map(build_window).collect(),
+            start_unix_s: outcome.start_unix_s,
+            windows,
             disconnect_counts: measurements.disconnect_counts,
         }
     }
@@ -273,7 +295,8 @@ impl Report {
         if self.traffic.unacknowledged_count > 0 {
             return Some(format!("the relay stopped with {} sends unacknowledged", self.traffic.unacknowledged_count));
         }
-        if let Some(fault) = self.traffic.faults.iter().find(|fault| fault.recovery_s.is_none()) {
+        let mut faults = self.traffic.faults.iter().map(|fault| &fault.outcome);
+        if let Some(fault) = faults.find(|fault| fault.recovery_s.is_none() && !fault.is_external) {
             return Some(format!(
                 "nodes {:?} did not become ready after the fault at {} s",
                 fault.nodes, fault.spec.at_s
@@ -307,12 +330,23 @@ impl fmt::Display for Report {
         for (name, percentiles) in [
             ("delivery", traffic.delivery_ms),
             ("hot account", traffic.hot_account_delivery_ms),
+            ("idle device", traffic.idle_delivery_ms),
             ("ack", traffic.ack_ms),
             ("login", traffic.login_ms),
         ] {
             if let Percentiles { p50, p99, p999, max, count: 1.. } = percentiles {
                 writeln!(formatter, "{name}: p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, max {max:.1} ms")?;
             }
+        }
+        writeln!(formatter, "worst second: delivery p99 {:.1} ms", traffic.worst_second_p99_ms)?;
+        if let Some((packet_count, byte_count)) =
+            traffic.packets_per_device_per_minute.zip(traffic.relay_bytes_per_device)
+        {
+            let memory_kib = byte_count / 1024.0;
+            writeln!(
+                formatter,
+                "per device: {packet_count:.2} packets per minute, {memory_kib:.1} KiB of relay memory"
+            )?;
         }
         if let (Some(cpu_s), Some(operation_count), Some(rss_bytes)) =
             (cost.relay_cpu_s, cost.operations_per_cpu_s, cost.peak_rss_bytes)
@@ -337,14 +371,7 @@ impl fmt::Display for Report {
         for BacklogReport { device_count, operation_count, max_drain_s } in &traffic.backlogs {
             writeln!(formatter, "backlog of {device_count} x {operation_count}: drained in {max_drain_s:.2} s")?;
         }
-        for FaultReport { spec, nodes, recovery_s, max_stall_ms } in &traffic.faults {
-            let recovery = recovery_s.map_or("never ready".to_owned(), |seconds| format!("ready after {seconds:.1} s"));
-            writeln!(
-                formatter,
-                "{:?} of nodes {nodes:?} at {} s: stall {max_stall_ms} ms, {recovery}",
-                spec.action, spec.at_s
-            )?;
-        }
+        traffic.faults.iter().try_for_each(|fault| write!(formatter, "{fault}"))?;
         if self.violation_examples.is_empty() {
             return writeln!(formatter, "no violations in {} envelopes", self.checked_envelope_count);
         }

@@ -3,6 +3,7 @@
 mod check;
 mod device;
 mod event_loop;
+mod grouping;
 mod journal;
 mod ledger;
 mod link;
@@ -146,8 +147,8 @@ async fn execute_command(worker: &mut Worker<'_>, command: Command) -> anyhow::R
         Command::Prepare { phase_index, phase, excluded_devices } => {
             Reply::AwaitedCounts(worker.prepare_phase(phase_index, phase, &excluded_devices)?)
         }
-        Command::Execute { start_us, awaited_envelope_count } => {
-            Reply::Measurements(Box::new(worker.execute_phase(start_us, awaited_envelope_count).await?))
+        Command::Execute { start_us, awaited_envelope_count, faults } => {
+            Reply::Measurements(Box::new(worker.execute_phase(start_us, awaited_envelope_count, faults).await?))
         }
         Command::Drain => Reply::Drained { has_completed_send: worker.drain_mailboxes().await? },
         Command::Summarize => Reply::Digests(worker.build_check().compute_digests()),

@@ -1,5 +1,7 @@
 //! The workload file. `docs/benchmark.md` describes each key.
 
+mod fault;
+
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -7,20 +9,24 @@ use std::time::Duration;
 use ruvo_checker::payload::{self, MIN_BODY_BYTES};
 use ruvo_checker::{DeviceNumber, OperationId};
 use ruvo_protocol::limits::{MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
+pub(crate) use self::fault::{FaultAction, FaultSpec, FaultTarget};
 use crate::distribution::{Distribution, WeightError};
 
 /// The highest rate, in operations or reconnects per second.
 const MAX_RATE: f64 = 10_000_000.0;
 const MAX_ACCOUNT_COUNT: u32 = 100_000_000;
 const MAX_MEMBERSHIP_COUNT: f64 = 1e9;
-const MAX_SIZE_CLASS_COUNT: usize = 64;
+/// A latency class has 6 bits, and two classes are not sizes.
+const MAX_SIZE_CLASS_COUNT: usize = 62;
 /// Operation IDs have 31 bits, and a capacity search runs the workload several times.
 const MAX_OPERATION_COUNT: f64 = 4e8;
 const MAX_SECONDS: f64 = 86_400.0;
 /// Below the time without progress after which a remote generator fails.
 const MAX_UNREACHABLE_TIMEOUT_S: f64 = 120.0;
+/// Longer than a session's keepalive interval.
+const DEFAULT_MIN_IDLE_S: f64 = 60.0;
 const DEFAULT_RETENTION_S: f64 = 30.0 * 86_400.0;
 const MAX_RETENTION_S: f64 = 3_650.0 * 86_400.0;
 
@@ -52,6 +58,10 @@ pub(crate) struct Workload {
     #[serde(default)]
     pub warmup_s: f64,
     retention_s: Option<f64>,
+    #[serde(default = "get_default_min_idle_s")]
+    pub min_idle_s: f64,
+    #[serde(default)]
+    pub private_network: bool,
     pub population: PopulationSpec,
     pub conversations: ConversationSpec,
     pub traffic: TrafficSpec,
@@ -61,8 +71,11 @@ pub(crate) struct Workload {
     pub backlogs: Vec<BacklogSpec>,
     #[serde(default, rename = "disconnect")]
     pub disconnects: Vec<DisconnectSpec>,
+    /// After parsing, it includes the `[[idle_account]]` entries, whose traffic is drawn in the same way.
     #[serde(default, rename = "hot_account")]
     pub hot_accounts: Vec<HotAccountSpec>,
+    #[serde(default, rename = "idle_account")]
+    idle_accounts: Vec<IdleAccountSpec>,
     #[serde(default, rename = "slow_reader")]
     pub slow_readers: Vec<SlowReaderSpec>,
     #[serde(default, rename = "fault")]
@@ -138,6 +151,10 @@ impl TrafficSpec {
             header,
         );
     }
+}
+
+fn get_default_min_idle_s() -> f64 {
+    DEFAULT_MIN_IDLE_S
 }
 
 fn build_default_header_bytes() -> Distribution<u32> {
@@ -217,6 +234,23 @@ pub(crate) struct HotAccountSpec {
     pub inbound_share: f64,
     #[serde(default)]
     pub outbound_share: f64,
+    /// Whether it stands for an `[[idle_account]]` entry.
+    #[serde(skip)]
+    pub is_idle: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct IdleAccountSpec {
+    account_count: u32,
+    devices_per_account: DeviceCountSpec,
+    inbound_share: f64,
+}
+
+impl From<IdleAccountSpec> for HotAccountSpec {
+    fn from(IdleAccountSpec { account_count, devices_per_account, inbound_share }: IdleAccountSpec) -> Self {
+        Self { account_count, devices_per_account, inbound_share, outbound_share: 0.0, is_idle: true }
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -242,41 +276,6 @@ pub(crate) struct SlowReaderSpec {
     pub read_bytes_per_s: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct FaultSpec {
-    pub at_s: f64,
-    pub action: FaultAction,
-    #[serde(default)]
-    pub target: FaultTarget,
-    #[serde(default)]
-    pub duration_s: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum FaultAction {
-    Kill,
-    Reboot,
-    Pause,
-    Partition,
-    WipeDisk,
-    OldDisk,
-    CorruptDisk,
-    AddNode,
-    DrainNode,
-    SplitShard,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum FaultTarget {
-    Busiest,
-    #[default]
-    Random,
-    Zone,
-}
-
 impl std::str::FromStr for Workload {
     type Err = WorkloadError;
 
@@ -289,8 +288,11 @@ impl Workload {
     /// Parses `text`, and multiplies its accounts, rates and backlog devices by `scale`.
     pub fn parse_scaled(text: &str, scale: u32) -> Result<Self, WorkloadError> {
         let mut workload: Self = toml::from_str(text)?;
+        workload.hot_accounts.extend(workload.idle_accounts.drain(..).map(HotAccountSpec::from));
+        let idle_counts =
+            workload.hot_accounts.iter_mut().filter(|spec| spec.is_idle).map(|spec| &mut spec.account_count);
         let counts = workload.backlogs.iter_mut().map(|spec| &mut spec.device_count);
-        for count in counts.chain([&mut workload.population.account_count]) {
+        for count in counts.chain(idle_counts).chain([&mut workload.population.account_count]) {
             *count = count.saturating_mul(scale);
         }
         let ramp_rates = workload.ramp.iter_mut().flat_map(|ramp| &mut ramp.rates);
@@ -300,6 +302,7 @@ impl Workload {
         check_range("duration_s", workload.duration_s, 1.0..=MAX_SECONDS)?;
         check_range("warmup_s", workload.warmup_s, 0.0..=MAX_SECONDS)?;
         check_range("retention_s", workload.retention_s.unwrap_or(DEFAULT_RETENTION_S), 1.0..=MAX_RETENTION_S)?;
+        check_range("min_idle_s", workload.min_idle_s, 0.0..=MAX_SECONDS)?;
         check_range("unreachable.timeout_s", workload.unreachable.timeout_s, 1.0..=MAX_UNREACHABLE_TIMEOUT_S)?;
         check_range("unreachable.max_fraction", workload.unreachable.max_fraction, 0.0..=1.0)?;
         workload.validate_population()?;
@@ -310,6 +313,11 @@ impl Workload {
 
     pub fn retention(&self) -> Duration {
         Duration::from_secs_f64(self.retention_s.unwrap_or(DEFAULT_RETENTION_S))
+    }
+
+    /// Whether some fault has `action`.
+    pub fn has_fault(&self, action: FaultAction) -> bool {
+        self.faults.iter().any(|fault| fault.action == action)
     }
 
     /// The highest of the rate steps.
@@ -352,20 +360,26 @@ impl Workload {
 
         for hot_account in &self.hot_accounts {
             let devices_per_account = hot_account.devices_per_account.to_distribution();
-            check_range("hot_account.account_count", hot_account.account_count, 1..=MAX_ACCOUNT_COUNT)?;
-            check_values("hot_account.devices_per_account", &devices_per_account, device_counts.clone())?;
-            check_range("hot_account.inbound_share", hot_account.inbound_share, 0.0..=1.0)?;
+            let table = if hot_account.is_idle { "idle_account" } else { "hot_account" };
+            check_range(&format!("{table}.account_count"), hot_account.account_count, 1..=MAX_ACCOUNT_COUNT)?;
+            check_values(&format!("{table}.devices_per_account"), &devices_per_account, device_counts.clone())?;
+            check_range(&format!("{table}.inbound_share"), hot_account.inbound_share, 0.0..=1.0)?;
             check_range("hot_account.outbound_share", hot_account.outbound_share, 0.0..=1.0)?;
         }
         let share_sum: f64 = self.hot_accounts.iter().map(|spec| spec.inbound_share + spec.outbound_share).sum();
-        check_value("the sum of all hot_account shares", share_sum, share_sum <= 1.0 + 1e-9, "at most 1")?;
+        check_value(
+            "the sum of all hot_account and idle_account shares",
+            share_sum,
+            share_sum <= 1.0 + 1e-9,
+            "at most 1",
+        )?;
         let additional_account_counts = self
             .hot_accounts
             .iter()
             .map(|spec| spec.account_count)
             .chain(self.backlogs.iter().map(|spec| spec.device_count));
         check_range(
-            "the number of hot accounts and backlog devices",
+            "the number of hot accounts, idle accounts and backlog devices",
             additional_account_counts.map(u64::from).sum(),
             0..=u64::from(MAX_ACCOUNT_COUNT),
         )
@@ -417,9 +431,18 @@ impl Workload {
         }
         for fault in &self.faults {
             check_start("fault.at_s", fault.at_s)?;
-            check_range("fault.duration_s", fault.duration_s, 0.0..=MAX_SECONDS)?;
+            fault.validate()?;
         }
-        Ok(())
+        // These actions create a data directory, which would not be on a file system of its own.
+        let creates_directory = [FaultAction::WipeDisk, FaultAction::OldDisk, FaultAction::AddNode]
+            .into_iter()
+            .any(|action| self.has_fault(action));
+        check_value(
+            "fault.action",
+            "fill_disk",
+            !(self.has_fault(FaultAction::FillDisk) && creates_directory),
+            "another action in a workload with wipe_disk, old_disk or add_node",
+        )
     }
 }
 
@@ -462,8 +485,8 @@ pub(crate) mod tests {
 
     #[test]
     fn every_shipped_workload_is_valid() {
-        for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap() {
-            let path = entry.unwrap().path();
+        let entries = walkdir::WalkDir::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads"));
+        for path in entries.into_iter().map(|entry| entry.unwrap().into_path()).filter(|path| path.is_file()) {
             let result = std::fs::read_to_string(&path).unwrap().parse::<Workload>();
             assert!(result.is_ok(), "{}: {result:?}", path.display());
         }
@@ -481,6 +504,10 @@ pub(crate) mod tests {
             ("seed = 2", "sead = 2", "unknown field `sead`"),
             ("read_marker", "marker", "unknown field `marker`"),
             ("\"kill\"", "\"crash\"", "unknown variant `crash`"),
+            ("\"kill\"", "'slow_disk'", "fault.delay_ms is missing, but must be given for the action slow_disk"),
+            ("\"kill\"", "'kill'\ncpu_fraction = 0.5", "fault.cpu_fraction is 0.5, but must be given for the action"),
+            ("\"kill\"", "'throttle_cpu'\ncpu_fraction = 20", "fault.cpu_fraction is 20, but must be between"),
+            ("\"kill\"", "'fill_disk'\n[[fault]]\nat_s = 1\naction = 'wipe_disk'", "fault.action is fill_disk"),
             ("duration_s = 15", "duration_s = nan", "duration_s is NaN"),
             ("[4, 0.15]", "[17, 0.15]", "population.devices_per_account is 17, but must be between 1 and 16"),
             ("[4, 0.15]", "[4, -0.15]", "must be finite and not negative"),

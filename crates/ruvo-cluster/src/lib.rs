@@ -22,6 +22,7 @@ mod health;
 mod local_cluster;
 mod local_node;
 mod membership;
+mod other_version;
 mod partition;
 mod polling;
 mod ports;

@@ -1,5 +1,6 @@
 //! A cluster of `ruvo relay` processes on loopback ports.
 
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use crate::administrator::Administrator;
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, lock_directory, remove_directory};
 use crate::local_node::LocalNode;
+use crate::other_version::provision_with_program;
 use crate::partition::PeerProxies;
 use crate::ports::reserve_ports;
 use crate::provisioning::{
@@ -35,12 +37,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 pub struct ClusterOptions {
     /// The `ruvo` executable.
     pub program: PathBuf,
+    /// Whether `program` may be another version, whose `admin init` must then create the files of a new cluster.
+    pub is_other_version: bool,
     /// The nodes of a new cluster. Node N is in zone N modulo 3.
     pub node_count: usize,
     /// The settings of a new cluster, which persist. Its `nodes` and `runtime_directory` are replaced.
     pub spec: ClusterSpec,
     /// The CPUs of each node, by node index. A node without an entry may use all.
     pub node_cpus: Vec<Vec<usize>>,
+    /// The address of each new node, by node index. A node without an entry uses 127.0.0.1.
+    pub node_addresses: Vec<Ipv4Addr>,
     /// Whether nodes outlive this process. Otherwise they are killed when the cluster is dropped or the process ends.
     pub is_detached: bool,
     /// Whether peer traffic passes through proxies in this process, which [`LocalCluster::partition`] needs.
@@ -52,9 +58,11 @@ impl ClusterOptions {
     pub fn new(program: impl Into<PathBuf>) -> Self {
         Self {
             program: program.into(),
+            is_other_version: false,
             node_count: REPLICA_COUNT,
             spec: ClusterSpec { reusable_token_lifetime: Some(TOKEN_LIFETIME), ..ClusterSpec::default() },
             node_cpus: Vec::new(),
+            node_addresses: Vec::new(),
             is_detached: false,
             has_partition_proxies: false,
         }
@@ -83,7 +91,11 @@ impl LocalCluster {
         if marker_path.exists() {
             return Self::load(directory, options);
         }
-        provision_cluster(&directory, &build_local_spec(&directory, &options)?)?;
+        let spec = build_local_spec(&directory, &options)?;
+        match options.is_other_version {
+            true => provision_with_program(&options.program, &directory, &spec)?,
+            false => drop(provision_cluster(&directory, &spec)?),
+        }
         let cluster = Self::load(directory, options)?;
         cluster.apply_to_nodes(LocalNode::bootstrap)?;
         ruvo_relay::write_private_file(&marker_path, "")?;
@@ -142,7 +154,11 @@ impl LocalCluster {
     pub fn add_nodes(&mut self, node_count: usize) -> Result<()> {
         let _lock = lock_directory(&self.directory)?;
         let first_index = self.nodes.len();
-        self.administrator.add_nodes(&describe_nodes(&self.directory, first_index..first_index + node_count)?)?;
+        self.administrator.add_nodes(&describe_nodes(
+            &self.directory,
+            first_index..first_index + node_count,
+            &self.options,
+        )?)?;
         self.cluster_map = self.administrator.fetch_cluster_map();
         for index in first_index..first_index + node_count {
             self.nodes.push_mut(load_node(&self.directory, index, &self.options)?).start()?;
@@ -278,18 +294,19 @@ fn build_local_spec(directory: &Path, options: &ClusterOptions) -> Result<Cluste
     }
     Ok(ClusterSpec {
         runtime_directory: get_user_directory().join(format!("cluster-{:016x}", rand::random::<u64>())),
-        nodes: describe_nodes(directory, 0..options.node_count)?,
+        nodes: describe_nodes(directory, 0..options.node_count, options)?,
         ..options.spec.clone()
     })
 }
 
 /// Reserves loopback ports for the nodes with `indexes` of the cluster in `directory`.
-fn describe_nodes(directory: &Path, indexes: Range<usize>) -> Result<Vec<NodeSpec>> {
+fn describe_nodes(directory: &Path, indexes: Range<usize>, options: &ClusterOptions) -> Result<Vec<NodeSpec>> {
     let ports = reserve_ports(&get_user_directory().join("ports"), directory, 4 * indexes.len())?;
+    let find_address = |index: usize| options.node_addresses.get(index).unwrap_or(&Ipv4Addr::LOCALHOST);
     let describe_node = |(index, &[ports @ .., monitoring_port]): (usize, &[u16; 4])| NodeSpec {
         ports,
         monitoring_port: Some(monitoring_port),
-        ..NodeSpec::new("127.0.0.1".to_owned(), format!("zone-{}", index % ZONE_COUNT))
+        ..NodeSpec::new(find_address(index).to_string(), format!("zone-{}", index % ZONE_COUNT))
     };
     Ok(indexes.zip(ports.as_chunks().0).map(describe_node).collect())
 }

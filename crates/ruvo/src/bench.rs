@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::{Args, value_parser};
 use ruvo_bench::{
-    BenchOptions, ControlKey, CpuList, GeneratorOptions, GeneratorServer, MonitorOptions, RelayTarget,
-    RemoteGenerators, WorkloadError, run_benchmark,
+    BenchOptions, ControlKey, CpuList, ExternalFaults, GeneratorOptions, GeneratorServer, MonitorOptions, NodeList,
+    RelayTarget, RemoteGenerators, WorkloadError, run_benchmark,
 };
 use ruvo_relay::read_toml_file;
 
@@ -40,6 +40,9 @@ pub struct BenchArguments {
     /// Settings of the temporary cluster, in the format of `ruvo admin init`, without nodes and retention.
     #[arg(long, value_name = "FILE")]
     cluster_spec: Option<PathBuf>,
+    /// Run the temporary cluster with this `ruvo` program, such as an earlier release [default: this one].
+    #[arg(long, value_name = "FILE")]
+    relay_program: Option<PathBuf>,
     /// The CPUs of the generators, such as 6-31 [default: all but --relay-cpus].
     #[arg(long, value_name = "LIST")]
     generator_cpus: Option<CpuList>,
@@ -47,11 +50,17 @@ pub struct BenchArguments {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1_024))]
     generators: Option<u32>,
     /// Use the existing cluster that this client.toml describes.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "relay_cpus", "cluster_spec"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "relay_cpus", "cluster_spec", "relay_program"])]
     relay: Option<PathBuf>,
     /// The cluster.toml of the existing cluster, which saves redirects and gives stalls per shard.
     #[arg(long, value_name = "FILE", requires = "relay")]
     cluster_map: Option<PathBuf>,
+    /// The nodes of the existing cluster that another tool makes fail, such as 2,5. Give it once per fault of the workload.
+    #[arg(long, value_name = "LIST", requires = "cluster_map")]
+    fault_nodes: Vec<NodeList>,
+    /// A file that has the Unix time of each of those faults when the traffic ends [default: the workload's times].
+    #[arg(long, value_name = "FILE", requires = "fault_nodes")]
+    fault_times: Option<PathBuf>,
     /// Use the `ruvo bench-generator` processes that this file lists, one host:port per line.
     #[arg(long, value_name = "FILE", requires_all = ["relay", "key"], conflicts_with_all = ["generators", "generator_cpus"])]
     generator_addresses: Option<PathBuf>,
@@ -111,11 +120,13 @@ pub fn run_command(arguments: BenchArguments, output: Output) -> Result<(), Fail
             generators: (arguments.generator_addresses.zip(arguments.key))
                 .map(|(list_path, key_path)| read_generators(&list_path, &key_path))
                 .transpose()?,
+            faults: ExternalFaults { nodes: arguments.fault_nodes, times_path: arguments.fault_times },
         },
         None => RelayTarget::Local {
             node_count: arguments.nodes.into(),
             cpus: arguments.relay_cpus,
             spec: Box::new(arguments.cluster_spec.as_deref().map(read_toml_file).transpose()?.unwrap_or_default()),
+            program: arguments.relay_program,
         },
     };
     let options = BenchOptions {

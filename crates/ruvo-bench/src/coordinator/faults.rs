@@ -1,8 +1,11 @@
 //! Injects the workload's faults and changes to the cluster, each from a thread of its own.
 
+mod failures;
+
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -13,9 +16,12 @@ use ruvo_cluster::{ClusterError, LocalNode};
 use ruvo_controller::{ClusterMap, ShardInfo};
 use ruvo_protocol::NodeId;
 
+use self::failures::FailureResult;
+use super::fault_plan::{PlannedFault, list_unavailable_ranges};
 use super::local_relay::LocalRelay;
-use crate::report::FaultReport;
-use crate::workload::{FaultAction, FaultSpec, FaultTarget, Workload};
+use crate::print_message;
+use crate::report::{FaultOutcome, MidpointStatus};
+use crate::workload::{FaultAction, FaultTarget, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A node that is not ready this long after the end of its fault has not recovered.
@@ -27,7 +33,7 @@ type FaultResult = anyhow::Result<(Vec<usize>, Option<Duration>)>;
 /// The faults of one run of a workload.
 pub struct FaultInjector<'a> {
     relay: &'a LocalRelay,
-    faults: Vec<FaultSpec>,
+    faults: &'a [PlannedFault],
     seed: u64,
     /// Held while a fault selects its nodes, so that simultaneous faults select different ones.
     selection_lock: Mutex<()>,
@@ -38,8 +44,8 @@ pub struct FaultInjector<'a> {
 
 impl<'a> FaultInjector<'a> {
     /// Takes the copies that `old_disk` restores, which are thus from before the warm-up.
-    pub fn prepare(relay: &'a LocalRelay, workload: &Workload) -> anyhow::Result<Self> {
-        if workload.faults.iter().any(|fault| fault.action == FaultAction::OldDisk) {
+    pub fn prepare(relay: &'a LocalRelay, workload: &Workload, faults: &'a [PlannedFault]) -> anyhow::Result<Self> {
+        if workload.has_fault(FaultAction::OldDisk) {
             for node in relay.read_cluster().nodes() {
                 node.save_disk_copy()?;
             }
@@ -47,7 +53,7 @@ impl<'a> FaultInjector<'a> {
         }
         Ok(Self {
             relay,
-            faults: workload.faults.clone(),
+            faults,
             seed: workload.seed,
             selection_lock: Mutex::default(),
             partitions: Mutex::default(),
@@ -62,7 +68,7 @@ impl<'a> FaultInjector<'a> {
         origin: Instant,
         run_traffic: impl FnOnce() -> anyhow::Result<T>,
         poll: impl Fn() -> anyhow::Result<()>,
-    ) -> anyhow::Result<(T, Vec<FaultReport>)> {
+    ) -> anyhow::Result<(T, Vec<FaultOutcome>)> {
         std::thread::scope(|scope| {
             let threads: Vec<_> =
                 (0..self.faults.len()).map(|index| scope.spawn(move || self.run_fault(index, origin))).collect();
@@ -74,30 +80,43 @@ impl<'a> FaultInjector<'a> {
                 Ok(value)
             });
             self.is_cancelled.store(true, Ordering::Relaxed);
-            let reports = threads.into_iter().map(|thread| thread.join().expect("a fault thread does not panic"));
+            let reports = threads.into_iter().map(join_thread);
             Ok((result?, reports.collect::<anyhow::Result<_>>()?))
         })
     }
 
-    fn run_fault(&self, index: usize, origin: Instant) -> anyhow::Result<FaultReport> {
-        let spec = self.faults[index];
+    fn run_fault(&self, index: usize, origin: Instant) -> anyhow::Result<FaultOutcome> {
+        let spec = self.faults[index].spec;
         let start = origin + Duration::from_secs_f64(spec.at_s);
         self.sleep_until(start)?;
         let end = start + Duration::from_secs_f64(spec.duration_s);
+        let fail_nodes =
+            |fail: &dyn Fn(&[usize]) -> FailureResult| self.fail_nodes(index, start + (end - start) / 2, fail);
+        let stop_nodes = |stop| fail_nodes(&|nodes| self.stop_nodes(nodes, end, stop));
+        let describe_change = |(nodes, recovery)| FaultOutcome::new(spec, nodes, recovery);
         let result = match spec.action {
-            FaultAction::Kill => self.fail_nodes(index, end, LocalNode::kill),
-            FaultAction::Reboot => self.fail_nodes(index, end, LocalNode::simulate_reboot),
-            FaultAction::Pause => self.fail_nodes(index, end, LocalNode::pause),
-            FaultAction::WipeDisk => self.fail_nodes(index, end, LocalNode::wipe_disk),
-            FaultAction::OldDisk => self.fail_nodes(index, end, LocalNode::restore_disk_copy),
-            FaultAction::CorruptDisk => self.fail_nodes(index, end, LocalNode::corrupt_disk),
-            FaultAction::Partition => self.fail_nodes(index, end, |_| Ok(())),
-            FaultAction::AddNode => self.add_node(),
-            FaultAction::DrainNode => self.drain_nodes(index, end),
-            FaultAction::SplitShard => self.split_shard(index),
+            FaultAction::Kill => stop_nodes(LocalNode::kill),
+            FaultAction::Reboot => stop_nodes(LocalNode::simulate_reboot),
+            FaultAction::WipeDisk => stop_nodes(LocalNode::wipe_disk),
+            FaultAction::OldDisk => stop_nodes(LocalNode::restore_disk_copy),
+            FaultAction::CorruptDisk => stop_nodes(LocalNode::corrupt_disk),
+            FaultAction::Pause => fail_nodes(&|nodes| self.pause_nodes(nodes, end)),
+            FaultAction::Partition => fail_nodes(&|nodes| self.partition_nodes(nodes, end)),
+            FaultAction::DropPackets => fail_nodes(&|nodes| self.drop_packets(nodes, end)),
+            FaultAction::FillDisk => fail_nodes(&|nodes| self.fill_disks(nodes, end)),
+            FaultAction::SlowDisk | FaultAction::BlockDisk => {
+                let delay = spec.delay_ms.map_or(Duration::MAX, |delay_ms| Duration::from_secs_f64(delay_ms / 1e3));
+                fail_nodes(&|nodes| self.delay_syncs(nodes, end, delay))
+            }
+            FaultAction::ThrottleCpu => {
+                let cpu_fraction = spec.cpu_fraction.expect("the workload is validated");
+                fail_nodes(&|nodes| self.throttle_cpus(nodes, end, cpu_fraction))
+            }
+            FaultAction::AddNode => self.add_node().map(describe_change),
+            FaultAction::DrainNode => self.drain_nodes(index, end).map(describe_change),
+            FaultAction::SplitShard => self.split_shard(index).map(describe_change),
         };
-        let (nodes, recovery) = result.with_context(|| format!("cannot inject the fault at {} s", spec.at_s))?;
-        Ok(FaultReport { spec, nodes, recovery_s: recovery.map(|duration| duration.as_secs_f64()), max_stall_ms: 0 })
+        result.with_context(|| format!("cannot inject the fault at {} s", spec.at_s))
     }
 
     /// Recovery lasts until the node is ready and has a replica.
@@ -141,33 +160,53 @@ impl<'a> FaultInjector<'a> {
         Ok((shard.replicas.iter().map(|node_id| node_id.0 as usize).collect(), recovery))
     }
 
-    /// Applies `fail` to the targets, and undoes it at `end`. Recovery then lasts until they are ready.
+    /// Calls `fail` with the targets, and inspects the cluster at `midpoint`. Recovery then lasts until they are ready.
     fn fail_nodes(
         &self,
         fault_index: usize,
-        end: Instant,
-        fail: fn(&LocalNode) -> Result<(), ClusterError>,
-    ) -> FaultResult {
-        let spec = self.faults[fault_index];
+        midpoint: Instant,
+        fail: &dyn Fn(&[usize]) -> FailureResult,
+    ) -> anyhow::Result<FaultOutcome> {
         let nodes = {
             let _selection = self.selection_lock.lock().expect("the lock's holders do not panic");
             self.select_nodes(fault_index).inspect(|nodes| self.relay.begin_fault(nodes))?
         };
-        self.apply_to_nodes(&nodes, fail)?;
-        if spec.action == FaultAction::Partition {
-            self.update_partitions(|partitions| partitions.insert(nodes.clone()));
-        }
+        std::thread::scope(|scope| {
+            // A failed node may not answer, and the timeouts must not extend the fault.
+            let status_threads: Vec<_> =
+                nodes.iter().map(|&index| scope.spawn(move || self.fetch_status_at(index, midpoint))).collect();
+            let shard_thread = scope.spawn(move || self.count_unavailable_shards_at(midpoint));
+            let effect = fail(&nodes)?;
+            self.relay.end_fault(&nodes);
+            let are_ready = || nodes.iter().try_fold(true, |are_ready, &index| Ok(are_ready && self.is_ready(index)?));
+            let recovery = self.wait_for_recovery(are_ready)?;
+            Ok(FaultOutcome {
+                effect,
+                midpoint_status: status_threads.into_iter().map(join_thread).collect::<anyhow::Result<_>>()?,
+                unavailable_shard_count: join_thread(shard_thread)?,
+                ..FaultOutcome::new(self.faults[fault_index].spec, nodes.clone(), recovery)
+            })
+        })
+    }
 
-        self.sleep_until(end)?;
-        match spec.action {
-            FaultAction::Partition => self.update_partitions(|partitions| partitions.remove(&nodes)),
-            FaultAction::Pause => self.apply_to_nodes(&nodes, LocalNode::resume)?,
-            _ => self.apply_to_nodes(&nodes, LocalNode::start)?,
+    fn fetch_status_at(&self, node_index: usize, time: Instant) -> anyhow::Result<Option<MidpointStatus>> {
+        self.sleep_until(time)?;
+        let status = self.relay.read_cluster().get_node_status(node_index)?;
+        Ok(status.relay.map(|_| MidpointStatus { ready: status.ready, leader_count: status.leader_count }))
+    }
+
+    fn count_unavailable_shards_at(&self, time: Instant) -> anyhow::Result<usize> {
+        self.sleep_until(time)?;
+        let failed_nodes = self.relay.list_failed_nodes();
+        if failed_nodes.len() < 2 {
+            return Ok(0);
         }
-        self.relay.end_fault(&nodes);
-        let are_ready = || nodes.iter().try_fold(true, |are_ready, &index| Ok(are_ready && self.is_ready(index)?));
-        let recovery = self.wait_for_recovery(are_ready)?;
-        Ok((nodes, recovery))
+        let ranges = list_unavailable_ranges(&self.fetch_cluster_map(), &failed_nodes);
+        let planned_ranges = self.faults.iter().flat_map(|fault| &fault.unavailable_ranges);
+        if !ranges.iter().all(|&range| planned_ranges.clone().any(|planned| planned.contains_range(range))) {
+            print_message("warning: available_shard_delivery includes a shard that lost its majority unexpectedly");
+        }
+        Ok(ranges.len())
     }
 
     /// Selects among the nodes that have not failed.
@@ -178,12 +217,18 @@ impl<'a> FaultInjector<'a> {
         let cluster = self.relay.read_cluster();
         let get_zone = |index: usize| &cluster.cluster_map().nodes[index].zone;
         let indexes = candidates.iter().map(|candidate| candidate.0);
-        Ok(match self.faults[fault_index].target {
+        Ok(match self.faults[fault_index].spec.target {
             FaultTarget::Busiest => Vec::from_iter(
                 candidates.iter().max_by(|left, right| left.1.total_cmp(&right.1)).map(|busiest| busiest.0),
             ),
             FaultTarget::Random => vec![random_index],
             FaultTarget::Zone => indexes.filter(|&index| get_zone(index) == get_zone(random_index)).collect(),
+            FaultTarget::Majority => {
+                let planned_nodes = self.faults[fault_index].nodes.as_deref().unwrap_or_default();
+                let nodes: Vec<_> = indexes.filter(|index| planned_nodes.contains(index)).collect();
+                ensure!(!nodes.is_empty(), "nodes {planned_nodes:?} already have a fault in progress");
+                nodes
+            }
         })
     }
 
@@ -193,24 +238,6 @@ impl<'a> FaultInjector<'a> {
 
     fn is_ready(&self, index: usize) -> anyhow::Result<bool> {
         Ok(self.relay.read_cluster().get_node_status(index)?.ready)
-    }
-
-    fn apply_to_nodes(
-        &self,
-        indexes: &[usize],
-        action: impl Fn(&LocalNode) -> Result<(), ClusterError> + Sync,
-    ) -> Result<(), ClusterError> {
-        self.relay
-            .read_cluster()
-            .apply_to_nodes(|node| if indexes.contains(&node.index()) { action(node) } else { Ok(()) })
-    }
-
-    fn update_partitions(&self, update: impl FnOnce(&mut BTreeSet<Vec<usize>>) -> bool) {
-        let mut partitions = self.partitions.lock().expect("the lock's holders do not panic");
-        update(&mut partitions);
-        self.relay.read_cluster().block_links(|source, target| {
-            partitions.iter().any(|nodes| nodes.contains(&source) != nodes.contains(&target))
-        });
     }
 
     /// Returns how long it took until `has_recovered`, or `None` after [`RECOVERY_TIMEOUT`].
@@ -232,4 +259,8 @@ impl<'a> FaultInjector<'a> {
         }
         Ok(())
     }
+}
+
+fn join_thread<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+    thread.join().expect("a fault thread does not panic")
 }

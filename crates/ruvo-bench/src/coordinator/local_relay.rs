@@ -8,12 +8,14 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use itertools::Itertools;
 use parking_lot::{RwLock, RwLockReadGuard};
 use rustix::fs::{Advice, FsWord, fadvise};
 use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster};
 use serde_json::json;
 use walkdir::WalkDir;
 
+use super::machines::{DEVICE_HOST_INDEX, Machines, TmpfsDisk};
 use crate::options::{BenchOptions, CpuList};
 use crate::print_message;
 use crate::report::Counters;
@@ -32,6 +34,9 @@ const MIN_FREE_DISK_FRACTION: f64 = 0.1;
 
 /// A running cluster on this machine, which is killed on drop.
 pub struct LocalRelay {
+    /// Per node, if the workload fills a disk. They are unmounted before `cluster` deletes its directory.
+    pub disks: Vec<TmpfsDisk>,
+    pub machines: Machines,
     /// Only [`Self::add_node`] writes.
     cluster: RwLock<LocalCluster>,
     initial_free_bytes: u64,
@@ -57,11 +62,13 @@ impl LocalRelay {
         node_count: usize,
         cpus: &CpuList,
         spec: &ClusterSpec,
+        program: Option<&Path>,
     ) -> anyhow::Result<Self> {
         if rustix::fs::statfs(directory)?.f_type == TMPFS_MAGIC {
             print_message(&format!("warning: {} is on tmpfs, where fsync costs nothing", directory.display()));
         }
-        let mut cluster_options = ClusterOptions::new(&options.binary_path);
+        let mut cluster_options = ClusterOptions::new(program.unwrap_or(&options.binary_path));
+        cluster_options.is_other_version = program.is_some();
         cluster_options.node_count = node_count;
         cluster_options.node_cpus = match cpus.cpus() {
             cpus if cpus.len() == node_count => cpus.iter().map(|&cpu| vec![cpu]).collect(),
@@ -72,14 +79,18 @@ impl LocalRelay {
         let reusable_token_lifetime = cluster_options.spec.reusable_token_lifetime;
         cluster_options.spec = ClusterSpec { retention: workload.retention(), reusable_token_lifetime, ..spec.clone() };
         cluster_options.spec.rate_limits.is_enabled = false;
-        cluster_options.has_partition_proxies =
-            workload.faults.iter().any(|fault| fault.action == FaultAction::Partition);
+        let machines = Machines::create(workload, node_count + added_count, cpus)?;
+        match &machines.network {
+            Some(network) => cluster_options.node_addresses = network.list_node_addresses(),
+            None => cluster_options.has_partition_proxies = workload.has_fault(FaultAction::Partition),
+        }
         let cluster = if options.keep_data {
             LocalCluster::create_or_open(&directory.join("cluster"), cluster_options)?
         } else {
             LocalCluster::create_temporary_in(directory, cluster_options)?
         };
-        cluster.start()?;
+        let nodes_on_tmpfs = cluster.nodes().iter().filter(|_| workload.has_fault(FaultAction::FillDisk));
+        let disks = nodes_on_tmpfs.map(|node| TmpfsDisk::mount(node.data_directory())).collect::<Result<_, _>>()?;
         let state = SupervisorState {
             is_faulted: vec![false; node_count + added_count],
             usage: ProcessMonitor::default(),
@@ -88,10 +99,13 @@ impl LocalRelay {
             supervised_at: Instant::now(),
         };
         let relay = Self {
+            disks,
+            machines,
             cluster: RwLock::new(cluster),
             initial_free_bytes: read_free_bytes(directory)?,
             state: Mutex::new(state),
         };
+        (0..node_count).try_for_each(|index| relay.start_node(index))?;
         relay.wait_until_ready()?;
         Ok(relay)
     }
@@ -103,9 +117,16 @@ impl LocalRelay {
 
     /// Adds a node to the cluster, starts it, and returns its index.
     pub fn add_node(&self) -> anyhow::Result<usize> {
-        let mut cluster = self.cluster.write();
-        cluster.add_nodes(1)?;
-        Ok(cluster.nodes().len() - 1)
+        let cluster = &mut *self.cluster.write();
+        let index = cluster.nodes().len();
+        self.machines.start_node(index, || Ok(cluster.add_nodes(1)?))?;
+        Ok(index)
+    }
+
+    /// Starts the node with `index`, unless it is running.
+    pub fn start_node(&self, index: usize) -> anyhow::Result<()> {
+        let cluster = &*self.read_cluster();
+        self.machines.start_node(index, || Ok(cluster.nodes()[index].start()?))
     }
 
     /// Waits until every node is ready and every shard has a leader.
@@ -138,7 +159,7 @@ impl LocalRelay {
                     );
                 }
                 state.unexpected_exits.push(format!("UnexpectedExit: {error}"));
-                node.start()?;
+                self.start_node(node.index())?;
             }
         }
         Ok(())
@@ -154,6 +175,17 @@ impl LocalRelay {
         let mut state = self.lock_state();
         self.sample_nodes(&mut state);
         state.usage.take_usage()
+    }
+
+    /// Returns the sum of the resident memory of the running nodes.
+    pub fn sum_rss_bytes(&self) -> u64 {
+        let read_rss_kib = |pid: u32| procfs::process::Process::new(pid.cast_signed()).ok()?.status().ok()?.vmrss;
+        self.read_cluster().nodes().iter().filter_map(|node| read_rss_kib(node.find_pid().ok()??)).sum::<u64>() << 10
+    }
+
+    /// Returns how many packets the simulated devices have sent and received, if there is a private network.
+    pub fn count_device_packets(&self) -> Option<u64> {
+        self.machines.network.as_ref()?.count_packets(DEVICE_HOST_INDEX).ok()
     }
 
     /// Returns the sums of the counters of all node processes so far.
@@ -174,6 +206,11 @@ impl LocalRelay {
         nodes
             .map(|node| (node.index(), node.find_pid().ok().flatten().map_or(0.0, |pid| state.usage.find_cpu_s(pid))))
             .collect()
+    }
+
+    /// Returns the nodes with a fault in progress.
+    pub fn list_failed_nodes(&self) -> Vec<usize> {
+        self.lock_state().is_faulted.iter().positions(|&is_faulted| is_faulted).collect()
     }
 
     /// Suspends the supervision of the nodes with `indexes`, and takes the last samples of their processes.
@@ -229,7 +266,8 @@ impl LocalRelay {
     }
 }
 
-fn read_free_bytes(path: &Path) -> std::io::Result<u64> {
+/// Returns the free space of the file system that contains `path`.
+pub fn read_free_bytes(path: &Path) -> std::io::Result<u64> {
     let status = rustix::fs::statvfs(path)?;
     Ok(status.f_bavail * status.f_frsize)
 }

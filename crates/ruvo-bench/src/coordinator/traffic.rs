@@ -6,13 +6,15 @@ use std::time::{Instant, SystemTime};
 use anyhow::{bail, ensure};
 
 use super::capacity::{CONFIRMATION_FRACTIONS, PROBE_DURATION_S, PROBE_WARMUP_S, is_within_capacity, search_rate};
+use super::fault_plan::{PlannedFault, build_worker_plan, describe_external_faults, plan_faults};
 use super::faults::FaultInjector;
 use super::local_relay::LocalRelay;
 use super::worker_pool::WorkerReply;
 use super::{Coordinator, supervise_run};
 use crate::control::{Command, Reply};
+use crate::latency_groups::FaultPlan;
 use crate::measurements::Measurements;
-use crate::report::{CapacityReport, CapacityStep, RampReport, TrafficOutcome, build_step_reports};
+use crate::report::{CapacityReport, CapacityStep, RampReport, RelayMemory, TrafficOutcome, build_step_reports};
 use crate::schedule::{Phase, TrafficPlan};
 use crate::usage::{ProcessMonitor, Usage};
 
@@ -133,11 +135,17 @@ impl Coordinator<'_> {
         &mut self,
         start_us: u64,
         awaited_counts: &[u64],
+        faults: &FaultPlan,
         observe: impl FnMut(),
     ) -> anyhow::Result<(Measurements, usize)> {
         let (mut measurements, mut interrupted_count) = (Measurements::default(), 0);
-        let select_command =
-            |index| Some(Arc::new(Command::Execute { start_us, awaited_envelope_count: awaited_counts[index] }));
+        let select_command = |index| {
+            Some(Arc::new(Command::Execute {
+                start_us,
+                awaited_envelope_count: awaited_counts[index],
+                faults: faults.clone(),
+            }))
+        };
         let merge_reply = |worker: WorkerReply| {
             let Reply::Measurements(mut part) = worker.reply else { bail!("expected Measurements from a generator") };
             if worker.was_interrupted {
@@ -153,45 +161,66 @@ impl Coordinator<'_> {
 
     fn run_untimed_phase(&mut self, phase: Phase) -> anyhow::Result<()> {
         let awaited_counts = self.prepare_phase(phase)?;
-        self.execute_phase(self.clock.read_us(), &awaited_counts, || ()).map(drop)
+        self.execute_phase(self.clock.read_us(), &awaited_counts, &FaultPlan::default(), || ()).map(drop)
+    }
+
+    /// Returns the workload's faults on the current cluster map, and what the workers must know about them.
+    fn plan_faults(&self) -> (Vec<PlannedFault>, FaultPlan) {
+        let (cluster_map, external) = match (self.relay, self.external_faults) {
+            (Some(relay), _) => (relay.read_cluster().administrator().fetch_cluster_map(), None),
+            (None, Some((external, cluster_map))) => (cluster_map.clone(), Some(external)),
+            (None, None) => return Default::default(),
+        };
+        let faults = plan_faults(&self.workload, &cluster_map, external);
+        let worker_plan = build_worker_plan(&faults, cluster_map.nodes.len());
+        (faults, worker_plan)
     }
 
     fn run_traffic(&mut self, plan: TrafficPlan) -> anyhow::Result<TrafficOutcome> {
         let awaited_counts = self.prepare_phase(Phase::Traffic(plan.clone()))?;
         let (clock, relay, has_remote_workers) = (self.clock, self.relay, self.has_remote_workers);
-        let injector =
-            relay.filter(|_| plan.has_events).map(|relay| FaultInjector::prepare(relay, &self.workload)).transpose()?;
+        let (planned_faults, worker_plan) = if plan.has_events { self.plan_faults() } else { Default::default() };
+        let injector = relay
+            .filter(|_| plan.has_events)
+            .map(|relay| FaultInjector::prepare(relay, &self.workload, &planned_faults))
+            .transpose()?;
         let start_counters = relay.map(LocalRelay::sum_counters);
 
         let start_us = clock.read_us() + if has_remote_workers { REMOTE_START_DELAY_US } else { START_DELAY_US };
+        // An operator who injects faults on other machines needs the time of second 0.
+        let origin =
+            SystemTime::now() + clock.to_instant(start_us + plan.convert_second(0.0)).duration_since(Instant::now());
+        let start_unix_s = origin.duration_since(SystemTime::UNIX_EPOCH)?.as_secs_f64();
         if plan.has_events {
             let (warmup_s, duration_s, rate) = (plan.warmup_s, plan.duration_s, self.workload.peak_rate());
-            // An operator who injects faults on other machines needs the time of second 0.
-            let origin = SystemTime::now()
-                + clock.to_instant(start_us + plan.convert_second(0.0)).duration_since(Instant::now());
-            let origin_s = origin.duration_since(SystemTime::UNIX_EPOCH)?.as_secs_f64();
             self.log_progress(&format!(
-                "running for {warmup_s} + {duration_s} s at up to {rate} operations/s; second 0 is Unix time {origin_s:.1}"
+                "running for {warmup_s} + {duration_s} s at up to {rate} operations/s; second 0 is Unix time {start_unix_s:.1}"
             ));
         }
         let boundary_seconds = plan.list_step_seconds().into_iter().chain([plan.duration_s]);
         let boundaries_us: Vec<_> = boundary_seconds.map(|second| start_us + plan.convert_second(second)).collect();
         let generator_pids = [self.workers.list_pids(), vec![std::process::id()]].concat();
         let (mut generators, mut samples) = (ProcessMonitor::default(), Vec::new());
+        let (mut packet_counts, mut final_rss_bytes) = (Vec::new(), None);
         let sample_boundaries = || {
             while boundaries_us.get(samples.len()).is_some_and(|&boundary_us| boundary_us <= clock.read_us()) {
                 generator_pids.iter().for_each(|&pid| generators.sample_process(pid));
+                packet_counts.extend(relay.and_then(LocalRelay::count_device_packets));
+                final_rss_bytes = relay.map(LocalRelay::sum_rss_bytes);
                 let relay = relay.map(LocalRelay::take_usage);
                 samples.push(Usage { relay, generator: generators.take_usage(), machine: None });
             }
         };
         let is_interrupted = self.is_interrupted;
-        let execute = || self.execute_phase(start_us, &awaited_counts, sample_boundaries);
-        let ((mut measurements, interrupted_generator_count), faults) = match injector {
+        let execute = || self.execute_phase(start_us, &awaited_counts, &worker_plan, sample_boundaries);
+        let ((mut measurements, interrupted_generator_count), mut faults) = match injector {
             Some(injector) => injector
                 .run_with(clock.to_instant(boundaries_us[0]), execute, || supervise_run(relay, is_interrupted))?,
             None => (execute()?, Vec::new()),
         };
+        if let Some((external, _)) = self.external_faults {
+            faults = describe_external_faults(external, planned_faults, start_unix_s, plan.duration_s);
+        }
         // Remote workers measure their own machines.
         if !has_remote_workers {
             ensure!(
@@ -219,6 +248,10 @@ impl Coordinator<'_> {
             interrupted_generator_count,
             relay_counters,
             faults,
+            start_unix_s,
+            device_packet_count: packet_counts.last().zip(packet_counts.first()).map(|(last, first)| last - first),
+            relay_memory: (self.rss_before_logins_bytes.zip(final_rss_bytes))
+                .map(|(before_logins_bytes, final_bytes)| RelayMemory { before_logins_bytes, final_bytes }),
         })
     }
 }

@@ -28,6 +28,8 @@ pub struct Device {
     pub awaited_from_us: Option<u64>,
     /// The time of the last login.
     pub logged_in_us: u64,
+    /// When the device last sent or received an operation, or completed a task.
+    pub last_activity_us: u64,
     /// When the device last started a task or received envelopes.
     pub progressed_at: Instant,
     /// The start of a login that has not reached `CaughtUp`.
@@ -87,6 +89,7 @@ impl Device {
             online_from_us: None,
             awaited_from_us: None,
             logged_in_us: 0,
+            last_activity_us: 0,
             progressed_at: Instant::now(),
             login_started_us: None,
             drain_started_us: None,

@@ -9,7 +9,8 @@ use ruvo_protocol::wire::ResyncRequired;
 use serde::{Deserialize, Serialize};
 
 use super::device::PendingSend;
-use crate::measurements::{DISCONNECTED_SENDER_FLAG, Measurements};
+use crate::latency_groups::LatencyGroup;
+use crate::measurements::{DISCONNECTED_SENDER_FLAG, Measurements, UNAVAILABLE_SHARD_FLAG};
 use crate::schedule::Phase;
 use crate::usage::Usage;
 
@@ -30,6 +31,12 @@ pub enum Record {
     PhaseStarted {
         start_us: u64,
         connection_count: u64,
+        has_faults: bool,
+    },
+    /// The devices per node at the start of a `second` in which a fault starts.
+    NodeDevices {
+        second: usize,
+        device_counts: BTreeMap<u32, u64>,
     },
     /// `stamp` is absent if the envelope is not what its sender sent. `is_timed` if its latency counts.
     Envelope {
@@ -41,6 +48,9 @@ pub enum Record {
         /// Whether the recipient has been logged in since the scheduled time.
         was_connected: bool,
         is_awaited: bool,
+        /// These are as in [`LatencyGroup`].
+        is_idle: bool,
+        node_index: Option<u32>,
     },
     Cursor {
         index: usize,
@@ -57,6 +67,7 @@ pub enum Record {
         operation_index: usize,
         send: PendingSend,
         shard_index: u32,
+        node_index: Option<u32>,
         is_refused: bool,
         now_us: u64,
     },
@@ -156,26 +167,44 @@ impl Ledger {
                 undrained_indexes.into_iter().for_each(|index| self.mailboxes[index].record.is_drained = false);
             }
             Record::PhasePrepared(phase) => self.phases.push((phase, None)),
-            Record::PhaseStarted { start_us, connection_count } => {
+            Record::PhaseStarted { start_us, connection_count, has_faults } => {
                 let (phase, phase_start_us) = self.phases.last_mut().expect("a phase starts after it is prepared");
                 *phase_start_us = Some(start_us);
                 *measurements = match phase {
-                    Phase::Traffic(plan) => Measurements { connection_count, ..Measurements::new(plan, start_us) },
+                    Phase::Traffic(plan) => {
+                        Measurements { connection_count, has_faults, ..Measurements::new(plan, start_us) }
+                    }
                     Phase::Preload | Phase::Upload => Measurements::default(),
                 };
                 (self.received_awaited_count, self.drained_indexes) = Default::default();
             }
-            Record::Envelope { index, sequence, stamp, now_us, is_timed, was_connected, is_awaited } => {
+            Record::NodeDevices { second, device_counts } => {
+                measurements.groups.record_device_counts(second, device_counts)
+            }
+            Record::Envelope {
+                index,
+                sequence,
+                stamp,
+                now_us,
+                is_timed,
+                was_connected,
+                is_awaited,
+                is_idle,
+                node_index,
+            } => {
                 let mailbox = &mut self.mailboxes[index];
                 mailbox.record.record_envelope(sequence, stamp.map(|stamp| stamp.operation_id));
                 mailbox.senders.push(stamp.map_or(NO_SENDER, |stamp| stamp.sender));
                 measurements.received_envelope_count += 1;
                 self.received_awaited_count += u64::from(is_awaited);
                 if let Some(stamp) = stamp.filter(|_| is_timed) {
-                    let latency_class = stamp.latency_class & !DISCONNECTED_SENDER_FLAG;
+                    let latency_class = stamp.latency_class & !(DISCONNECTED_SENDER_FLAG | UNAVAILABLE_SHARD_FLAG);
                     measurements.record_delivery(latency_class, stamp.scheduled_us, now_us, 1);
+                    let has_unavailable_shard = stamp.latency_class & UNAVAILABLE_SHARD_FLAG != 0;
+                    let group = LatencyGroup { is_ack: false, node_index, is_idle, has_unavailable_shard };
+                    measurements.record_group_latency(group, stamp.scheduled_us, now_us, 1);
                     if was_connected
-                        && latency_class == stamp.latency_class
+                        && stamp.latency_class & DISCONNECTED_SENDER_FLAG == 0
                         && let Some(step) = measurements.find_step(stamp.scheduled_us)
                     {
                         step.connected_delivery.record_latency(now_us.saturating_sub(stamp.scheduled_us), 1);
@@ -190,7 +219,7 @@ impl Ledger {
                 mailbox.cursor = resync.resume_cursor.map(|cursor| (cursor.epoch, cursor.sequence));
                 self.resync_required_count += 1;
             }
-            Record::SendCompleted { operation_index, send, shard_index, is_refused, now_us } => {
+            Record::SendCompleted { operation_index, send, shard_index, node_index, is_refused, now_us } => {
                 self.outcomes.resize(self.outcomes.len().max(operation_index + 1), Outcome::Unknown);
                 // After a restart, a send completes again if an earlier one of its device had not completed.
                 match self.outcomes[operation_index] {
@@ -201,6 +230,7 @@ impl Ledger {
                     Outcome::Unknown => {
                         self.outcomes[operation_index] = Outcome::Acknowledged;
                         measurements.record_send(shard_index, send.scheduled_us, now_us, Some(send.envelope_count));
+                        measurements.record_node_ack(node_index, send.scheduled_us, now_us);
                     }
                     Outcome::Acknowledged | Outcome::Refused => {}
                 }

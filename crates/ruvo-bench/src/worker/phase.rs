@@ -13,8 +13,12 @@ use ruvo_session::test_identity::TestAccount;
 
 use super::device::{Device, PendingSend};
 use super::event_loop::{Worker, compute_account_seed};
+use super::grouping::FaultState;
 use super::ledger::Record;
-use crate::measurements::{DISCONNECTED_SENDER_FLAG, Measurements, UNSIZED_CLASS, find_latency_class};
+use crate::latency_groups::{FaultPlan, LatencyGroup};
+use crate::measurements::{
+    DISCONNECTED_SENDER_FLAG, Measurements, UNAVAILABLE_SHARD_FLAG, UNSIZED_CLASS, find_latency_class,
+};
 use crate::permutation::hash_value;
 use crate::population::AccountNumber;
 use crate::schedule::{Action, Event, Operation, Phase, list_sends};
@@ -35,6 +39,7 @@ pub struct PhaseState {
     start_us: Option<u64>,
     /// The backlog devices that have returned and have not caught up.
     pub draining_device_count: usize,
+    pub faults: FaultState,
 }
 
 impl PhaseState {
@@ -117,12 +122,19 @@ impl Worker<'_> {
     }
 
     /// Executes the prepared phase, and waits for its acknowledgements and deliveries until progress stops.
-    pub async fn execute_phase(&mut self, start_us: u64, awaited_count: u64) -> anyhow::Result<Measurements> {
+    pub async fn execute_phase(
+        &mut self,
+        start_us: u64,
+        awaited_count: u64,
+        faults: FaultPlan,
+    ) -> anyhow::Result<Measurements> {
         let (phase, recorded_start_us) = self.ledger.phases.last().context("no phase is prepared")?.clone();
         if recorded_start_us.is_none() {
             let connection_count = self.devices.iter().filter(|device| device.session.is_established()).count() as u64;
-            self.add_record(Record::PhaseStarted { start_us, connection_count });
+            let has_faults = !faults.candidate_nodes.is_empty();
+            self.add_record(Record::PhaseStarted { start_us, connection_count, has_faults });
         }
+        self.phase.faults.plan = faults;
         let earlier_send_count = self.unconfirmed_send_count;
         for device in &mut self.devices {
             device.awaited_from_us =
@@ -141,6 +153,7 @@ impl Worker<'_> {
                 if now_us >= interval_us.end {
                     break;
                 }
+                self.record_device_nodes(now_us);
                 self.run_tick().await?;
             }
             self.dispatch_due_events()?;
@@ -192,12 +205,25 @@ impl Worker<'_> {
         if measurements.undelivered_count > 0 {
             let last_scheduled_us = measurements.interval_us.end.saturating_sub(1);
             measurements.record_delivery(UNSIZED_CLASS, last_scheduled_us, now_us, measurements.undelivered_count);
+            measurements.record_group_latency(
+                LatencyGroup::default(),
+                last_scheduled_us,
+                now_us,
+                measurements.undelivered_count,
+            );
         }
-        for device in &mut self.devices {
+        for (index, device) in self.devices.iter().enumerate() {
             for send in device.list_pending_sends() {
+                measurements.record_node_ack(
+                    self.find_node_at_fault(index, send.scheduled_us),
+                    send.scheduled_us,
+                    now_us,
+                );
                 measurements.record_send(device.shard_index, send.scheduled_us, now_us, None);
                 measurements.unacknowledged_count += 1;
             }
+        }
+        for device in &mut self.devices {
             if let Some(started_us) = device.drain_started_us.take()
                 && let Some(entry_index) = self.population.find_backlog_index(device.number)
             {
@@ -257,7 +283,12 @@ impl Worker<'_> {
         let (population, device) = (self.population, &mut self.devices[index]);
         let sender = device.number;
         let (mut recipients, mut envelope_count) = (Vec::new(), 0);
+        let sender_account_id =
+            find_account_id(&mut self.account_ids, self.setup.key_seed, population.find_account(sender));
+        let mut has_unavailable_shard = self.phase.faults.is_unavailable(sender_account_id);
         for account in operation.audience.list_accounts(population, sender) {
+            let account_id = find_account_id(&mut self.account_ids, self.setup.key_seed, account);
+            has_unavailable_shard |= self.phase.faults.is_unavailable(account_id);
             let devices = population.list_devices(account);
             let mut headers = Vec::new();
             for (recipient, device_index) in devices.clone().zip(1..).filter(|&(recipient, _)| recipient != sender) {
@@ -269,20 +300,19 @@ impl Worker<'_> {
                 envelope_count += 1;
             }
             recipients.push(Recipient {
-                account_id: find_account_id(&mut self.account_ids, self.setup.key_seed, account).to_bytes(),
+                account_id: account_id.to_bytes(),
                 device_list_version: devices.len() as u32,
                 headers,
                 ..Recipient::default()
             });
         }
-        let flag = if device.session.is_established() { 0 } else { DISCONNECTED_SENDER_FLAG };
-        let latency_class = find_latency_class(operation.audience) | flag;
+        let latency_class = find_latency_class(operation.audience, population)
+            | if device.session.is_established() { 0 } else { DISCONNECTED_SENDER_FLAG }
+            | if has_unavailable_shard { UNAVAILABLE_SHARD_FLAG } else { 0 };
+        device.last_activity_us = scheduled_us;
         let stamp = Stamp { operation_id: operation.id, sender, scheduled_us, latency_class };
         let mut body = stamp.build_body(operation.body_bytes as usize);
-        mask_body(
-            &mut body,
-            &find_account_id(&mut self.account_ids, self.setup.key_seed, population.find_account(sender)).0,
-        );
+        mask_body(&mut body, &sender_account_id.0);
         let send =
             Send { send_id: compute_send_id(operation.id), ..device.session.build_send(recipients, Bytes::from(body)) };
         device.session.queue_send(send).with_context(|| format!("device {sender} cannot send"))?;

@@ -26,6 +26,9 @@ impl Worker<'_> {
                 for (envelope, sequence) in envelopes.iter().zip(first_sequence..) {
                     self.handle_envelope(index, sequence, envelope, now_us);
                 }
+                if !envelopes.is_empty() {
+                    self.devices[index].last_activity_us = now_us;
+                }
                 self.add_record(Record::Cursor { index, epoch: cursor.epoch, sequence: cursor.sequence });
                 self.confirm_when_durable(
                     index,
@@ -75,7 +78,19 @@ impl Worker<'_> {
         let is_timed = is_from(device.online_from_us) && device.slow_reader.is_none();
         let is_awaited = is_from(device.awaited_from_us);
         let was_connected = is_from(Some(device.logged_in_us));
-        self.add_record(Record::Envelope { index, sequence, stamp, now_us, is_timed, was_connected, is_awaited });
+        let is_idle = stamp.is_some_and(|stamp| self.has_been_idle(index, stamp.scheduled_us));
+        let node_index = stamp.and_then(|stamp| self.find_node_at_fault(index, stamp.scheduled_us));
+        self.add_record(Record::Envelope {
+            index,
+            sequence,
+            stamp,
+            now_us,
+            is_timed,
+            was_connected,
+            is_awaited,
+            is_idle,
+            node_index,
+        });
     }
 
     /// Returns the envelope's stamp if its body, its header and its sender are all as they were sent.
@@ -97,6 +112,7 @@ impl Worker<'_> {
             operation_index: self.setup.partition.find_local_index(send.operation_id),
             send,
             shard_index: self.devices[index].shard_index,
+            node_index: self.find_node_at_fault(index, send.scheduled_us),
             is_refused: result.is_some_and(|result| result.refusal.is_some()),
             now_us,
         });

@@ -165,6 +165,7 @@ impl Worker<'_> {
     /// Ends the task of the device at `index`.
     pub fn complete_task(&mut self, index: usize) {
         self.devices[index].task = None;
+        self.devices[index].last_activity_us = self.clock.read_us();
         self.last_progress_at = Instant::now();
     }
 

@@ -38,6 +38,7 @@ fn check_run(alter: impl FnOnce(&mut Vec<Delivery>) -> Option<OperationId>) -> (
             let send = PendingSend { operation_id: operation.id, envelope_count: 0, scheduled_us: 0 };
             let operation_index = partition.find_local_index(operation.id);
             ledger.apply_record(Record::SendCompleted {
+                node_index: None,
                 operation_index,
                 send,
                 shard_index: 0,
@@ -50,6 +51,8 @@ fn check_run(alter: impl FnOnce(&mut Vec<Delivery>) -> Option<OperationId>) -> (
             let stamp = Some(Stamp { operation_id, sender, scheduled_us: 0, latency_class: 0 });
             let sequence = ledger.mailboxes[index].senders.len() as u64 + 1;
             ledger.apply_record(Record::Envelope {
+                is_idle: false,
+                node_index: None,
                 index,
                 sequence,
                 stamp,

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod faults;
+
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -372,27 +374,38 @@ fn generator_with_another_key_is_refused() {
     assert!(!is_success && progress.contains("the keys or the versions may differ"), "{progress}");
 }
 
-#[test]
-fn scaling_script_runs_a_workload_on_three_loopback_hosts() {
-    let (_guard, run) = (lock_small_machine(), BenchRun::new(SMALL_WORKLOAD));
+/// Runs `scripts/scale-run` with one loopback host per entry of `roles`, and calls `handle_line` with each line of the progress.
+fn run_scaling_script(run: &BenchRun, roles: &[&str], arguments: &[&str], handle_line: impl FnMut(&String)) -> Value {
+    let _guard = lock_small_machine();
+    let prefix = format!("127.0.{}", 100 + std::process::id() % 100);
+    // The tests of this process have different numbers of hosts.
+    let format_line = |(index, role)| format!("{prefix}.{} {index} {role}\n", 10 * roles.len() + index);
+    let machine_list: String = roles.iter().enumerate().map(format_line).collect();
+    std::fs::write(run.directory.path().join("machines.txt"), machine_list).unwrap();
     let commands = r#"
         set -e
         runtime_directory=$(mktemp -d -p /dev/shm)
-        trap 'for zone in 1 2 3; do "$0" stop "$PWD/data-$zone"; done; rm -r "$runtime_directory"' EXIT
-        prefix=127.0.$((100 + $$ % 100))
-        for zone in 1 2 3; do echo "$prefix.$zone $zone"; done >machines.txt
+        trap 'for directory in "$PWD"/data-*; do "$0" stop "$directory"; done; rm -r "$runtime_directory"' EXIT
         echo "runtime_directory = '$runtime_directory'" >spec.toml
         "$0" provision machines.txt 2 run spec.toml
-        for zone in 1 2 3; do
-            "$0" install run "$prefix.$zone" "$PWD/data-$zone"
+        while read -r host zone _; do
+            "$0" install run "$host" "$PWD/data-$zone"
             "$0" start "$PWD/data-$zone" logs lo --rebooted
-        done
-        "$0" bench run workload.toml report.json --rate 100
+        done <machines.txt
+        "$0" bench run workload.toml report.json --rate 100 "$@"
     "#;
     let mut command = Command::new("bash");
-    command.args(["-c", commands, concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/scale-run")]);
-    let output = command.env("RUVO", RUVO_PATH).current_dir(run.directory.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let report = assert_no_violations(run.read_report());
+    command.args(["-c", commands, concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/scale-run")]).args(arguments);
+    command.env("RUVO", RUVO_PATH).current_dir(run.directory.path());
+    let mut script = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let lines: Vec<_> =
+        BufReader::new(script.stderr.take().unwrap()).lines().map(Result::unwrap).inspect(handle_line).collect();
+    assert!(script.wait().unwrap().success(), "{}", lines.join("\n"));
+    assert_no_violations(run.read_report())
+}
+
+#[test]
+fn scaling_script_runs_a_workload_on_three_loopback_hosts() {
+    let report = run_scaling_script(&BenchRun::new(SMALL_WORKLOAD), &[""; 3], &[], |_| ());
     assert_positive(&report, &["/relay_cpu_s", "/machines/packets_per_operation"]);
 }

@@ -1,0 +1,80 @@
+//! Gives each local node the network link and the disk that the workload's faults need.
+//!
+//! A network namespace and a seccomp filter belong to a thread, and pass to the processes that it starts. A node
+//! therefore needs no wrapper and no change.
+
+mod namespaces;
+mod network;
+mod sync_delay;
+mod tmpfs_disk;
+
+use std::sync::{Arc, mpsc};
+
+use anyhow::Context;
+
+pub use self::network::{DEVICE_HOST_INDEX, Network, find_node_host_index};
+pub use self::sync_delay::SyncDelay;
+pub use self::tmpfs_disk::TmpfsDisk;
+use crate::options::CpuList;
+use crate::workload::{FaultAction, Workload};
+
+/// The environments of all nodes, including those that are added later.
+pub struct Machines {
+    /// Without it, everything uses loopback.
+    pub network: Option<Network>,
+    /// Per node. Empty unless the workload delays syncs.
+    pub sync_delays: Vec<Arc<SyncDelay>>,
+    relay_cpus: CpuList,
+}
+
+impl Machines {
+    /// If the workload needs namespaces, this moves the process into them, and must precede its second thread.
+    pub fn create(workload: &Workload, node_count: usize, relay_cpus: &CpuList) -> anyhow::Result<Self> {
+        let needs_network = workload.private_network || workload.has_fault(FaultAction::DropPackets);
+        if workload.has_fault(FaultAction::FillDisk) {
+            namespaces::enter_mount_namespace().context("cannot create the mount namespace for fill_disk")?;
+        }
+        let network = needs_network.then(|| Network::create(node_count)).transpose();
+        let delays_syncs = workload.has_fault(FaultAction::SlowDisk) || workload.has_fault(FaultAction::BlockDisk);
+        Ok(Self {
+            network: network.context("cannot create the private network")?,
+            sync_delays: (0..node_count).filter(|_| delays_syncs).map(|_| Arc::default()).collect(),
+            relay_cpus: relay_cpus.clone(),
+        })
+    }
+
+    /// Calls `start` in a thread whose child processes get the environment of the node with `node_index`.
+    pub fn start_node(
+        &self,
+        node_index: usize,
+        start: impl FnOnce() -> anyhow::Result<()> + Send,
+    ) -> anyhow::Result<()> {
+        let Some(sync_delay) = self.sync_delays.get(node_index).cloned() else {
+            return self.run_on_host(find_node_host_index(node_index), start);
+        };
+        // This thread must not inherit the filter, since it ends with the filter's last user.
+        let ((listener_sender, listener_receiver), cpus) = (mpsc::sync_channel(1), self.relay_cpus.clone());
+        std::thread::Builder::new().name("sync-delay".to_owned()).spawn(move || {
+            let Ok(listener) = listener_receiver.recv() else { return };
+            if let Err(error) = cpus.apply_affinity().and_then(|()| sync_delay.serve_listener(&listener)) {
+                crate::print_message(&format!("warning: cannot continue the syncs of node {node_index}: {error}"));
+            }
+        })?;
+        self.run_on_host(find_node_host_index(node_index), move || {
+            listener_sender.send(sync_delay::install_filter().context("cannot install the seccomp filter")?)?;
+            start()
+        })
+    }
+
+    /// Calls `action` in a new thread, which is on the host with `host_index` if there is a private network.
+    pub fn run_on_host<T: Send>(
+        &self,
+        host_index: usize,
+        action: impl FnOnce() -> anyhow::Result<T> + Send,
+    ) -> anyhow::Result<T> {
+        namespaces::run_in_thread(|| {
+            self.network.iter().try_for_each(|network| network.enter_host(host_index))?;
+            action()
+        })
+    }
+}

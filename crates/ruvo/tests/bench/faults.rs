@@ -1,0 +1,141 @@
+//! Each fault takes effect, ends, and appears in the report.
+//!
+//! A relay may hide the failure of one replica, but not that of a majority, so latencies have lower bounds only there.
+
+use std::time::{Duration, SystemTime};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::{
+    BenchRun, RUVO_PATH, SMALL_WORKLOAD, assert_positive, run_scaling_script, run_without_violations, run_workload,
+};
+
+/// Returns a workload with one fault from second 1 to 7, which has the further `fault_keys`.
+fn build_workload(fault_keys: &str) -> String {
+    let workload = SMALL_WORKLOAD.replace("duration_s = 3", "duration_s = 9\nwarmup_s = 1\nmin_idle_s = 1");
+    format!(
+        "{workload}idle_account = [{{ account_count = 100, devices_per_account = 1, inbound_share = 0.2 }}]
+         fault = [{{ at_s = 1, duration_s = 6, {fault_keys} }}]"
+    )
+}
+
+fn get_number(report: &Value, pointer: &str) -> f64 {
+    report.pointer(pointer).and_then(Value::as_f64).unwrap_or_else(|| panic!("{pointer} is not a number in {report}"))
+}
+
+fn assert_at_least(report: &Value, pointer: &str, minimum: f64) {
+    let value = get_number(report, pointer);
+    assert!(value >= minimum, "{pointer} is {value}, which is below {minimum}");
+}
+
+#[test]
+fn drop_packets_makes_a_node_unreachable_without_an_error() {
+    let report = run_without_violations(&build_workload("action = 'drop_packets', target = 'busiest'"), &[]);
+    assert_eq!(report["faults"][0]["midpoint_status"], json!([null]));
+    assert_eq!(report["faults"][0]["unavailable_shard_count"], 0);
+    assert_positive(&report, &["/faults/0/effect/dropped_packet_count", "/disconnect_counts/timeout"]);
+}
+
+#[test]
+fn drop_packets_targets_a_zone_after_a_partition_and_an_added_node() {
+    let keys = "action = 'partition', target = 'majority' }, { at_s = 0, action = 'add_node' },
+        { at_s = 9, duration_s = 6, action = 'drop_packets', target = 'zone'";
+    let report = run_without_violations(&build_workload(keys), &["--nodes", "5"]);
+    assert_at_least(&report, "/faults/0/max_stall_ms", 500.0);
+    assert_eq!(report["faults"][2]["midpoint_status"], json!([null, null]));
+}
+
+#[test]
+fn slow_disk_delays_commits() {
+    let report =
+        run_without_violations(&build_workload("action = 'slow_disk', target = 'majority', delay_ms = 300"), &[]);
+    assert_positive(&report, &["/faults/0/effect/delayed_sync_count"]);
+    assert_at_least(&report, "/ack_ms/p50", 300.0);
+}
+
+#[test]
+fn block_disk_stops_the_commits_of_another_program() {
+    let workload = build_workload("action = 'block_disk', target = 'majority'");
+    let report = run_without_violations(&workload, &["--relay-program", RUVO_PATH]);
+    assert_positive(&report, &["/faults/0/effect/delayed_sync_count"]);
+    assert_at_least(&report, "/faults/0/max_stall_ms", 3_000.0);
+}
+
+#[test]
+fn fill_disk_causes_refusals() {
+    let report = run_without_violations(&build_workload("action = 'fill_disk', target = 'majority'"), &[]);
+    assert_eq!(report["faults"][0]["effect"]["min_free_bytes"], 0);
+    assert_positive(&report, &["/refused_count"]);
+}
+
+#[test]
+fn throttle_cpu_limits_the_cpu_time() {
+    let workload = build_workload("action = 'throttle_cpu', target = 'majority', cpu_fraction = 0.002");
+    let report = run_without_violations(&workload, &[]);
+    let used_fraction = get_number(&report, "/faults/0/effect/used_cpu_fraction");
+    assert!(used_fraction > 0.0 && used_fraction < 0.01, "used_cpu_fraction is {used_fraction}");
+    assert_at_least(&report, "/faults/0/delivery/worst_second_p99_ms", 200.0);
+}
+
+#[test]
+fn report_separates_the_unavailable_shards_and_the_devices_of_failed_nodes() {
+    let report = run_without_violations(&build_workload("action = 'kill', target = 'majority'"), &["--nodes", "6"]);
+    let fault = &report["faults"][0];
+    assert_positive(fault, &["/unavailable_shard_count", "/failed_node_device_count", "/failed_node_ack/count"]);
+    assert_at_least(fault, "/delivery/worst_second_p99_ms", 3_000.0);
+    for (part, whole) in [
+        ("available_shard_delivery", "delivery"),
+        ("failed_node_delivery", "delivery"),
+        ("idle_delivery", "delivery"),
+        ("failed_node_idle_delivery", "idle_delivery"),
+    ] {
+        let [part_count, whole_count] = [part, whole].map(|name| get_number(&fault[name], "/count"));
+        assert!(0.0 < part_count && part_count < whole_count, "{part} has {part_count} of {whole_count} samples");
+    }
+    let window_p99s: Vec<_> =
+        report["windows"].as_array().unwrap()[1..].iter().map(|window| &window["delivery_p99_ms"]).collect();
+    assert_eq!(fault["delivery"]["p99_ms_by_second"], json!(window_p99s));
+    assert_eq!(report["hot_account_delivery_ms"]["count"], 0);
+}
+
+#[test]
+fn private_network_counts_only_the_packets_of_simulated_devices() {
+    let workload = format!("{SMALL_WORKLOAD}private_network = true\nwarmup_s = 3");
+    let [idle_count, busy_count] = ["0", "200"]
+        .map(|rate| get_number(&run_workload(&workload, &["--rate", rate]), "/packets_per_device_per_minute"));
+    // Each of the 84 devices sends 140 operations per minute, and the SDK sample alone would add about 100 packets.
+    assert!(idle_count < 50.0 && busy_count > 140.0, "{idle_count} packets when idle, and {busy_count} when busy");
+}
+
+#[test]
+fn external_fault_is_measured_from_its_recorded_time_on_separate_generator_hosts() {
+    let run = BenchRun::new(&build_workload("action = 'pause'"));
+    let read_unix_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let signal_nodes = |signal| {
+        for index in 0..4 {
+            let pid_path = run.directory.path().join(format!("data-{}/node-{index}/process.pid", index / 2));
+            let pid = std::fs::read_to_string(pid_path).unwrap().trim().parse().unwrap();
+            kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+        }
+    };
+    let (roles, mut fault_unix_s) = (["relay", "relay", "relay", "generator", "generator"], 0.0);
+    let arguments = ["--scale", "1", "--fault-nodes", "0,1,2,3", "--fault-times", "times.txt"];
+    let report = run_scaling_script(&run, &roles, &arguments, |line| {
+        let Some((_, start_text)) = line.split_once("second 0 is Unix time ") else { return };
+        std::thread::sleep(Duration::from_secs_f64(
+            (start_text.parse::<f64>().unwrap() + 3.0 - read_unix_s()).max(0.0),
+        ));
+        fault_unix_s = read_unix_s();
+        std::fs::write(run.directory.path().join("times.txt"), fault_unix_s.to_string()).unwrap();
+        signal_nodes(Signal::STOP);
+        std::thread::sleep(Duration::from_secs(3));
+        signal_nodes(Signal::CONT);
+    });
+    let fault = &report["faults"][0];
+    let expected_start_s = fault_unix_s - get_number(&report, "/start_unix_s");
+    assert!((get_number(fault, "/started_at_s") - expected_start_s).abs() < 0.001, "{fault}");
+    assert_eq!((&report["generator_count"], &report["relay_cpu_s"]), (&json!(2), &Value::Null));
+    assert_positive(fault, &["/unavailable_shard_count", "/failed_node_device_count"]);
+    assert_at_least(fault, "/failed_node_delivery/max_ms", 1_500.0);
+}
