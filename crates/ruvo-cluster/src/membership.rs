@@ -12,6 +12,8 @@ use crate::provisioning::{NodeSpec, provision_added_nodes, update_operator_files
 
 /// The time that the controller has to commit a command, which includes its election.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time in which a new leader of the controller gets every node's report, which has the node's feature version.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// This many nodes with the longest host names fit into one admin request.
 const NODES_PER_COMMAND: usize = 50;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -97,7 +99,15 @@ impl Administrator {
     /// Lets the nodes use the features of this build, and returns the cluster's feature version. No node can then run an
     /// earlier one.
     pub fn finalize_upgrade(&self) -> Result<u32> {
-        Ok(self.run_command(&Command::RaiseFeatureVersion { feature_version: FEATURE_VERSION })?.feature_version)
+        let deadline = Instant::now() + REPORT_TIMEOUT;
+        loop {
+            match self.run_command(&Command::RaiseFeatureVersion { feature_version: FEATURE_VERSION }) {
+                Err(ClusterError::Admin(AdminError::Refused { .. })) if Instant::now() < deadline => {
+                    std::thread::sleep(POLL_INTERVAL)
+                }
+                result => return Ok(result?.feature_version),
+            }
+        }
     }
 
     /// Changes how long an unacknowledged envelope is kept, also one that is queued.

@@ -5,7 +5,7 @@ use ruvo_cluster::LocalNode;
 use ruvo_protocol::AccountId;
 use serde_json::Value;
 
-use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, run_command};
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
     SdkDevice, assert_converged, create_directory_path, run_sync_rounds, start_unfinalized_cluster,
@@ -111,6 +111,6 @@ fn suspension_needs_a_finalized_upgrade() {
     let (cluster, _owner) = start_unfinalized_cluster();
     let device = SdkDevice::create_account(&cluster);
     assert_refused(&cluster, "suspend-account", device.account_id(), "finalize-upgrade");
-    wait_until("the reports of all nodes", || cluster.administrator().finalize_upgrade().is_ok());
+    cluster.administrator().finalize_upgrade().unwrap();
     assert!(matches!(stop_connected_device(&cluster, "suspend-account", &device), Error::AccountSuspended));
 }

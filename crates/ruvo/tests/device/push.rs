@@ -158,7 +158,7 @@ fn long_token_needs_a_finalized_upgrade() {
     let set_token = |length| device.set_push_token(Some(&"x".repeat(length)), TIMEOUT);
     set_token(512).unwrap();
     assert!(set_token(513).unwrap_err().to_string().contains("until the upgrade is finalized"));
-    wait_until("the reports of all nodes", || cluster.administrator().finalize_upgrade().is_ok());
+    cluster.administrator().finalize_upgrade().unwrap();
     wait_until("the new limit", || set_token(513).is_ok());
 }
 

@@ -100,7 +100,7 @@ fn finalizing_an_upgrade_keeps_envelopes_and_repairs_a_stored_future_time() {
     assert!(cluster.administrator().set_retention(Duration::from_secs(60)).is_err());
     friend.send(conversation_id, "before");
 
-    wait_until("the reports of all nodes", || cluster.administrator().finalize_upgrade().is_ok());
+    cluster.administrator().finalize_upgrade().unwrap();
     friend.send(conversation_id, "during");
     restart_nodes(&cluster, cluster.nodes(), 0);
     friend.send(conversation_id, "after");
