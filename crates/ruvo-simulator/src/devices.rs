@@ -269,7 +269,6 @@ impl Devices {
             final_epoch: 0,
             exists_at_end: false,
             risk: Risk::default(),
-            has_unverifiable_cursor: false,
             has_devices: token_expiry_ms.is_some(),
             mailboxes: BTreeMap::new(),
             blocks: BTreeMap::new(),
@@ -343,6 +342,9 @@ impl Devices {
     fn drive_device(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
         self.update_risks(cluster);
         self.ledger.may_have_early_time = cluster.has_only_two_clocks(index);
+        let hash = self.ledger.get_account_id(self.devices[index].mailbox.account_index).shard_hash();
+        self.ledger.may_serve_fork =
+            cluster.find_device_node(index).is_some_and(|node_id| cluster.oracle.may_serve_fork(node_id, hash));
         let store_delay = self.scenario.device_store_delay;
         let (device, mut context) = self.borrow_device(index, scheduler);
         let has_ended = device.handle_events(&mut context).map_err(|message| format!("device {index}: {message}"))?;

@@ -65,6 +65,11 @@ impl Cluster {
         connection_id.is_some_and(|id| self.device_links[id.0 as usize].has_only_two_clocks)
     }
 
+    /// Returns the node of the device's connection.
+    pub fn find_device_node(&self, device_index: usize) -> Option<NodeId> {
+        self.device_connections.get(&device_index).map(|id| self.device_links[id.0 as usize].node_id)
+    }
+
     /// Ends the device's connection. What it has written may still arrive, possibly after its next login.
     pub fn close_device_connection(&mut self, device_index: usize, scheduler: &mut Scheduler) {
         self.send_segment_to_node(device_index, Segment::Close, scheduler);

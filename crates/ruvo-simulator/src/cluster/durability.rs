@@ -31,8 +31,12 @@ pub struct ReplicaView {
     pub status: ShardStatus,
     /// The range of its newest committed configuration.
     pub range: HashRange,
-    /// The last node in the node's map, if that is from the first bootstrap and its controller has recorded a recovery.
-    pub last_confirmed_id: Option<NodeId>,
+    /// The bootstrap of the node's map.
+    pub bootstrap_id: Option<u64>,
+    /// The last node in that map.
+    pub last_node_id: NodeId,
+    /// The controller's replicas in that map, if it is from the first bootstrap and has recorded a recovery.
+    pub confirming_ids: Vec<NodeId>,
 }
 
 /// What no design can prevent in one range.
@@ -47,6 +51,8 @@ pub struct Risk {
     pub is_undetectable: bool,
     /// Whether a majority of the first replicas was bootstrapped again, and may serve an empty shard.
     pub has_second_bootstrap: bool,
+    /// Whether an outdated controller has confirmed an epoch beside the surviving one.
+    pub has_second_cluster: bool,
 }
 
 pub struct DurabilityOracle {
@@ -54,8 +60,8 @@ pub struct DurabilityOracle {
     ranges: BTreeMap<u64, RangeModel>,
     /// By node ID: the replicas on each disk.
     views: Vec<Vec<ReplicaView>>,
-    /// The nodes that have been bootstrapped again.
-    bootstrapped_ids: BTreeSet<NodeId>,
+    /// The nodes that have had an old disk.
+    rolled_back_ids: BTreeSet<NodeId>,
     /// False if the fault injector itself keeps the damage to one disk at a time.
     may_lose_data: bool,
 }
@@ -80,7 +86,15 @@ struct RangeModel {
     damages: BTreeMap<NodeId, (Damage, u64)>,
     /// Those of `damages` that have started with an old disk, and found nothing wrong with it.
     undetected_ids: BTreeSet<NodeId>,
+    /// Whether old disks have restored a quorum of a former configuration. The risk starts once that has a leader.
+    has_outdated_quorum: bool,
     risk: Risk,
+}
+
+impl Damage {
+    fn is_rollback(self) -> bool {
+        matches!(self, Self::OldImage | Self::OldSnapshot)
+    }
 }
 
 impl Risk {
@@ -105,6 +119,7 @@ impl DurabilityOracle {
                 first_voters: shard.replicas.clone(),
                 damages: BTreeMap::new(),
                 undetected_ids: BTreeSet::new(),
+                has_outdated_quorum: false,
                 risk: Risk::default(),
             };
             (shard.first_hash, model)
@@ -112,13 +127,23 @@ impl DurabilityOracle {
         Self {
             ranges: ranges.collect(),
             views: vec![Vec::new(); host_count],
-            bootstrapped_ids: BTreeSet::new(),
+            rolled_back_ids: BTreeSet::new(),
             may_lose_data,
         }
     }
 
     pub fn get_risk(&self, hash: u64) -> Risk {
-        self.ranges.range(..=hash).next_back().expect("the first range starts at 0").1.risk
+        self.find_model(hash).risk
+    }
+
+    /// Whether the node may serve another history of `hash` than the one that must survive.
+    pub fn may_serve_fork(&self, node_id: NodeId, hash: u64) -> bool {
+        let model = self.find_model(hash);
+        model.is_at_risk() && !model.has_intact_voter(node_id)
+    }
+
+    fn find_model(&self, hash: u64) -> &RangeModel {
+        self.ranges.range(..=hash).next_back().expect("the first range starts at 0").1
     }
 
     pub fn list_risks(&self) -> impl Iterator<Item = Risk> {
@@ -148,7 +173,7 @@ impl DurabilityOracle {
     pub fn record_damage(&mut self, node_id: NodeId, damage: Damage, views: Vec<ReplicaView>) {
         self.views[node_id.0 as usize] = views;
         self.record_stop(node_id);
-        self.bootstrapped_ids.extend((damage == Damage::Bootstrapped).then_some(node_id));
+        self.rolled_back_ids.extend(damage.is_rollback().then_some(node_id));
         for (&hash, model) in &mut self.ranges {
             model.damages.insert(node_id, (damage, model.commit_index));
             model.undetected_ids.remove(&node_id);
@@ -158,11 +183,11 @@ impl DurabilityOracle {
             let is_lost = model.has_majority(|id| model.damages.contains_key(&id))
                 || (damage == Damage::OldSnapshot && model.has_voter(node_id));
             // The image may be from a lost history, whose later configuration or term then applies.
-            let is_old_image = matches!(damage, Damage::OldImage | Damage::OldSnapshot);
             let has_later_term =
                 find_view(&self.views, node_id, hash).is_some_and(|it| it.status.replica.term > model.term);
-            let revives_history =
-                is_old_image && model.risk.loss_time.is_some() && (model.max_version > model.version || has_later_term);
+            let revives_history = damage.is_rollback()
+                && model.risk.loss_time.is_some()
+                && (model.max_version > model.version || has_later_term);
             if (is_lost || revives_history) && self.may_lose_data {
                 model.set_loss_time(
                     Time::MAX,
@@ -176,15 +201,31 @@ impl DurabilityOracle {
 
     /// Records that an operator has emptied the node's disk as the status advised, and checks that advice.
     pub fn record_discard(&mut self, node_id: NodeId) -> CheckResult {
-        let count_risks = |this: &Self| this.ranges.values().filter(|model| model.is_at_risk()).count();
-        let risk_count = count_risks(self);
+        let count_majorities = |this: &Self| this.ranges.values().filter(|it| it.has_surviving_majority()).count();
+        let (majority_count, has_rival_majority) = (count_majorities(self), self.has_rival_majority(node_id));
         self.record_damage(node_id, Damage::Empty, Vec::new());
-        // If the first bootstrap returns beside a second one, each may have majorities, and the advice must give up one.
         ensure!(
-            count_risks(self) == risk_count || self.bootstrapped_ids.contains(&node_id),
+            count_majorities(self) == majority_count || has_rival_majority,
             "the status advised to discard a surviving majority on node {node_id}"
         );
         Ok(())
+    }
+
+    /// Whether old disks have restored a shard's majority from another bootstrap than that of `discarded_id`. Each side
+    /// then has acknowledged sends on a majority, and the advice must give up one.
+    fn has_rival_majority(&self, discarded_id: NodeId) -> bool {
+        let Some(bootstrap_id) = self.get_views(discarded_id).iter().find_map(|view| view.bootstrap_id) else {
+            return false;
+        };
+        self.ranges.iter().any(|(&hash, model)| {
+            let find_rival = |node_id| {
+                find_view(&self.views, node_id, hash).filter(|it| it.bootstrap_id.is_some_and(|id| id != bootstrap_id))
+            };
+            let rollbacks = model.damages.iter().filter(|(_, (damage, _))| damage.is_rollback());
+            rollbacks
+                .filter_map(|(&node_id, _)| find_rival(node_id))
+                .any(|view| is_majority(&view.status.voters, |id| find_rival(id).is_some()))
+        })
     }
 
     /// Records that the node has started with an old disk, and found nothing wrong with it. If it `is_current` by its
@@ -206,16 +247,21 @@ impl DurabilityOracle {
 
     /// Checks and records the node's replicas after a round.
     pub fn record_views(&mut self, node_id: NodeId, views: Vec<ReplicaView>) -> CheckResult {
+        views.iter().for_each(|view| self.split_ranges(view.range));
+        let risk_count = self.count_risks();
         for view in &views {
-            self.split_ranges(view.range);
             for model in self.ranges.range_mut(view.range.first..=view.range.last).map(|(_, model)| model) {
                 model.max_version = model.max_version.max(view.status.configuration_version);
+                model.detect_fork(node_id, view, &self.rolled_back_ids);
                 if !model.is_at_risk() {
                     model.record_view(node_id, view)?;
                 }
             }
         }
         let previous_views = std::mem::replace(&mut self.views[node_id.0 as usize], views);
+        if self.count_risks() > risk_count {
+            self.find_outdated_quorums();
+        }
         let is_destroyed = |previous: &&ReplicaView| {
             let ShardStatus { shard_id, replica, .. } = previous.status;
             let is_successor = |view: &ReplicaView| {
@@ -243,7 +289,7 @@ impl DurabilityOracle {
     /// Ends the risk of each range whose replicas on `member_ids` all follow one leader again, unless one of their `maps`
     /// has, or a stopped node's map may have, a later configuration from the lost history.
     pub fn update_risks(&mut self, member_ids: &[NodeId], maps: &[&ClusterMap], has_one_bootstrap: bool, now: Time) {
-        for (&hash, model) in self.ranges.iter_mut().filter(|(_, model)| model.is_at_risk()) {
+        for (&hash, model) in self.ranges.iter_mut().filter(|(_, it)| it.is_at_risk() || it.has_outdated_quorum) {
             if model.risk.has_second_bootstrap && !has_one_bootstrap {
                 continue;
             }
@@ -268,7 +314,10 @@ impl DurabilityOracle {
             };
             let has_view = |voter: &NodeId| views.iter().any(|(node_id, _)| node_id == voter);
             let voters = &leader.status.voters;
-            if voters.len() == REPLICA_COUNT && voters.iter().all(has_view) && views.iter().all(is_following) {
+            let has_one_history =
+                voters.len() == REPLICA_COUNT && voters.iter().all(has_view) && views.iter().all(is_following);
+            model.has_outdated_quorum &= !has_one_history;
+            if has_one_history && model.is_at_risk() {
                 model.adopt_configuration(leader);
                 (model.epoch, model.term) = (leader.status.epoch, leader.status.replica.term);
                 model.commit_index = leader.status.replica.commit_index;
@@ -285,7 +334,7 @@ impl DurabilityOracle {
     fn find_outdated_quorums(&mut self) {
         for (&hash, model) in self.ranges.iter_mut().filter(|_| self.may_lose_data) {
             let is_outdated = |node_id| match model.find_damage(node_id) {
-                Some(damage) => matches!(damage, Damage::OldImage | Damage::OldSnapshot),
+                Some(damage) => damage.is_rollback(),
                 None => find_view(&self.views, node_id, hash)
                     .is_some_and(|view| view.status.configuration_version < model.version),
             };
@@ -313,11 +362,13 @@ impl DurabilityOracle {
                         || view.status.voters.iter().filter(|&&id| looks_current(id)).count() > REPLICA_COUNT / 2
                 })
             });
-            if has_outdated_quorum {
-                model.set_loss_time(Time::MAX, "an outdated quorum");
-            }
+            model.has_outdated_quorum |= has_outdated_quorum;
             model.risk.is_undetectable |= is_undetectable && model.is_at_risk();
         }
+    }
+
+    fn count_risks(&self) -> usize {
+        self.ranges.values().filter(|model| model.is_at_risk()).count()
     }
 
     /// Makes a range start at each end of `range`.
@@ -357,8 +408,34 @@ impl RangeModel {
         self.voter_sets.iter().any(|voters| voters.contains(&node_id))
     }
 
+    fn has_intact_voter(&self, node_id: NodeId) -> bool {
+        self.has_voter(node_id) && !self.damages.contains_key(&node_id)
+    }
+
+    fn has_surviving_majority(&self) -> bool {
+        !(self.is_at_risk() && self.risk.has_lost_majority)
+    }
+
     fn has_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
         self.voter_sets.iter().any(|voters| is_majority(voters, &is_included))
+    }
+
+    /// Starts the risk if `view` is the leader of a second history that the injected damage explains.
+    fn detect_fork(&mut self, node_id: NodeId, view: &ReplicaView, rolled_back_ids: &BTreeSet<NodeId>) {
+        let is_outdated = self.damages.contains_key(&node_id) || view.status.configuration_version < self.version;
+        if self.is_at_risk() || !view.status.replica.is_leader || !is_outdated {
+            return;
+        }
+        // A former controller runs on old disks, and knows nothing of the current voters.
+        let has_outdated_controller = view.confirming_ids.iter().any(|id| rolled_back_ids.contains(id))
+            && self.has_majority(|id| id > view.last_node_id)
+            && extract_generation(view.status.replica.term) > extract_generation(self.term);
+        self.risk.has_second_cluster |= has_outdated_controller;
+        if has_outdated_controller {
+            self.set_loss_time(Time::MAX, "an outdated controller");
+        } else if self.has_outdated_quorum {
+            self.set_loss_time(Time::MAX, "an outdated quorum");
+        }
     }
 
     fn record_view(&mut self, node_id: NodeId, view: &ReplicaView) -> CheckResult {
@@ -371,14 +448,7 @@ impl RangeModel {
             self.damages.remove(&node_id);
         }
         let is_damaged = self.damages.contains_key(&node_id);
-        // A majority of a former controller has kept its old disks, and knows nothing of the current voters.
-        let is_unaware = view.last_confirmed_id.is_some_and(|last_id| self.has_majority(|id| id > last_id));
-        if is_unaware && replica.is_leader && extract_generation(replica.term) > extract_generation(self.term) {
-            self.set_loss_time(Time::MAX, "an outdated controller");
-            self.risk.is_undetectable = true;
-            return Ok(());
-        }
-        let is_intact_voter = |id| self.has_voter(id) && !self.damages.contains_key(&id);
+        let is_intact_voter = |id| self.has_intact_voter(id);
         if is_damaged && self.risk.has_second_bootstrap && !is_majority(&view.status.voters, is_intact_voter) {
             return Ok(());
         }

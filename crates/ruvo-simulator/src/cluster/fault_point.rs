@@ -132,8 +132,8 @@ impl Cluster {
         let Some(process) = &self.hosts[node_id.0 as usize].process else { return Ok(()) };
         let (shards, point) = (process.node.status().shards, self.armed_point.map(|(point, _)| point));
         let map = process.node.cluster_map();
-        let is_confirmed = !map.recoveries.is_empty() && map.find_bootstrap_id() == self.first_bootstrap_id;
-        let last_confirmed_id = map.nodes.last().map(|node| node.node_id).filter(|_| is_confirmed);
+        let (bootstrap_id, last_node_id) = (map.find_bootstrap_id(), map.nodes.last().map_or(node_id, |it| it.node_id));
+        let is_confirmed = !map.recoveries.is_empty() && bootstrap_id == self.first_bootstrap_id;
         let (mut views, mut is_reached) = (Vec::with_capacity(shards.len()), false);
         for status in shards {
             // A majority that goes back in time may repeat a term.
@@ -141,7 +141,14 @@ impl Cluster {
                 self.monitor.check_leader(node_id, &status)?;
             }
             is_reached |= self.monitor.record_status(node_id, &status, point);
-            views.extend(status.range.map(|range| ReplicaView { status, range, last_confirmed_id }));
+            let confirming_ids = if is_confirmed { map.controller.replicas.clone() } else { Vec::new() };
+            views.extend(status.range.map(|range| ReplicaView {
+                status,
+                range,
+                bootstrap_id,
+                last_node_id,
+                confirming_ids,
+            }));
         }
         let count_hashes = |view: &ReplicaView| (view.range.last - view.range.first) as f64;
         let hash_share = views.iter().map(count_hashes).sum::<f64>() / u64::MAX as f64;

@@ -198,6 +198,16 @@ impl Device {
         if !matches!(event, Event::Envelopes { .. }) {
             tracing::debug!(device = self.number, ?event);
         }
+        let next_cursor = match &event {
+            Event::Envelopes { cursor, .. } => Some(cursor),
+            Event::ResyncRequired(resync) => resync.resume_cursor.as_ref(),
+            _ => None,
+        };
+        // A device that has noticed the other history has an incarnation that the surviving one lacks.
+        if ledger.may_serve_fork && !self.has_incarnation_from_risk {
+            ledger.get_mailbox(self.mailbox).has_unverifiable_cursor |=
+                next_cursor.is_some_and(|it| it.position.is_none());
+        }
         match event {
             Event::LoggedIn(welcome) => self.handle_welcome(&welcome, context)?,
             Event::Disconnected(DisconnectReason::Violation(violation)) => return Err(violation.to_string()),
@@ -275,10 +285,7 @@ impl Device {
             "Welcome has no position, although no node ever had feature version 1"
         );
         let account = &mut context.ledger.accounts[self.mailbox.account_index];
-        // A device that has noticed the other history has an incarnation that the surviving one lacks.
-        let is_at_risk = account.risk.loss_time == Some(Time::MAX);
-        self.has_incarnation_from_risk &= is_at_risk;
-        account.has_unverifiable_cursor |= welcome.position.is_none() && is_at_risk && !self.has_incarnation_from_risk;
+        self.has_incarnation_from_risk &= account.risk.loss_time == Some(Time::MAX);
         let epoch = welcome.epoch;
         if is_recovered_epoch(epoch) {
             ensure!(context.may_change_epoch, "the epoch changed, although no data could be lost");

@@ -35,6 +35,8 @@ pub struct Ledger {
     pub has_feature_version_1: bool,
     /// Whether the node of the current device cannot tell which of two clocks is wrong, and so uses the earlier one.
     pub may_have_early_time: bool,
+    /// Whether the node of the current device may serve a fork of its home shard.
+    pub may_serve_fork: bool,
     pub accounts: Vec<AccountModel>,
     pub operations: Vec<OperationModel>,
     /// The one-time keys that the relay has handed out.
@@ -58,8 +60,6 @@ pub struct AccountModel {
     pub exists_at_end: bool,
     /// What the faults so far may have done to the home shard.
     pub risk: Risk,
-    /// Whether a device logged in to a history of feature version 1 during a risk without noticing a rollback.
-    pub has_unverifiable_cursor: bool,
     /// False for an account that never signs up.
     pub has_devices: bool,
     pub mailboxes: BTreeMap<DeviceIndex, MailboxModel>,
@@ -80,6 +80,8 @@ pub struct MailboxModel {
     /// The device list version that revokes the device, whether or not it is confirmed.
     pub revoked_version: Option<u32>,
     pub is_cloned: bool,
+    /// Whether a fork of feature version 1 has advanced the device's cursor, without the device noticing a rollback.
+    pub has_unverifiable_cursor: bool,
     /// The acknowledged operations that the mailbox must have, and so a lower bound on its last sequence.
     pub acknowledged_count: u64,
     /// What any copy of the device has received at each sequence: by epoch if data may be lost, and otherwise under 0.
@@ -148,7 +150,9 @@ impl AccountModel {
     /// to it with a new epoch.
     fn may_have_lost(&self, sent_ms: u32) -> bool {
         self.risk.loss_time.is_some_and(|time| u128::from(sent_ms) <= time.as_millis())
-            && (self.risk.is_undetectable || self.find_first_epoch() != Some(self.final_epoch))
+            && (self.risk.is_undetectable
+                || self.risk.has_second_cluster
+                || self.find_first_epoch() != Some(self.final_epoch))
     }
 
     /// Returns what keeps the operations of the account with `sender_index` from this one.
@@ -192,7 +196,7 @@ impl Ledger {
         };
         let successor = account.epochs.iter().find(|(_, times)| is_successor(times)).map(|(epoch, _)| epoch);
         ensure!(
-            successor.is_none() || account.risk.may_roll_back_silently(),
+            successor.is_none() || account.risk.may_roll_back_silently() || account.risk.has_second_cluster,
             "two histories acknowledge sends: epoch {epoch} accepted operation {operation_id} after epoch {successor:?} began"
         );
         Ok(())
@@ -282,7 +286,7 @@ impl Ledger {
                 let destination = &self.accounts[key.account_index];
                 let may_destination_lose = destination.may_have_lost(sent_ms);
                 let is_on_surviving_majority = !destination.risk.has_lost_majority
-                    && !destination.has_unverifiable_cursor
+                    && !destination.mailboxes[&key.device_index].has_unverifiable_cursor
                     && model
                         .recipients
                         .iter()
