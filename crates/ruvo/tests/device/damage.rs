@@ -256,6 +256,27 @@ fn new_device_inherits_a_lost_header_only_as_a_gap_of_its_conversation() {
 }
 
 #[test]
+fn damage_that_a_late_page_finds_is_a_gap_on_the_requester() {
+    let cluster = TestCluster::start();
+    let phone = SdkDevice::create_account(&cluster);
+    let group_id = phone.upload(phone.create_group(&[])).conversation_id;
+    // Each text fills a page, so the answer takes several transactions.
+    phone.send_all(group_id, &vec!["x".repeat(90_000); 20]);
+    // A page loads up to 64 records beyond its last one.
+    phone.send_all(group_id, &vec!["short".to_owned(); 64]);
+    let message_id = phone.send(group_id, "lost");
+    let phone = damage_file(phone, "headers", &message_id.0[8..]);
+
+    let laptop = phone.link_device(&cluster);
+    // The supplier's own request about its hole would correct a wrong answer in a later round.
+    for device in [&laptop, &phone].repeat(4) {
+        device.sync_once();
+        assert!(laptop.list_conversations().unwrap().iter().all(|conversation| conversation.has_gap));
+    }
+    assert_eq!((laptop.read_texts(group_id).len(), laptop.list_gaps().unwrap()), (84, vec![]));
+}
+
+#[test]
 fn lost_header_for_other_accounts_leaves_no_gap() {
     let cluster = TestCluster::start();
     let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));

@@ -99,3 +99,30 @@ fn parse_conversation(
     let is_valid = direct_peer.map_or(id.is_group(), |peer| id == ConversationId::derive_direct(own_account_id, peer));
     is_valid.then_some((id, direct_peer, VersionVector::decode(conversation.dots).ok()?))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::device::tests::ScriptedDevice;
+
+    #[test]
+    fn damage_is_an_unbounded_gap_for_version_0_1_and_above_the_size_limit() {
+        for (reads_damage, dot_count, names_dots) in [(true, 1_000, true), (false, 1, false), (true, 40_000, false)] {
+            let mut scripted = ScriptedDevice::new();
+            let (id, context) = (scripted.conversation_id, &mut scripted.device.context);
+            let (account_id, mut dots) = (context.account_id(), VersionVector::default());
+            let stream = Stream { device: context.address(), incarnation: 7, lane: Lane::Message };
+            dots.insert(stream, (1..=dot_count).map(|index| 2 * index..=2 * index).collect());
+            context
+                .history
+                .run(&context.store, |history| history.add_reported_dots(id, Some(account_id), &dots))
+                .unwrap();
+
+            let mut complete = SyncComplete::default();
+            report_damage(context, account_id, reads_damage, &mut complete).unwrap();
+            let reported = complete.damaged_conversations.pop().and_then(|it| parse_conversation(it, account_id));
+            assert_eq!(reported, names_dots.then_some((id, Some(account_id), dots)));
+            assert_eq!(complete.gaps.is_some_and(|gaps| gaps.is_unbounded && gaps.is_restored), !names_dots);
+        }
+    }
+}
