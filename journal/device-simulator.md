@@ -42,6 +42,7 @@ simulator's own fault with late links, which [changed-tests.md](changed-tests.md
 | `state_leak` to a removed member | A supplier that lacked the removal served the state that followed it | State with an incomplete view is not served |
 | `delayed_by_outage` behind a removal | Its confirmation waited for the removal's acceptance, but only a completion caused a `SendAck`. An existing test passed through the reconnect after 20 s | A node reports unreported acceptances when the device pings |
 | `delivery_order` at a new member | A direct message overtook a group message that waited for the mailbox, which then added its recipient | Such an operation blocks all later shared ones |
+| `delivery_order` after a block by another own device | The mailbox was applied before the list of blocks arrived | It waits for the list. The login discarded the first request's answer, so that took two round trips, and now takes one |
 | `not_held` for a listed operation | A held delete cannot be undone | `not_cancellable` |
 
 Options for the inbox, none of which was timed:

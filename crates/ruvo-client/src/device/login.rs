@@ -90,7 +90,7 @@ impl Device {
         self.context.progress.replica_addresses.sort();
         self.context.prekeys.handle_login(welcome.one_time_key_count as usize);
         self.inbox.restart_catch_up();
-        self.sync.invalidate_blocked_accounts();
+        self.sync.handle_login();
         self.backlog = self.context.progress.stored_sequence()..welcome.mailbox_sequence;
         self.context.events.push(Event::Connected);
         self.handle_own_list_version(welcome.device_list_version)

@@ -98,7 +98,19 @@ impl ScriptedDevice {
     /// Starts a new session in which the relay has accepted nothing, and returns the sends that it transmits.
     pub fn log_in(&mut self) -> Vec<Send> {
         self.session = self.device.start_session(self.now).unwrap();
-        self.complete_login()
+        let mut sends = self.complete_login();
+        sends.extend(self.answer_block_request(&[]));
+        sends
+    }
+
+    /// Answers the last request for the list of blocked accounts with `account_ids`.
+    fn answer_block_request(&mut self, account_ids: &[AccountId]) -> Vec<Send> {
+        let index = self.requests.iter().rposition(|it| matches!(it.kind, Some(request::Kind::ListBlockedAccounts(_))));
+        let request_id = self.requests.remove(index.unwrap()).request_id;
+        let account_ids = account_ids.iter().map(|id| id.to_bytes()).collect();
+        let list = ruvo_protocol::wire::BlockedAccounts { account_ids, ..Default::default() };
+        let kind = Some(ruvo_protocol::wire::response::Kind::BlockedAccounts(list));
+        self.receive(server_message::Kind::Response(Response { request_id, kind }))
     }
 
     fn answer_challenge(&mut self) {
@@ -129,6 +141,7 @@ impl ScriptedDevice {
 
     /// Delivers envelopes, and steps until they are stored.
     pub fn store_envelopes(&mut self, deliver: Deliver) {
+        assert!(self.device.sync.is_ready(), "the request for the list of blocked accounts is unanswered");
         self.receive(server_message::Kind::Deliver(deliver));
         while !self.device.inbox.is_drained() {
             self.run_step();
@@ -347,6 +360,7 @@ fn former_incarnation_on_the_relay_proves_a_rollback_without_a_position() {
     assert!(answer_login(&mut device, build_welcome(false)).unwrap());
     let sender_account_id = device.device.context.account_id().to_bytes();
     let envelopes = vec![Envelope { sender_account_id, sender_device_index: 1, ..Envelope::default() }];
+    device.run_step();
     device.answer_requests();
     device.store_envelopes(Deliver { first_sequence: 1, envelopes, position: None });
     assert!(!answer_login(&mut device, build_refusal(first_incarnation)).unwrap());
@@ -489,6 +503,23 @@ fn neither_a_sync_answer_nor_a_late_key_overtakes_earlier_envelopes() {
         }
         assert_eq!(device.device.counters().applied_count, old_count + 4, "is_key_late {is_key_late}");
     }
+}
+
+#[test]
+fn mailbox_is_applied_only_once_the_blocks_of_other_own_devices_are_gaps() {
+    let mut device = ScriptedDevice::new();
+    let mut sender = TestSender::new(&mut device, true);
+    let conversation_id = sender.history.open_direct(device.device.context.account_id());
+    let message = sender.history.send_text(conversation_id, "text", 1);
+    let envelopes = vec![sender.supply_operation(&message)];
+    device.complete_login();
+    device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes, position: None }));
+    assert_eq!(device.device.context.progress.stored_sequence(), 0);
+    assert_ne!(device.device.poll_timeout(device.now), Some(device.now));
+
+    device.answer_block_request(&[sender.history.account_id()]);
+    assert_eq!(device.device.context.progress.stored_sequence(), 1);
+    assert!(device.device.get_conversation(conversation_id).unwrap().has_gap);
 }
 
 #[test]

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use keys::KeyCache;
 use pacing::{MAX_STEP_BATCH_COUNT, Pacing};
 use prost::Message;
+use ruvo_protocol::limits::MAX_PENDING_REQUEST_COUNT;
 use ruvo_protocol::wire::{Cursor, Envelope, ResyncRequired};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
 use ruvo_session::Session;
@@ -64,6 +65,8 @@ pub struct Inbox {
     stall_deadline: Option<Instant>,
     /// Whether the first envelope waits until all batches are stored.
     is_draining: bool,
+    /// Whether the envelopes wait for the list of blocked accounts, since a block may have withheld some among them.
+    is_waiting_for_blocks: bool,
     /// The accounts whose device list has timed out once, and for which the mailbox does not wait again.
     unresolved_accounts: BTreeSet<AccountId>,
     /// Whether a device list has arrived that an unverified operation may be waiting for.
@@ -110,7 +113,7 @@ impl Inbox {
 
     /// Whether the device will take another step without waiting for the relay.
     fn is_in_progress(&self) -> bool {
-        !self.batches.is_empty() || (!self.envelopes.is_empty() && self.stall_deadline.is_none())
+        !self.batches.is_empty() || (self.can_start_batch() && self.stall_deadline.is_none())
     }
 
     pub fn stall_deadline(&self) -> Option<Instant> {
@@ -170,7 +173,9 @@ impl Inbox {
     }
 
     fn can_start_batch(&self) -> bool {
-        !self.envelopes.is_empty() && self.batches.len() < if self.is_draining { 1 } else { MAX_PIPELINE_DEPTH }
+        !self.envelopes.is_empty()
+            && !self.is_waiting_for_blocks
+            && self.batches.len() < if self.is_draining { 1 } else { MAX_PIPELINE_DEPTH }
     }
 
     /// Queues `envelopes`, which end at `cursor`, and starts to fetch the device lists of unknown senders.
@@ -203,6 +208,8 @@ impl Inbox {
         now: Instant,
         has_waiting_caller: &dyn Fn() -> bool,
     ) -> Result<Durability> {
+        // Beyond that limit, the request for the list may be queued behind those for an unavailable shard.
+        self.is_waiting_for_blocks = !sync.is_ready() && session.request_count() < MAX_PENDING_REQUEST_COUNT;
         let step_batch_count = if self.has_backlog() {
             let outbox_bounds = context.store.outbox().find_bounds()?;
             self.pacing.select_batch_count(outbox_bounds, now)

@@ -50,6 +50,11 @@ impl HistorySync {
         self.blocked_accounts.is_requested = false;
     }
 
+    /// The session repeats an unanswered request on the new connection, so its answer is current.
+    pub(in crate::device) fn handle_login(&mut self) {
+        self.blocked_accounts.is_requested &= self.blocked_accounts.is_awaited;
+    }
+
     pub(in crate::device) fn request_blocked_accounts(&mut self, uplink: &mut Uplink<'_>) {
         let state = &mut self.blocked_accounts;
         if !state.is_requested && !state.is_awaited {
