@@ -408,3 +408,9 @@ Not yet checked by a second reader.
   `split_that_cannot_happen_gets_a_new_id` expects any unused ID instead of the next one.
 - `change_reaches_the_subtree_of_a_removed_node_that_still_answers` removed a node that had replicas, which the controller refuses
   and a merge now reverts. It moves them first.
+
+## Restored outboxes
+
+- The device simulator's `display_order` no longer excuses a restored outbox whose first copy is lost.
+- The scripted device's `log_in` answers the request for the list of blocks, for which the mailbox now waits.
+- The reference model has the rule for restored copies, and forgeries set `min_timestamp`.

@@ -23,3 +23,29 @@ This entry was written from the code after it was built. The rejected options ar
 
 Together with the fixes of removals, gaps and the inbox, seeds 0 to 1,999 had no `delivery_order` and one `leak`, by a restored
 device in a group that all members had left. The outbox's share of that gain was not measured separately.
+
+## A restored outbox whose first copy is lost
+
+M1 is in a backup's outbox. The device sends it and then M2, and M1 expires or is withheld. The restored backup sent M1 again with
+a new timestamp, so all devices showed M2 before M1. An old title likewise replaced a newer one. The options were reasoned, not built:
+
+| Option | Assessment |
+|---|---|
+| Wait for answers, and date M1 between its neighbors | An offline correspondent would stop the outbox, although M1 may never have been sent |
+| Give the copy the backup's timestamp | It would represent the message also where the first copy survived, which is the usual case. The message would move and become unread, and a removal would spare it |
+| Send a third copy once sync has shown M2 | The order is wrong until then, and the message becomes unread again |
+| Name the original dot, and display the copy before that stream's next operation | M2 may be in another incarnation, after a new epoch or an earlier restore |
+| A separate minimum timestamp, used only without a first copy | If the original sent only the first half of the outbox, the second half precedes it |
+| **That, and at least the position of the stream's preceding operation** | Chosen. It is the only position that depends on other subjects, so the store keeps it |
+
+A device that is restored in place cannot tell the backup's operations from those that an earlier process created since. The backup's
+timestamp would put a new message before everything since the snapshot, so it uses the time in the operation's ID.
+
+A restored write loses only to the write that it would replace, and only if that is its own device's. A new member gets no overwritten
+value, so a rule that read those would diverge.
+
+## A failed message in a backup
+
+The no-op of a message that failed with `not_member` went to no other account. After a re-add, a restored backup found no trace of the
+failure and delivered the message. The no-op now goes to the message's audience, like that of a cancelled one. Failing every restored
+operation whose grant had ended would also have erased messages that were never reported as failed.

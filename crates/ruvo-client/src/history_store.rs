@@ -198,6 +198,10 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         self.operations.get_mut().put_resolution(handle, resolution)
     }
 
+    fn put_timestamp(&mut self, handle: OperationHandle, timestamp: u64) -> Result<(), StoreError> {
+        self.operations.get_mut().put_timestamp(handle, timestamp)
+    }
+
     fn get_content(&self, handle: OperationHandle) -> Result<Option<Bytes>, StoreError> {
         self.operations.borrow_mut().get_content(handle)
     }
@@ -251,7 +255,7 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         let (mut records, mut silent_records) = (list_messages(false)?, list_messages(true)?);
         if !silent_records.is_empty() {
             records.append(&mut silent_records);
-            records.sort_by_key(|record| record.header.position());
+            records.sort_by_key(Record::position);
             if direction == Direction::Backward {
                 records.reverse();
             }

@@ -242,6 +242,7 @@ impl Placement {
             keeps_views: self.keeps_views,
             keeps_payload: self.keeps_payload,
             reserved_timestamp: self.reserved_timestamp,
+            min_timestamp: self.min_timestamp,
         }
     }
 }
@@ -265,6 +266,7 @@ impl TryFrom<wire::Header> for Placement {
             keeps_views: message.keeps_views,
             keeps_payload: message.keeps_payload,
             reserved_timestamp: message.reserved_timestamp,
+            min_timestamp: message.min_timestamp,
         })
     }
 }

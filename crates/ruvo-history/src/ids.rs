@@ -40,11 +40,16 @@ impl ConversationId {
 }
 
 impl OperationId {
-    /// Creates a UUIDv7. Its time only keeps the store's index compact, so a wrong clock is harmless.
+    /// Creates a UUIDv7. Its time keeps the store's index compact. No merge rule reads it.
     pub fn generate(wall_time_ms: u64, rng: &mut impl rand::Rng) -> Self {
         let mut random_bytes = [0; 10];
         rng.fill_bytes(&mut random_bytes);
         Self(uuid::Builder::from_unix_timestamp_millis(wall_time_ms, &random_bytes).into_uuid().into_bytes())
+    }
+
+    /// The `wall_time_ms` of [`Self::generate`].
+    pub fn wall_time_ms(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 80) as u64
     }
 }
 

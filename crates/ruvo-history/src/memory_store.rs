@@ -31,6 +31,7 @@ struct Row {
     subject_key: SubjectKey,
     header: Arc<Header>,
     resolution: Resolution,
+    timestamp: u64,
     content: Option<Bytes>,
 }
 
@@ -40,7 +41,13 @@ const MAX_HANDLE: OperationHandle = OperationHandle(i64::MAX);
 impl MemoryStore {
     fn load_record(&self, handle: OperationHandle) -> Record {
         let row = &self.rows[handle.0 as usize - 1];
-        Record { handle, header: row.header.clone(), has_content: row.content.is_some(), resolution: row.resolution }
+        Record {
+            handle,
+            header: row.header.clone(),
+            has_content: row.content.is_some(),
+            resolution: row.resolution,
+            timestamp: row.timestamp,
+        }
     }
 
     fn update_row(&mut self, handle: OperationHandle, update: impl FnOnce(&mut Row)) {
@@ -57,12 +64,13 @@ impl MemoryStore {
                 set.remove(&value);
             }
         }
-        let Row { subject_key, ref header, resolution, .. } = self.rows[handle.0 as usize - 1];
+        let Row { subject_key, ref header, resolution, timestamp, .. } = self.rows[handle.0 as usize - 1];
         let conversation_id = header.payload.conversation_id;
         set_contained(&mut self.by_subject, (subject_key, handle), is_indexed);
         set_contained(&mut self.by_dot, (conversation_id, header.dot(), handle), is_indexed);
         let displayed = self.displayed.entry(conversation_id).or_default();
-        set_contained(displayed, (header.position(), handle), is_indexed && resolution.status.is_displayed());
+        let position = Position { timestamp, dot: header.dot() };
+        set_contained(displayed, (position, handle), is_indexed && resolution.status.is_displayed());
         set_contained(&mut self.waiting, (conversation_id, handle), is_indexed && resolution.is_waiting());
     }
 }
@@ -116,7 +124,8 @@ impl HistoryStore for MemoryStore {
         resolution: Resolution,
         content: Option<&Bytes>,
     ) -> Result<OperationHandle, StoreError> {
-        self.rows.push(Row { subject_key, header: header.clone(), resolution, content: content.cloned() });
+        let timestamp = header.position().timestamp;
+        self.rows.push(Row { subject_key, header: header.clone(), resolution, timestamp, content: content.cloned() });
         let handle = OperationHandle(self.rows.len() as i64);
         self.set_indexed(handle, true);
         Ok(handle)
@@ -133,6 +142,7 @@ impl HistoryStore for MemoryStore {
                 subject_key,
                 header: header.clone(),
                 resolution: Resolution::default(),
+                timestamp: header.position().timestamp,
                 content: row.content.take(),
             };
         });
@@ -141,6 +151,11 @@ impl HistoryStore for MemoryStore {
 
     fn put_resolution(&mut self, handle: OperationHandle, resolution: Resolution) -> Result<(), StoreError> {
         self.update_row(handle, |row| row.resolution = resolution);
+        Ok(())
+    }
+
+    fn put_timestamp(&mut self, handle: OperationHandle, timestamp: u64) -> Result<(), StoreError> {
+        self.update_row(handle, |row| row.timestamp = timestamp);
         Ok(())
     }
 

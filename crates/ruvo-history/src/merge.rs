@@ -118,15 +118,21 @@ fn has_equal_effect(first: &Header, second: &Header) -> bool {
     first.payload.action == second.payload.action && first.payload.content_hash == second.payload.content_hash
 }
 
-/// Returns the index of the copy with the least position for each identity among `indexes`, so that a reissue does not
-/// apply an operation a second time.
-fn select_first_copies(records: &[Record], indexes: &[usize]) -> impl Iterator<Item = usize> + use<> {
+/// Returns the write or edit among `indexes` that remains if they are applied in upload order. Only the first copy of
+/// each counts, and a restored copy does not replace a later operation of its device.
+fn select_latest(records: &[Record], indexes: &[usize]) -> Option<usize> {
     let mut first_copies = BTreeMap::new();
     for &index in indexes {
         let first = first_copies.entry(records[index].header.payload.identity).or_insert(index);
         *first = std::cmp::min_by_key(*first, index, |&index| records[index].header.position());
     }
-    first_copies.into_values()
+    let mut indexes: Vec<_> = first_copies.into_values().collect();
+    indexes.sort_by_key(|&index| records[index].header.position());
+    indexes.into_iter().reduce(|latest_index, index| {
+        let (latest, record) = (&records[latest_index], &records[index]);
+        let is_outdated = record.header.device() == latest.header.device() && record.position() < latest.position();
+        if is_outdated { latest_index } else { index }
+    })
 }
 
 /// Sets the resolution of all of `subject`'s records, and returns whether their content must be erased.
@@ -166,8 +172,7 @@ pub(crate) fn resolve(
     if let Subject::Message(.., identity) = *subject {
         return resolve_message(identity, records, winners, candidates, &withheld);
     }
-    if let Some(index) = select_first_copies(records, &candidates).max_by_key(|&index| records[index].header.position())
-    {
+    if let Some(index) = select_latest(records, &candidates) {
         records[index].resolution.status = Status::Latest;
     }
     false
@@ -249,10 +254,9 @@ fn select_latest_edit(records: &[Record], edits: &[usize]) -> Option<usize> {
         return edits.first().copied();
     }
     let superseded = collect_superseded(edits.iter().map(|&index| &*records[index].header));
-    select_first_copies(records, edits).max_by_key(|&index| {
-        let header = &records[index].header;
-        (!superseded.contains(&header.payload.identity.id), header.position())
-    })
+    let mut heads = edits.to_vec();
+    heads.retain(|&index| !superseded.contains(&records[index].header.payload.identity.id));
+    select_latest(records, if heads.is_empty() { edits } else { &heads })
 }
 
 /// Returns the IDs that the edits among `headers` supersede.

@@ -162,6 +162,8 @@ pub struct Placement {
     pub keeps_payload: bool,
     /// For a pending copy of an operation that was sealed before, the timestamp that it will get. Otherwise 0.
     pub reserved_timestamp: u64,
+    /// If the operation was unsealed in a restored backup, a lower bound of its first copy's timestamp. Otherwise 0.
+    pub min_timestamp: u64,
 }
 
 /// An operation that [`Operation::authenticate`] accepted.
@@ -295,7 +297,12 @@ impl Header {
         !self.is_pending() || self.placement.keeps_payload
     }
 
-    /// The position in display order.
+    /// Whether the operation was unsealed in a restored backup, whose original may have sent it.
+    pub(crate) fn is_restored(&self) -> bool {
+        self.placement.min_timestamp > 0
+    }
+
+    /// The position in upload order. See [`Record::position`](crate::Record::position).
     pub fn position(&self) -> Position {
         let Placement { timestamp, reserved_timestamp, counter, .. } = self.placement;
         let timestamp = match (timestamp, reserved_timestamp) {
@@ -391,6 +398,7 @@ impl Placement {
             keeps_views: false,
             keeps_payload: false,
             reserved_timestamp: 0,
+            min_timestamp: 0,
         }
     }
 }

@@ -71,6 +71,9 @@ pub trait HistoryStore {
     /// Replaces a record's resolution.
     fn put_resolution(&mut self, handle: OperationHandle, resolution: Resolution) -> Result<(), StoreError>;
 
+    /// Replaces [`Record::timestamp`], which [`Self::insert_record`] and [`Self::replace_header`] take from the header.
+    fn put_timestamp(&mut self, handle: OperationHandle, timestamp: u64) -> Result<(), StoreError>;
+
     /// Returns a record's content, unless it has none or the store finds it damaged.
     fn get_content(&self, handle: OperationHandle) -> Result<Option<Bytes>, StoreError>;
 
@@ -152,6 +155,15 @@ pub struct Record {
     pub has_content: bool,
     /// What the merge rules derive for the operation.
     pub resolution: Resolution,
+    /// The timestamp of [`Header::position`], or a lower one if a restored backup has sent this copy.
+    pub timestamp: u64,
+}
+
+impl Record {
+    /// The position in display order.
+    pub fn position(&self) -> Position {
+        Position { timestamp: self.timestamp, dot: self.header.dot() }
+    }
 }
 
 /// What a store's indexes knew about a sealed operation whose header is damaged.

@@ -198,6 +198,7 @@ impl Device {
         self.context.identity.save(&self.context.store)?;
         self.context.store.sends().delete_all()?;
         self.sync.restart_sync_exchanges(&mut self.context)?;
-        outbox::reissue_operations(&mut self.context, is_restored)
+        let wall_time_ms = self.last_step_at.map_or(0, |clocks| clocks.wall_time_ms);
+        outbox::reissue_operations(&mut self.context, is_restored, wall_time_ms)
     }
 }

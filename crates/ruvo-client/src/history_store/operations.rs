@@ -33,7 +33,8 @@ static INSERT_STATEMENTS: LazyLock<[String; 2]> = LazyLock::new(|| {
 macro_rules! select_records {
     ($clauses:literal) => {
         concat!(
-            "SELECT operation.handle, resolution, digest_term, header_location, content_location, subject_key FROM ",
+            "SELECT operation.handle, resolution, digest_term, header_location, content_location, subject_key, ",
+            "timestamp FROM ",
             $clauses
         )
     };
@@ -76,6 +77,7 @@ struct StoredRow {
     digest_term: Option<[u8; 16]>,
     header_location: Location,
     content_location: Option<i64>,
+    timestamp: u64,
 }
 
 impl<'a> Operations<'a> {
@@ -158,6 +160,12 @@ impl<'a> Operations<'a> {
         self.write_row(handle)?;
         let sql = "UPDATE history_operations SET resolution = ?, digest_term = ? WHERE handle = ?";
         self.database.execute(sql, (encode_resolution(resolution), encode_digest_term(resolution), handle.0))
+    }
+
+    pub fn put_timestamp(&mut self, handle: OperationHandle, timestamp: u64) -> Result<(), StoreError> {
+        self.write_row(handle)?;
+        let sql = "UPDATE history_operations SET timestamp = ? WHERE handle = ?";
+        self.database.execute(sql, (to_integer(timestamp), handle.0))
     }
 
     /// Returns `None` also if the content fails its authentication in an encrypted store.
@@ -310,6 +318,7 @@ impl<'a> Operations<'a> {
             header: Arc::new(self.read_header(row)?.ok_or_else(|| row.build_error())?),
             has_content: row.content_location.is_some(),
             resolution: row.decode_resolution()?,
+            timestamp: row.timestamp,
         }))
     }
 }
@@ -330,6 +339,7 @@ impl StoredRow {
             digest_term: row.get(2)?,
             header_location: Location(row.get(3)?),
             content_location: row.get(4)?,
+            timestamp: row.get(6)?,
         })
     }
 }

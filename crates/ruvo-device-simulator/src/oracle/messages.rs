@@ -188,13 +188,7 @@ impl Oracle<'_> {
         let mut numbers = BTreeSet::new();
         for message in view.messages.iter().map(|displayed| &self.record.operations[displayed.number]) {
             let mut later_messages = numbers.range(message.number..).map(|&number| &self.record.operations[number]);
-            // If the first copy is lost or still in a gap, a restored outbox dates the second without knowing the later message's time.
-            let is_dated_again = |later: &Operation| {
-                (self.may_lack_first_copy(message) || message.is_restored && view.has_gap)
-                    && (later.discarded_at < message.settled_at
-                        || later.is_restored && later.acknowledged_at < message.settled_at)
-            };
-            if let Some(later) = later_messages.find(|it| is_earlier_in_store(message, it) && !is_dated_again(it)) {
+            if let Some(later) = later_messages.find(|it| is_earlier_in_store(message, it)) {
                 findings.report("display_order", format_args!("displays {later} before {message}"));
             }
             if !numbers.insert(message.number) {

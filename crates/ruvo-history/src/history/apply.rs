@@ -186,6 +186,7 @@ impl History<'_> {
             self.local_account_id(),
         );
 
+        let has_restored_copy = records.iter().any(|record| record.header.is_restored());
         let (kept_records, new_records) = records.split_at_mut(old_records.len());
         let mut is_display_changed = false;
         for (old_record, record) in old_records.iter().zip(kept_records) {
@@ -195,6 +196,7 @@ impl History<'_> {
             let content = operation.content.as_ref().filter(|_| !is_deleted);
             record.handle = self.store.insert_record(subject.key(), &record.header, record.resolution, content)?;
             self.update_totals(record, 1)?;
+            self.invalidate_restored_copies(record.handle, &record.header, has_restored_copy)?;
             is_display_changed |= is_visible(record);
             self.report_own_copy(&record.header, new_membership.as_ref().unwrap_or(&old_membership));
             self.changes.applied_count +=
@@ -330,6 +332,7 @@ fn build_new_record(operation: &Operation) -> Record {
         header: operation.header.clone(),
         has_content: operation.content.is_some(),
         resolution: Resolution::default(),
+        timestamp: operation.header.position().timestamp,
     }
 }
 

@@ -271,14 +271,15 @@ impl<R: Rng> Builder<'_, '_, R> {
     /// Adds a delete for each audience to which a copy of the message was sent.
     fn delete_message(&mut self, message_id: OperationId) -> Result<(), HistoryError> {
         let copies = self.list_own_copies(message_id)?;
+        let mut payloads = Vec::new();
         for audience in BTreeSet::from_iter(copies.iter().map(|record| &record.header.payload.audience)) {
             let action = Action::Delete { target: copies[0].header.payload.identity };
             let payload = Payload { audience: audience.clone(), ..self.build_payload(Lane::Message, action) };
             // A delete keeps its view, so it could not be sealed without it.
             self.history.compute_recipients(&payload)?;
-            self.add_operation(payload, None)?;
+            payloads.push(payload);
         }
-        Ok(())
+        payloads.into_iter().try_for_each(|payload| self.add_operation(payload, None))
     }
 
     /// Adds a message, or an edit of a message that was sent to `target_view`.

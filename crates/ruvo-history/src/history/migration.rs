@@ -10,7 +10,7 @@ impl History<'_> {
     /// Resolves again every stored operation on which the rules of store format 5 can differ from the current ones.
     ///
     /// Those are the operations of accounts that were removed and of devices that may have reissued one, and silent
-    /// messages, which format 5 took for ordinary ones.
+    /// messages and restored copies, which format 5 took for ordinary ones.
     pub fn migrate_resolutions(&mut self) -> Result<(), HistoryError> {
         // One damaged header would otherwise fail the scans below, and the store would never open.
         self.discard_damaged_headers()?;
@@ -36,13 +36,16 @@ impl History<'_> {
             *incarnation_counts.entry((stream.device, stream.lane)).or_default() += 1;
         }
         for (stream, _) in streams {
-            if incarnation_counts[&(stream.device, stream.lane)] > 1
-                || (stream.lane != Lane::Private && is_affected(stream.device.account_id))
-            {
-                self.scan_stream(conversation_id, stream, 1, Self::resolve_dependent)?;
-            } else if stream.lane == Lane::Message {
+            let resolves_all = incarnation_counts[&(stream.device, stream.lane)] > 1
+                || (stream.lane != Lane::Private && is_affected(stream.device.account_id));
+            if resolves_all || stream.lane == Lane::Message {
                 self.scan_stream(conversation_id, stream, 1, |history, record| {
-                    if record.header.payload.is_silent { history.resolve_dependent(record) } else { Ok(()) }
+                    history.invalidate_restored_copies(record.handle, &record.header, record.header.is_restored())?;
+                    if resolves_all || record.header.payload.is_silent {
+                        history.resolve_dependent(record)
+                    } else {
+                        Ok(())
+                    }
                 })?;
             }
         }

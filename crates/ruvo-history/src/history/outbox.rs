@@ -108,16 +108,26 @@ impl History<'_> {
     /// Its old dot leaves the applied set, because another copy of the device may have used it. Reissue the whole
     /// outbox in order, before creating anything else.
     pub fn reissue(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
-        self.move_to_incarnation(handle, true)
+        self.reissue_since(handle, 0)
+    }
+
+    /// Like [`Self::reissue`], for an operation that was created at the relay's time `created_at_ms` or later.
+    pub fn reissue_since(&mut self, handle: OperationHandle, created_at_ms: u64) -> Result<(), HistoryError> {
+        self.move_to_incarnation(handle, true, created_at_ms)
     }
 
     /// Like [`Self::reissue`], for an operation that no other copy of the store has. Unless it was sealed, it still goes
     /// to the members at its upload.
     pub fn reissue_only_copy(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
-        self.move_to_incarnation(handle, false)
+        self.move_to_incarnation(handle, false, 0)
     }
 
-    fn move_to_incarnation(&mut self, handle: OperationHandle, may_have_copy: bool) -> Result<(), HistoryError> {
+    fn move_to_incarnation(
+        &mut self,
+        handle: OperationHandle,
+        may_have_copy: bool,
+        created_at_ms: u64,
+    ) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
         let payload = record.header.payload.clone();
         let Placement { ref cutoff, is_cutoff_complete, ref omitted, timestamp, reserved_timestamp, time_ms, .. } =
@@ -126,7 +136,7 @@ impl History<'_> {
         // confirmation with an outdated view would void operations.
         let may_be_sent = may_have_copy || record.header.placement.keeps_views;
         let keeps_views = record.header.is_published() || (may_be_sent && !payload.action.is_confirmation());
-        let placement = Placement {
+        let mut placement = Placement {
             cutoff: cutoff.clone(),
             is_cutoff_complete,
             omitted: omitted.clone(),
@@ -139,9 +149,15 @@ impl History<'_> {
                 (timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1)
             },
             time_ms,
+            min_timestamp: record.header.placement.min_timestamp,
             ..self.assign_placement(&payload)?
         };
-        self.edit_conversation(payload.conversation_id)?.must_update_pending = true;
+        let state = self.edit_conversation(payload.conversation_id)?;
+        state.must_update_pending = true;
+        if may_have_copy && placement.reserved_timestamp == 0 && placement.min_timestamp == 0 {
+            let creation_timestamp = created_at_ms.saturating_mul(1 << Position::LOGICAL_BITS);
+            placement.min_timestamp = state.last_timestamp.max(creation_timestamp).saturating_add(placement.counter);
+        }
         Ok(self.replace_header(&record, Header::new(payload, placement))?)
     }
 
@@ -246,6 +262,7 @@ impl History<'_> {
             contested_dots.push(dot);
         }
         self.register_header(&header)?;
+        self.invalidate_restored_copies(old.handle, &header, header.is_restored())?;
         for subject in BTreeSet::from([old_subject, subject]) {
             self.resolve_subject(&subject)?;
         }

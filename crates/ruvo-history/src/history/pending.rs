@@ -148,14 +148,17 @@ impl History<'_> {
             let result = match self.find_sealed_copy(header)? {
                 Some(copy) if pass.membership.is_voided(&copy.header) => Err(pass.describe_voiding(header)),
                 Some(copy) => Ok(Some(copy.header.payload.clone()).filter(|_| !is_overwritten(&copy))),
-                None if cancelled_handles.contains(handle) => Ok(pass.build_cancellation(header)),
+                None if cancelled_handles.contains(handle) => Ok(pass.build_announced_no_op(header)),
                 None if self.was_undone(header)? => {
                     Err(HistoryError::Undone { operation_id: header.payload.identity.id })
                 }
                 None => pass.update_payload(header, records.get(index + 1).map(|next| &next.header.payload)),
             };
             let result = result.and_then(|payload| payload.map(|payload| pass.check_views(payload)).transpose());
-            let payload = result.map_err(|error| failures.push((*handle, error))).ok().flatten();
+            let payload = result.unwrap_or_else(|error| {
+                failures.push((*handle, error));
+                pass.build_announced_no_op(header)
+            });
             let mut new_header = self.build_header(header, payload.unwrap_or_else(|| pass.build_no_op(header)))?;
             if let Err(error) = self.check_size(*handle, &new_header) {
                 failures.push((*handle, error));
@@ -336,11 +339,12 @@ impl Pass {
         is_complete.then_some(payload).ok_or(HistoryError::MissingMembership { conversation_id: self.conversation_id })
     }
 
-    /// Returns the no-op of a cancelled message or edit. It goes to the operation's recipients, from which a restored
-    /// backup learns that it must not send the operation.
-    fn build_cancellation(&self, header: &Header) -> Option<Payload> {
+    /// Returns the no-op of a cancelled or failed message or edit. It goes to the operation's recipients, from which a
+    /// restored backup learns that it must not send the operation.
+    fn build_announced_no_op(&self, header: &Header) -> Option<Payload> {
         let header = Some(header).filter(|header| header.payload.lane == Lane::Message)?;
-        let payload = self.check_views(self.update_payload(header, None).ok()??).ok()?;
+        let payload = self.update_payload(header, None).ok().flatten();
+        let payload = self.check_views(payload.unwrap_or_else(|| self.rename_references(&header.payload))).ok()?;
         Some(Payload { action: Action::NoOp, content_hash: None, ..payload })
     }
 

@@ -37,7 +37,11 @@ impl History<'_> {
             self.prune_awaited_contents(conversation_id, before_ms)?;
         }
         let mut messages = self.store.list_displayed(conversation_id, Direction::Forward, after, PAGE_LENGTH)?;
-        messages.retain(|record| record.header.time_ms().is_some_and(|time_ms| time_ms < before_ms));
+        let is_old = |record: &Record| record.header.time_ms().is_some_and(|time_ms| time_ms < before_ms);
+        // A restored copy can precede older messages.
+        let may_continue = messages.iter().all(|record| is_old(record) || record.header.is_restored());
+        let next_position = messages.get(PAGE_LENGTH - 1).filter(|_| may_continue).map(Record::position);
+        messages.retain(is_old);
         let mut message_count = 0;
         for message in &messages {
             let subject = Subject::from_payload(&message.header.payload);
@@ -57,7 +61,6 @@ impl History<'_> {
             message_count += 1;
         }
         self.flush()?;
-        let next_position = messages.get(PAGE_LENGTH - 1).map(|record| record.header.position());
         Ok(PrunedPage { message_count, next_position })
     }
 

@@ -208,7 +208,7 @@ impl History<'_> {
         Ok(Message {
             id: header.payload.identity.id,
             author: header.payload.identity.author,
-            position: header.position(),
+            position: record.position(),
             time_ms: header.time_ms(),
             content: content.map(Content::decode).transpose().map_err(StoreError::new)?,
             is_edited: resolution.status == Status::Edited,

@@ -14,7 +14,8 @@ use crate::membership::Membership;
 use crate::merge::Subject;
 use crate::version_vector::{decode_ranges, encode_ranges, subtract};
 use crate::{
-    ConversationId, Counters, Dot, HistoryError, Record, Resolution, StoreError, Stream, compute_short_hash, wire,
+    ConversationId, Counters, Dot, HistoryError, OperationHandle, Record, Resolution, StoreError, Stream,
+    compute_short_hash, wire,
 };
 
 /// The state that the current transaction has used.
@@ -24,6 +25,8 @@ pub(super) struct WorkingSet {
     streams: HashMap<(ConversationId, Stream), StreamState>,
     dirty_conversations: Vec<ConversationId>,
     dirty_streams: Vec<(ConversationId, Stream)>,
+    /// The records that [`History::update_restored_copies`] starts from.
+    pub unplaced_handles: Vec<OperationHandle>,
 }
 
 /// What the engine keeps per conversation.
@@ -47,6 +50,7 @@ pub(super) struct StreamState {
     pub last_issued_counter: u64,
     pub last_audience_hash: Bytes,
     pub last_removed_counter: u64,
+    pub last_restored_counter: u64,
     /// Whether the conversation's `incomplete_stream_count` includes this stream.
     is_counted_as_incomplete: bool,
     is_dirty: bool,
@@ -201,6 +205,7 @@ impl History<'_> {
 
     /// Writes the modified state to the store.
     pub(super) fn flush(&mut self) -> Result<(), StoreError> {
+        self.update_restored_copies()?;
         for (id, stream) in std::mem::take(&mut self.working_set.dirty_streams) {
             let state = self.load_stream(id, stream)?;
             state.is_dirty = false;
@@ -262,6 +267,7 @@ impl StreamState {
             last_issued_counter: message.last_issued_counter,
             last_audience_hash: message.last_audience_hash,
             last_removed_counter: message.last_removed_counter,
+            last_restored_counter: message.last_restored_counter,
             ..Self::default()
         };
         Ok(Self { is_counted_as_incomplete: state.has_hole(), ..state })
@@ -278,6 +284,7 @@ impl StreamState {
             last_issued_counter: self.last_issued_counter,
             last_audience_hash: self.last_audience_hash.clone(),
             last_removed_counter: self.last_removed_counter,
+            last_restored_counter: self.last_restored_counter,
         };
         message.encode_to_vec()
     }

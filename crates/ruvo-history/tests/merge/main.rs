@@ -8,6 +8,7 @@ mod messages;
 mod outbox;
 mod pruning;
 mod removals;
+mod restores;
 mod scenarios;
 mod state;
 

@@ -209,6 +209,9 @@ impl Scenario {
         if self.rng.random() {
             placement.timestamp = self.choose_operation().header.placement.timestamp + self.rng.random_range(0..2);
         }
+        if self.rng.random() {
+            placement.min_timestamp = self.choose_operation().header.placement.timestamp;
+        }
         if self.rng.random_bool(0.3) {
             placement.cutoff = vec![self.choose_operation().header.dot()];
         }

@@ -72,7 +72,9 @@ impl<'a> Model<'a> {
             match subject {
                 Subject::Message(identity) => messages.extend(self.show_message(identity, &candidates)),
                 Subject::Register(lane, key) => {
-                    if let Some(Action::SetState { value, .. }) = candidates.last().map(|last| &last.payload.action) {
+                    if let Some(Action::SetState { value, .. }) =
+                        self.find_latest(&candidates).map(|last| &last.payload.action)
+                    {
                         registers.insert((lane, key), value.clone());
                     }
                 }
@@ -242,19 +244,20 @@ impl<'a> Model<'a> {
     fn show_message(&self, identity: Identity, candidates: &[&Header]) -> Option<ShownMessage> {
         let original = candidates.iter().find(|header| header.payload.action == Action::Message)?;
         let edits: Vec<_> =
-            candidates.iter().filter(|header| matches!(header.payload.action, Action::Edit { .. })).collect();
+            candidates.iter().copied().filter(|header| matches!(header.payload.action, Action::Edit { .. })).collect();
         let is_superseded = |edit: &Header| {
             edits.iter().any(|other| {
                 matches!(&other.payload.action, Action::Edit { supersedes, .. } if supersedes.contains(&edit.payload.identity.id))
             })
         };
-        let latest_edit = edits.iter().rfind(|edit| !is_superseded(edit)).or(edits.last()).copied();
+        let heads: Vec<_> = edits.iter().copied().filter(|edit| !is_superseded(edit)).collect();
+        let latest_edit = self.find_latest(&heads).or(self.find_latest(&edits));
         let content = self.find_content(latest_edit.unwrap_or(original));
         let is_read = self.headers.iter().any(|header| {
             matches!(&header.payload.action, Action::MarkRead(read_dots) if read_dots.contains(original.dot()))
         });
         Some(ShownMessage {
-            timestamp: original.placement.timestamp,
+            timestamp: self.compute_display_timestamp(original),
             dot: original.dot(),
             identity,
             content: content.map(|bytes| Content::decode(bytes.clone()).expect("content is well-formed")),
@@ -264,6 +267,36 @@ impl<'a> Model<'a> {
                 && !is_read
                 && !original.payload.is_silent,
         })
+    }
+
+    /// Applies `candidates` in order, except one that is displayed before the current one of its device.
+    fn find_latest<'h>(&self, candidates: &[&'h Header]) -> Option<&'h Header> {
+        let compute_position = |header: &Header| (self.compute_display_timestamp(header), header.dot());
+        let mut latest = *candidates.first()?;
+        for &header in candidates {
+            if header.device() != latest.device() || compute_position(header) >= compute_position(latest) {
+                latest = header;
+            }
+        }
+        Some(latest)
+    }
+
+    fn compute_display_timestamp(&self, header: &Header) -> u64 {
+        let placement = &header.placement;
+        if placement.min_timestamp == 0 {
+            return placement.timestamp;
+        }
+        let select_earlier = || self.select(|other| other.position() < header.position());
+        let copies = select_earlier()
+            .filter(|it| it.payload.identity == header.payload.identity && get_subject(it) == get_subject(header));
+        if let Some((_, timestamp)) = copies.map(|it| (it.position(), self.compute_display_timestamp(it))).min() {
+            return timestamp;
+        }
+        let previous_dot = Dot { counter: header.find_previous_counter(self.account_id), ..header.dot() };
+        let is_adjacent = !self.headers.iter().any(|it| previous_dot < it.dot() && it.dot() < header.dot());
+        let predecessors = select_earlier().filter(|it| is_adjacent && it.dot() == previous_dot);
+        let bounds = predecessors.map(|it| self.compute_display_timestamp(it) + 1);
+        bounds.fold(placement.min_timestamp, u64::max).min(placement.timestamp)
     }
 
     fn list_members(&self) -> Vec<Member> {

@@ -48,6 +48,42 @@ fn only_device_restored_from_a_backup_recovers_through_correspondents() {
 }
 
 #[test]
+fn message_from_a_backup_precedes_later_ones_although_a_block_withheld_its_first_copy() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.open_conversation(&friend);
+    let receipt = laptop.send_text(conversation_id, "first");
+    let restored = laptop.copy(&cluster);
+    friend.set_blocked(laptop.account_id(), true, TIMEOUT).unwrap();
+    laptop.upload(receipt);
+    friend.set_blocked(laptop.account_id(), false, TIMEOUT).unwrap();
+    friend.disconnect();
+    laptop.send(conversation_id, "second");
+
+    run_sync_rounds(&[&restored, &friend]);
+    for device in [&restored, &friend] {
+        assert_eq!(device.read_texts(conversation_id), ["first", "second"]);
+    }
+}
+
+#[test]
+fn backup_does_not_send_a_message_that_failed_before_its_author_was_added_again() {
+    let cluster = TestCluster::start();
+    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[author.account_id()])).conversation_id;
+    author.sync_once();
+    let receipt = author.send_text(group_id, "failed").unwrap();
+    let restored = author.copy(&cluster);
+    admin.publish(group_id, Change::RemoveMembers(vec![author.account_id()]));
+    assert_eq!(author.sync_once().failed_count, 1);
+    admin.publish(group_id, Change::AddMembers(vec![author.account_id()]));
+
+    run_sync_rounds(&[&restored, &admin]);
+    assert_converged(&[&restored, &admin], group_id, &[""; 0]);
+    assert_eq!(restored.list_failed_operations(group_id).unwrap()[0].operation_id, receipt.operation_id);
+}
+
+#[test]
 fn two_restored_accounts_show_a_gap_only_if_an_operation_was_lost() {
     let cluster = TestCluster::start();
     for (is_message_lost, first_index) in [(false, 0), (false, 1), (true, 0)] {

@@ -174,12 +174,17 @@ fn remove_deleted_members(
 }
 
 /// Moves every unacknowledged operation to the current incarnation. Recipients deduplicate by operation ID.
-pub fn reissue_operations(context: &mut Context, is_restored: bool) -> Result<()> {
+pub fn reissue_operations(context: &mut Context, is_restored: bool, wall_time_ms: u64) -> Result<()> {
+    let is_in_place = !context.is_copied_store()?;
     let first_created_handle = find_first_handle_of_copy(context)?.or(context.first_created_handle);
     for handle in context.store.outbox().list_handles()? {
         let is_only_copy = !is_restored || first_created_handle.is_some_and(|first_handle| first_handle <= handle);
+        // After a restore in place, an earlier process may have created it long after the backup.
+        let age_ms = wall_time_ms.checked_sub(load_header(context, handle)?.payload.identity.id.wall_time_ms());
+        let created_at_ms =
+            age_ms.filter(|_| is_in_place).map_or(0, |age_ms| context.relay_time_ms.saturating_sub(age_ms));
         context.history.run(&context.store, |history| {
-            if is_only_copy { history.reissue_only_copy(handle) } else { history.reissue(handle) }
+            if is_only_copy { history.reissue_only_copy(handle) } else { history.reissue_since(handle, created_at_ms) }
         })?;
     }
     for conversation_id in context.store.holds().list_groups()? {

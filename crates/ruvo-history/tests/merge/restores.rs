@@ -1,0 +1,105 @@
+//! The outbox of a restored backup, whose original has sent or undone its operations.
+
+use ruvo_history::StateScope;
+
+use super::*;
+
+fn create_messages<const N: usize>(
+    device: &mut TestDevice,
+    id: ConversationId,
+    texts: [&str; N],
+) -> [OperationHandle; N] {
+    texts.map(|text| create_pending(device, id, Change::Send(Content::from_text(text))))
+}
+
+#[test]
+fn messages_keep_their_order_whichever_first_copies_are_lost() {
+    let ([mut author, ..], id) = create_direct_conversation();
+    let earlier = author.send_text(id, "0", 10);
+    let handles = create_messages(&mut author, id, ["1", "2"]);
+    let mut restored = restore_backup(&author, 1, &handles);
+    let first_copies = handles.map(|handle| author.seal(handle, 20).operation);
+    let later = author.send_text(id, "3", 20);
+    restored.receive([&first_copies[0], &later]);
+    assert_texts(&mut restored, id, &["0", "1", "2", "3"]);
+
+    let second_copies = handles.map(|handle| restored.seal(handle, 500).operation);
+    for kept_range in [0..0, 0..1, 1..2, 0..2] {
+        let operations = [&[earlier.clone(), later.clone()], &first_copies[kept_range], &second_copies].concat();
+        check_every_order(2, &operations, |device| assert_texts(device, id, &["0", "1", "2", "3"]));
+    }
+}
+
+#[test]
+fn message_precedes_those_that_followed_an_earlier_restore_of_its_backup() {
+    let ([mut author, _, mut reader], id) = create_direct_conversation();
+    let [handle] = create_messages(&mut author, id, ["1"]);
+    let mut restored = restore_backup(&author, 1, &[handle]);
+    restored.seal(handle, 20);
+    reader.receive([&restored.send_text(id, "2", 30)]);
+    author.local_device.incarnation += 2;
+    author.open_history().reissue(handle).unwrap();
+    reader.receive([&author.seal(handle, 40).operation]);
+    assert_texts(&mut reader, id, &["1", "2"]);
+}
+
+#[test]
+fn restored_copy_neither_moves_a_message_nor_makes_it_unread() {
+    let ([mut author, _, mut reader], id) = create_direct_conversation();
+    let [handle] = create_messages(&mut author, id, ["2"]);
+    let mut restored = restore_backup(&author, 1, &[handle]);
+    reader.send_text(id, "1", 10);
+    reader.receive([&author.seal(handle, 20).operation]);
+    reader.publish(id, Change::MarkRead, 30);
+    let expected_messages = reader.read_messages(id);
+    reader.receive([&restored.seal(handle, 40).operation]);
+    assert_eq!(reader.read_messages(id), expected_messages);
+}
+
+#[test]
+fn restored_copy_follows_what_was_sent_before_its_creation() {
+    let ([mut author, _, mut reader], id) = create_direct_conversation();
+    reader.send_text(id, "1", 10);
+    let [handle] = create_messages(&mut author, id, ["2"]);
+    author.local_device.incarnation += 1;
+    author.open_history().reissue_since(handle, 20).unwrap();
+    reader.receive([&author.seal(handle, 30).operation]);
+    assert_texts(&mut reader, id, &["1", "2"]);
+}
+
+#[test]
+fn restored_write_and_edit_do_not_replace_later_ones_of_their_device() {
+    let ([mut author, ..], id) = create_direct_conversation();
+    let (message, scope) = (author.send_text(id, "0", 10), StateScope::Conversation);
+    let build_write = |value: &'static str| Change::SetState { scope, key: "title".to_owned(), value: value.into() };
+    let handles = [build_write("1"), build_edit(&message, "1")].map(|change| create_pending(&mut author, id, change));
+    let mut restored = restore_backup(&author, 1, &handles);
+    handles.iter().for_each(|&handle| drop(author.seal(handle, 20)));
+    author.publish(id, build_edit(&message, "2"), 30);
+    let mut operations = [build_write("3"), build_edit(&message, "3")].map(|it| author.publish(id, it, 40)).concat();
+    operations.extend(handles.map(|handle| restored.seal(handle, 50).operation));
+    operations.push(message);
+    check_every_order(2, &operations, |device| {
+        assert_texts(device, id, &["3"]);
+        assert_eq!(device.open_history().get_state(id, scope, "title").unwrap().unwrap(), "3");
+    });
+}
+
+#[test]
+fn backup_does_not_send_a_message_that_failed_before_its_author_was_added_again() {
+    let ([mut admin, mut author], id) = create_group(2);
+    let [handle] = create_messages(&mut author, id, ["failed"]);
+    let mut restored = restore_backup(&author, 1, &[handle]);
+    author.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 10));
+    assert_eq!(author.open_history().update_pending_operations(id).unwrap().len(), 1);
+    let no_op = author.seal(handle, 20);
+    assert!(no_op.recipients.readers.contains(&admin.account_id()));
+    admin.receive([&no_op.operation]);
+    admin.publish(id, Change::AddMembers(derive_account_ids([1])), 30);
+
+    restored.sync_from(&mut admin);
+    assert_eq!(restored.open_history().update_pending_operations(id).unwrap().len(), 1);
+    admin.receive([&restored.seal(handle, 40).operation]);
+    assert_texts(&mut admin, id, &[]);
+    assert!(!get_summary(&mut admin, id).has_gap);
+}
