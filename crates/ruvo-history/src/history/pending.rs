@@ -94,6 +94,7 @@ impl History<'_> {
         handles.extend(failures.into_iter().map(|(handle, _)| handle));
         // The remaining operations are still held, so their views may be outdated.
         self.edit_conversation(conversation_id)?.must_update_pending = true;
+        self.flush()?;
         Ok(handles)
     }
 

@@ -232,6 +232,20 @@ fn restored_backup_does_not_send_what_the_device_cancelled_after_the_backup() {
 }
 
 #[test]
+fn restored_backup_still_learns_of_a_cancellation_after_it_has_cancelled_another_message() {
+    let ([mut admin, _], id) = create_group(2);
+    let handles =
+        ["first", "second"].map(|text| create_pending(&mut admin, id, Change::Send(Content::from_text(text))));
+    let mut restored = restore_backup(&admin, 0, &handles);
+    restored.open_history().cancel(handles[1]).unwrap();
+    admin.open_history().cancel(handles[0]).unwrap();
+    restored.receive([&admin.seal(handles[0], 20).operation]);
+
+    restored.open_history().update_pending_operations(id).unwrap();
+    assert_texts(&mut restored, id, &[]);
+}
+
+#[test]
 fn supplier_that_lacks_a_removal_does_not_serve_the_state_that_follows_it() {
     let ([mut admin, mut supplier, mut removed], id) = create_group(3);
     let build_draft = |change| Draft::Change { conversation_id: id, change };
