@@ -203,12 +203,15 @@ impl ClusterSurvey {
         };
         let missing_ids = replicas.iter().filter(|pair| !is_durable(pair)).map(|&(id, _)| id).collect_vec();
         let has_majority = missing_ids.len() * 2 < replicas.len();
-        if has_majority {
+        let mut statuses = shard.replicas.iter().filter_map(|&node_id| self.find_status(node_id));
+        if has_majority && self.find_leader(shard).is_some() {
+            return None;
+        } else if statuses.any(|status| status.node.bootstrap_conflict.is_some()) {
+            // The row may be from the history that is discarded, so a forced recovery could give up data that exists.
+            return Some("waiting for an operator to resolve the conflict between the nodes".to_owned());
+        } else if has_majority {
             let description = "no leader, although a majority runs; if that lasts, check the network between nodes";
-            return self
-                .find_leader(shard)
-                .is_none()
-                .then(|| format!("{description} {}", shard.replicas.iter().sorted().join(", ")));
+            return Some(format!("{description} {}", shard.replicas.iter().sorted().join(", ")));
         }
         self.describe_recovery_wait(shard, advisor).or_else(|| {
             let causes = missing_ids.into_iter().sorted().map(|id| self.describe_unready_replica(shard, id));

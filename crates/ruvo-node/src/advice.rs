@@ -18,6 +18,8 @@ pub struct RecoveryAdvisor<'a> {
     served_ranges: BTreeMap<Option<u64>, Option<HashRange>>,
     /// The shards whose forced recovery takes back the hashes of their empty children, each with that range.
     former_ranges: Vec<(ShardId, HashRange)>,
+    /// A shard whose entries exist only in replicas with a conflict.
+    only_copy_id: Option<ShardId>,
 }
 
 /// Two histories. `discard-history` on `node_ids` gives up the one that is likely to be wrong.
@@ -30,8 +32,9 @@ pub enum HistoryConflict {
     /// No status shows the other history on `silent_ids`: they are down or emptied, or the map does not list them. Once none
     /// of them runs with that history, serving nodes forget it, and a restart makes `stopped_ids` do so.
     SilentNodes { silent_ids: Vec<NodeId>, stopped_ids: Vec<NodeId> },
-    /// Other nodes have continued the shard without the entries of these replicas.
-    Shard { shard_id: ShardId, node_ids: Vec<NodeId> },
+    /// Other nodes have continued the shard without the entries of these replicas. `is_only_copy` if those nodes have
+    /// since lost all of theirs.
+    Shard { shard_id: ShardId, node_ids: Vec<NodeId>, is_only_copy: bool },
     /// The map does not list these replicas, and other nodes serve their range.
     UnlistedReplicas { shard_id: ShardId, node_ids: Vec<NodeId> },
 }
@@ -76,9 +79,10 @@ impl<'a> RecoveryAdvisor<'a> {
         let replicas = statuses.values().flat_map(|status| &status.shards);
         let leaders = replicas.filter(|it| it.replica.is_leader && it.replica.is_current && !it.is_unlisted);
         let served_ranges = leaders.map(|leader| (leader.range.map(|range| range.first), leader.range)).collect();
-        let mut advisor = Self { map, statuses, served_ranges, former_ranges: Vec::new() };
+        let mut advisor = Self { map, statuses, served_ranges, former_ranges: Vec::new(), only_copy_id: None };
         let find_range = |row: &ShardInfo| Some((row.shard_id, advisor.find_former_range(row)?));
         advisor.former_ranges = map.shards.iter().filter_map(find_range).collect();
+        advisor.only_copy_id = advisor.find_only_copy();
         advisor
     }
 
@@ -87,17 +91,15 @@ impl<'a> RecoveryAdvisor<'a> {
         if let Some(conflict) = &status.bootstrap_conflict {
             return self.find_cluster_conflict(status.history_id, conflict);
         }
-        let find_nodes = |is_selected: &dyn Fn(&NodeStatus, &ShardStatus) -> bool| {
-            let shard_id = status.shards.iter().find(|shard| is_selected(status, shard))?.shard_id;
-            let has_replica =
-                |node: &&&NodeStatus| node.shards.iter().any(|it| it.shard_id == shard_id && is_selected(node, it));
-            Some((shard_id, self.statuses.values().filter(has_replica).map(|it| it.node_id).collect()))
-        };
-        match find_nodes(&|_, shard| shard.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)) {
-            Some((shard_id, node_ids)) => Some(HistoryConflict::Shard { shard_id, node_ids }),
-            None => find_nodes(&|node, shard| self.is_replica_obsolete(node, shard))
-                .map(|(shard_id, node_ids)| HistoryConflict::UnlistedReplicas { shard_id, node_ids }),
+        if let Some(shard) = status.shards.iter().find(|shard| shard.has_conflict()) {
+            // `discard-history` removes every conflicting replica of a node, so the only copies come first.
+            let shard_id = self.only_copy_id.unwrap_or(shard.shard_id);
+            let node_ids = self.list_replica_nodes(shard_id, |_, shard| shard.has_conflict());
+            return Some(HistoryConflict::Shard { shard_id, node_ids, is_only_copy: self.only_copy_id.is_some() });
         }
+        let shard_id = status.shards.iter().find(|shard| self.is_replica_obsolete(status, shard))?.shard_id;
+        let node_ids = self.list_replica_nodes(shard_id, |node, shard| self.is_replica_obsolete(node, shard));
+        Some(HistoryConflict::UnlistedReplicas { shard_id, node_ids })
     }
 
     /// Returns what the recovery of `group` waits for, if it does.
@@ -171,6 +173,30 @@ impl<'a> RecoveryAdvisor<'a> {
         let hash = shard.range.map(|range| range.first);
         let find_row = || hash.map_or(&self.map.controller, |hash| self.map.find_shard(hash));
         shard.is_unlisted && node.map_version >= find_row().version && self.is_served(hash)
+    }
+
+    /// Returns a shard whose other nodes have all answered that they have no entries. Every node has the controller's state.
+    fn find_only_copy(&self) -> Option<ShardId> {
+        let replicas = self.statuses.values().flat_map(|status| &status.shards);
+        let shard_ids = BTreeSet::from_iter(replicas.filter(|it| it.has_conflict()).map(|it| it.shard_id));
+        let has_no_other_copy = |row: &&ShardInfo| {
+            self.map.list_members().all(|node| {
+                self.has_no_entry_after(0, row, node.node_id)
+                    || self.find_replica(row.shard_id, node.node_id).is_some_and(ShardStatus::has_conflict)
+            })
+        };
+        let mut rows = self.map.shards.iter().filter(|row| shard_ids.contains(&row.shard_id));
+        rows.find(has_no_other_copy).map(|row| row.shard_id)
+    }
+
+    fn list_replica_nodes(
+        &self,
+        shard_id: ShardId,
+        is_selected: impl Fn(&NodeStatus, &ShardStatus) -> bool,
+    ) -> Vec<NodeId> {
+        let has_replica =
+            |node: &&&NodeStatus| node.shards.iter().any(|it| it.shard_id == shard_id && is_selected(node, it));
+        self.statuses.values().filter(has_replica).map(|node| node.node_id).collect()
     }
 
     /// Lists the newest voters that a replica of `group` knows. Without a leader, the map does not learn of them.

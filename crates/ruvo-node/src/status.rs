@@ -2,7 +2,7 @@
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, HashRange, NodeId, ShardId};
-use ruvo_replication::ReplicaStatus;
+use ruvo_replication::{RecoveryWaitReason, ReplicaStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::control::SILENCE_TIMEOUT;
@@ -104,6 +104,11 @@ impl ShardStatus {
     /// Whether the replica is a current voter with a leader.
     pub fn is_available(&self) -> bool {
         self.replica.is_current && self.replica.leader.is_some()
+    }
+
+    /// Whether the replica has stopped because other nodes have continued its shard without its entries.
+    pub fn has_conflict(&self) -> bool {
+        self.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)
     }
 }
 

@@ -104,13 +104,20 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
                 restart.unwrap_or_default()
             )
         }
-        HistoryConflict::Shard { shard_id, node_ids } => {
+        HistoryConflict::Shard { shard_id, node_ids, is_only_copy } => {
             let (shard, node_ids) = (format_shard_argument(shard_id), node_ids.iter().join(" "));
-            format!(
-                "conflict: other nodes have continued shard {shard} without this replica's entries. `ruvo admin \
-                 discard-history {node_ids}` keeps their history, and `ruvo admin recover-shard {shard} --nodes \
-                 {node_ids}` this one"
-            )
+            let cause = format!("conflict: other nodes have continued shard {shard} without this replica's entries");
+            let discard = format!("`ruvo admin discard-history {node_ids}`");
+            let recover = format!("`ruvo admin recover-shard {shard} --nodes {node_ids}`");
+            match is_only_copy {
+                true => format!(
+                    "{cause}, and have lost their data. Restore that, or resume from these copies with {recover}. \
+                     {discard} would leave no copy"
+                ),
+                // The map of each node would refute the recovery.
+                false if shard_id == CONTROLLER_SHARD_ID => format!("{cause}. {discard} keeps their history"),
+                false => format!("{cause}. {discard} keeps their history, and {recover} this one"),
+            }
         }
         HistoryConflict::UnlistedReplicas { shard_id, node_ids } => format!(
             "its replica of shard {} is from a history that the map does not list, and other nodes serve that range. If \

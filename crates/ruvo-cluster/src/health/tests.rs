@@ -342,3 +342,19 @@ fn an_unlisted_replica_is_discarded_only_if_its_range_is_served_and_its_node_has
         );
     }
 }
+
+#[test]
+fn no_recovery_is_advised_during_a_conflict_between_nodes() {
+    let mut survey = build_survey(3);
+    for id in 0..3 {
+        let conflict = BootstrapConflict { nodes: vec![NodeId(3)], is_stopped: true, has_unknown_node: true };
+        let node = &mut get_status(&mut survey, id).node;
+        node.bootstrap_conflict = Some(conflict);
+        node.shards.remove(0);
+        node.shards.iter_mut().for_each(|shard| shard.replica.is_leader = false);
+    }
+    let health = survey.assess_health();
+    let [Problem { description, .. }] = &health.shard_problems[..] else { panic!("{health:?}") };
+    assert_eq!(description, "waiting for an operator to resolve the conflict between the nodes");
+    assert_eq!(health.controller_problem.as_ref(), Some(description));
+}

@@ -2,7 +2,7 @@
 
 use ruvo_node::{NodeStatus, ShardStatus};
 use ruvo_protocol::NodeId;
-use ruvo_replication::{RecoveryWaitReason, ReplicaCondition};
+use ruvo_replication::ReplicaCondition;
 use ruvo_storage::DiskSpace;
 use serde::{Deserialize, Serialize};
 
@@ -62,9 +62,7 @@ pub struct CertificateStatus {
 impl RelayStatus {
     /// Whether the node has met another history of the cluster or of a shard, between which an operator must choose.
     pub fn has_history_conflict(&self) -> bool {
-        let is_conflicting =
-            |shard: &ShardStatus| shard.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict);
-        self.node.bootstrap_conflict.is_some() || self.node.shards.iter().any(is_conflicting)
+        self.node.bootstrap_conflict.is_some() || self.node.shards.iter().any(ShardStatus::has_conflict)
     }
 
     /// Returns why the node's replicas do not count as durable, whatever their Raft state.

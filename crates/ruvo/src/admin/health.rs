@@ -95,7 +95,9 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
     let mut problems = format_problems(&health.critical_problems, format_shard_ids);
     problems.extend(format_problems(&health.shard_problems, format_shard_ids));
     problems.extend(health.controller_problem.iter().map(|description| format!("  the controller: {description}")));
-    problems.extend(format_problems(&health.node_problems, |ids| format_ids("node", ids)));
+    // The problems of nodes name the command that resolves a conflict, which precedes every other.
+    let index = if health.state == HealthState::Critical { 0 } else { problems.len() };
+    problems.splice(index..index, format_problems(&health.node_problems, |ids| format_ids("node", ids)));
     if !problems.is_empty() {
         lines.push("\nProblems:".to_owned());
         lines.append(&mut problems);

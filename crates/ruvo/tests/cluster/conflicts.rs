@@ -220,11 +220,10 @@ fn controller_from_a_backup_keeps_a_later_retention() {
     assert_eq!(administrator.fetch_current_map().unwrap().retention, expected_retention);
 }
 
-#[tokio::test]
-async fn former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas() {
-    let mut cluster = TestCluster::start();
-    save_disk_copies(&cluster);
-    let conversation = replace_first_nodes(&mut cluster).await;
+/// Lets the first nodes serve from old disks after their replacement, until each of their replicas has a conflict.
+async fn fork_every_shard(cluster: &mut TestCluster) -> Conversation {
+    save_disk_copies(cluster);
+    let conversation = replace_first_nodes(cluster).await;
     let (first_nodes, current_nodes) = cluster.nodes().split_at(3);
     kill_nodes(current_nodes);
     restore_disk_copies(first_nodes);
@@ -238,6 +237,33 @@ async fn former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas(
         let shards = (0..3).filter_map(|index| cluster.get_node_state(index)).flat_map(|node| node.shards);
         shards.filter(|it| it.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)).count() == 3 * 7
     });
+    conversation
+}
+
+#[tokio::test]
+async fn conflicting_replicas_that_are_the_only_copies_resume() {
+    let mut cluster = TestCluster::start();
+    fork_every_shard(&mut cluster).await;
+    let (first_nodes, current_nodes) = cluster.nodes().split_at(3);
+    current_nodes.iter().for_each(|node| node.wipe_disk().unwrap());
+    start_nodes(current_nodes);
+    for shard in ["0", "1", "2", "3", "4", "5"] {
+        cluster.wait_for_advice(&format!("these copies with `ruvo admin recover-shard {shard} --nodes 0 1 2`"));
+        cluster.run_admin(&["recover-shard", shard, "--nodes", "0", "1", "2"]);
+    }
+    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2` keeps their history\"");
+    cluster.run_admin(&["discard-history", "0", "1", "2"]);
+    cluster.wait_for_advice("run `ruvo admin recover-shard controller`");
+    cluster.run_admin(&["recover-shard", "controller"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    assert!(!first_nodes.iter().any(|node| has_file(node, "superseded-shard-0-")));
+}
+
+#[tokio::test]
+async fn former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas() {
+    let mut cluster = TestCluster::start();
+    let conversation = fork_every_shard(&mut cluster).await;
+    let first_nodes = &cluster.nodes()[..3];
     kill_nodes(first_nodes);
     start_nodes(first_nodes);
     cluster.wait_for_advice("`ruvo admin discard-history 0 1 2`");
