@@ -414,3 +414,8 @@ Not yet checked by a second reader.
 - The device simulator's `display_order` no longer excuses a restored outbox whose first copy is lost.
 - The scripted device's `log_in` answers the request for the list of blocks, for which the mailbox now waits.
 - The reference model has the rule for restored copies, and forgeries set `min_timestamp`.
+## A failed sync of each file
+
+`failed_sync_of_any_file_loses_nothing_after_a_restart_and_a_reboot` failed under load with "no sync of /manifest failed", and lost no data.
+It selected a sync by its index among all threads' syncs, so the manifest's only sync had a different index in each run, and none hit it.
+It still fails each of the 200 indexes, and now also the first sync of each kind of file.

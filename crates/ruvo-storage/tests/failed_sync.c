@@ -1,9 +1,11 @@
-// Fails the sync with the index FAILED_SYNC_INDEX, and logs each write and sync of a file to SYNC_LOG_PATH.
+// Of the syncs whose path matches FAILED_SYNC_PATTERN, fails the one with the index FAILED_SYNC_INDEX. Logs each write
+// and sync of a file to SYNC_LOG_PATH.
 //
 // The page cache keeps the data of a failed sync, as in Linux. The test removes it later, like a reboot.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -45,9 +47,15 @@ ssize_t write(int descriptor, const void *bytes, size_t length) {
     return syscall(SYS_write, descriptor, bytes, length);
 }
 
+static int matches_pattern(int descriptor) {
+    char link_path[32], path[4096] = {0};
+    sprintf(link_path, "/proc/self/fd/%d", descriptor);
+    return readlink(link_path, path, sizeof path - 1) > 0 && fnmatch(getenv("FAILED_SYNC_PATTERN"), path, 0) == 0;
+}
+
 int fsync(int descriptor) {
     static _Atomic int sync_count;
-    if (sync_count++ != atoi(getenv("FAILED_SYNC_INDEX"))) {
+    if (!matches_pattern(descriptor) || sync_count++ != atoi(getenv("FAILED_SYNC_INDEX"))) {
         log_event(SYNC_EVENT, descriptor, 0, 0);
         return 0;
     }

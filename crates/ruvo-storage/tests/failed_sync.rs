@@ -22,7 +22,23 @@ const MAX_SYNC_COUNT: i32 = 200;
 const RECORD_COUNT: u64 = 30;
 /// They include a commit.
 const LATER_RECORD_COUNT: u64 = 5;
+/// The store's threads sync at any time, so an index among all syncs may never select one of these files.
+const FILE_PATTERNS: [&str; 10] = [
+    "*/wal-*",
+    "*/manifest*",
+    "*/values-*",
+    "*.jnl",
+    "*/tables/*",
+    "*/keyspaces/1/v*",
+    "*/keyspaces/1/.tmp*",
+    "*/data",
+    "*/store",
+    "*/tables",
+];
+const NO_SYNC: SyncSelector = ("*", -1);
 
+/// A pattern of paths, and an index among the syncs of those paths.
+type SyncSelector = (&'static str, i32);
 /// For each inode and offset, the byte that the disk has.
 type DurableBytes = BTreeMap<u64, BTreeMap<u64, u8>>;
 
@@ -54,10 +70,11 @@ fn write_records_until_an_error() {
 }
 
 /// Returns the number of confirmed records, or 0 if the process confirmed none.
-fn run_child(root: &Path, library_path: &Path, record_count: u64, failed_sync_index: i32) -> u64 {
+fn run_child(root: &Path, library_path: &Path, record_count: u64, (pattern, index): SyncSelector) -> u64 {
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--ignored", "--nocapture"]).env("LD_PRELOAD", library_path).env("ROOT_PATH", root);
-    command.env("SYNC_LOG_PATH", root.join("log")).env("FAILED_SYNC_INDEX", failed_sync_index.to_string());
+    command.env("SYNC_LOG_PATH", root.join("log"));
+    command.env("FAILED_SYNC_PATTERN", pattern).env("FAILED_SYNC_INDEX", index.to_string());
     let output = command.env("RECORD_COUNT", record_count.to_string()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let text = String::from_utf8(output.stdout).unwrap();
@@ -104,26 +121,26 @@ fn failed_sync_of_any_file_loses_nothing_after_a_restart_and_a_reboot() {
     let arguments = ["-shared", "-fPIC", "-Wall", "-Wextra", "-Werror", source, "-o"];
     assert!(Command::new("cc").args(arguments).arg(&library_path).status().unwrap().success());
 
-    let check_failure = |failed_sync_index| {
+    let check_failure = |failed_sync| {
         // tmpfs does not reuse inode numbers.
         let directory = tempfile::tempdir_in("/dev/shm").unwrap();
         let root = directory.path();
         // Another thread's fork would briefly hold a lock of this process.
-        run_child(root, &library_path, 0, -1);
-        let earlier_count = run_child(root, &library_path, RECORD_COUNT, failed_sync_index);
-        let record_count = run_child(root, &library_path, LATER_RECORD_COUNT, -1);
+        run_child(root, &library_path, 0, NO_SYNC);
+        let earlier_count = run_child(root, &library_path, RECORD_COUNT, failed_sync);
+        let record_count = run_child(root, &library_path, LATER_RECORD_COUNT, NO_SYNC);
         let (failed_path, lost_bytes) = read_log(&fs::read(root.join("log")).unwrap());
         assert!(record_count >= earlier_count + LATER_RECORD_COUNT, "{failed_path}");
         reboot(root, &lost_bytes);
         let storage = open_storage(root).unwrap();
         let result = (storage.condition(), verify_records(&storage).unwrap());
-        assert_eq!(result, (DiskCondition::Rebooted, record_count), "sync {failed_sync_index} of {failed_path}");
+        assert_eq!(result, (DiskCondition::Rebooted, record_count), "sync {failed_sync:?} of {failed_path}");
         failed_path
     };
-    let failed_paths: Vec<String> = (0..MAX_SYNC_COUNT).into_par_iter().map(check_failure).collect();
+    let failed_paths: Vec<String> =
+        (0..MAX_SYNC_COUNT).into_par_iter().map(|index| check_failure(("*", index))).collect();
     assert_eq!(failed_paths.last().unwrap(), "", "MAX_SYNC_COUNT is too low");
-    for part in ["/wal-", "/manifest", "/values-", ".jnl", "/tables/", "/keyspaces/1/v", "/keyspaces/1/.tmp"] {
-        assert!(failed_paths.iter().any(|path| path.contains(part)), "no sync of {part} failed: {failed_paths:?}");
+    for pattern in FILE_PATTERNS {
+        assert_ne!(check_failure((pattern, 0)), "", "no sync of {pattern} failed");
     }
-    assert!(["/data", "/store", "/tables"].iter().all(|name| failed_paths.iter().any(|path| path.ends_with(name))));
 }
