@@ -276,8 +276,24 @@ impl Membership {
         let mut view = payload.audience.first().cloned().unwrap_or_default();
         is_member_in(&view) || {
             view.extend(self.list_published_adds(account_id).map(|add| self.get_id(add)));
-            is_member_in(&view) || self.precedes_removals(payload, account_id) || self.precedes_add(header, account_id)
+            is_member_in(&view)
+                || self.precedes_removals(payload, account_id)
+                || self.precedes_add(header, account_id)
+                || self.confirms_removal_again(payload, account_id)
         }
+    }
+
+    /// Whether `payload` confirms the removal of `account_id`, which may read all of its view. A complete cutoff can
+    /// void operations that the first confirmation had spared.
+    fn confirms_removal_again(&self, payload: &Payload, account_id: AccountId) -> bool {
+        let is_readable = |id| {
+            self.node_indexes
+                .get(id)
+                .is_some_and(|&index| self.precedes_removals(self.nodes[index].payload(), account_id))
+        };
+        payload.action.is_confirmation()
+            && payload.action.list_member_removals().any(|removal| removal.account_id == account_id)
+            && payload.audience.iter().flatten().all(is_readable)
     }
 
     /// Whether `header` is an ancestor of an add of `account_id`, which cannot apply the add without it.
