@@ -190,6 +190,9 @@ although it may hide that the account has left, after which no change of members
 | `silent_gap` after an expiry during a link | The own gap grew, but kept the correspondents that it had read before | It reads the recovery record again |
 | `leak` when a held sender left | Its pending leaving made it a former member, which ignores holes in the control lane | Only a sealed leaving does |
 | `stale_state` on a new member | The state's author was removed before it could reveal the state with a no-op | It started an exchange with that member. The [no-op of a former member](membership-faults.md) replaced that |
+| `silent_gap` on a former member | A blocked admin that had joined after its removal added it again | Any block or unanswered gap is shown in the groups that the account has left |
+| `silent_gap` after a restore and a link | Until its own gap closed, the new device ignored the losses in its siblings' answers. It reported the group as complete, which erased their record | Those losses count at once |
+| `stale_state` for a removed author's write | A second, complete confirmation voided it, but was not sent to its author, which reported no failure | It is sent and served if the author may read its view |
 | `not_supplied` after pruning | A device displayed an edit, which a new device could not without the original's text | An edited message awaits no content |
 
 Wrong steps:

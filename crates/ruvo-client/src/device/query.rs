@@ -221,7 +221,7 @@ impl Device {
             let (conversation, last_messages) = self.context.history.run(&self.context.store, |history| {
                 let ConversationSummary { direct_peer, unread_count, has_gap, has_private_gap, .. } =
                     history.get_conversation(id)?;
-                let has_gap = has_gap || gaps.affects_conversation(history, id)?;
+                let has_gap = has_gap || gaps.affects_conversation(history, id)? || gaps.may_hide_add(history, id)?;
                 let digest = history.compute_digest(id)?;
                 let conversation = Conversation {
                     id,

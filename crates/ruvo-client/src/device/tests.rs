@@ -21,6 +21,8 @@ use super::*;
 use crate::Error;
 use crate::crypto::inbound_megolm::InboundSessionId;
 use crate::profile::{Enrollment, Incarnation, Profile};
+use crate::store::tables::gaps::GapRow;
+use crate::store::tables::sync_peers::RequestState;
 use crate::store::{StoreKey, StoreOptions};
 use crate::test_sender::TestSender;
 use crate::wire::{
@@ -657,4 +659,20 @@ fn operations_may_be_missing_unless_the_relay_logs_ended_blocks() {
         context.progress.are_unblocks_logged = logs_unblocking;
         assert_eq!(sync.may_lack_operations(context, scripted.conversation_id).unwrap(), !logs_unblocking);
     }
+}
+
+#[test]
+fn loss_that_an_own_device_reports_is_a_gap_before_the_own_gap_closes() {
+    let mut scripted = ScriptedDevice::new();
+    let (context, id) = (&mut scripted.device.context, scripted.conversation_id);
+    let peer = DeviceAddress { device_index: DeviceIndex(2), ..context.address() };
+    context.store.gaps().insert(GapRow::new(peer.account_id, crate::GapCause::NewDevice, 1)).unwrap();
+    context.progress.own_gap.has_shared_operations = true;
+    context.store.sync_peers().schedule_request(peer, 2, RequestState::Due).unwrap();
+    assert!(!scripted.device.get_conversation(id).unwrap().has_gap);
+
+    let gaps = Some(ReportedGaps { unrecoverable_conversation_ids: vec![id.to_bytes()], ..ReportedGaps::default() });
+    let complete = SyncComplete { request_id: 2, gaps, ..SyncComplete::default() };
+    scripted.handle_device_message(peer, 1, Some(device_message::Kind::SyncComplete(complete)));
+    assert!(scripted.device.get_conversation(id).unwrap().has_gap);
 }

@@ -21,6 +21,26 @@ fn has_gap_of(device: &SdkDevice, author: &SdkDevice) -> bool {
 }
 
 #[test]
+fn former_member_shows_a_gap_if_a_blocked_admin_that_it_does_not_know_adds_it() {
+    let cluster = TestCluster::start();
+    let [creator, former_member, admin] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let id = creator.upload(creator.create_group(&[former_member.account_id()])).conversation_id;
+    creator.publish(id, Change::RemoveMembers(vec![former_member.account_id()]));
+    creator.publish(id, Change::AddMembers(vec![admin.account_id()]));
+    creator.publish(id, Change::AddAdmins(vec![admin.account_id()]));
+    former_member.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    admin.sync_once();
+    admin.publish(id, Change::AddMembers(vec![former_member.account_id()]));
+    admin.send(id, "withheld");
+    former_member.sync_once();
+    assert!(former_member.has_gap(id));
+
+    former_member.set_blocked(admin.account_id(), false, TIMEOUT).unwrap();
+    run_sync_rounds(&[&former_member, &admin, &creator]);
+    assert_converged(&[&former_member], id, &["withheld"]);
+}
+
+#[test]
 fn block_is_a_gap_that_unblocking_repairs_on_every_device() {
     let cluster = TestCluster::start();
     let [laptop, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));

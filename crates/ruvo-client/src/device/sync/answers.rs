@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::parse_ids;
 use crate::directory::list_revoked_after;
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::{Peer, Peers};
@@ -37,6 +39,12 @@ impl GapRow {
     pub(super) fn list_supplying_accounts(self, peers: &Peers) -> BTreeSet<AccountId> {
         let account_ids = peers.keys().map(|address| address.account_id);
         account_ids.filter(|&id| id != self.account_id && self.is_supplied_by(peers, id)).collect()
+    }
+
+    /// Returns the conversations that a device of the gap's account has reported as unrecoverable.
+    pub(super) fn list_reported_losses(self, peers: &Peers) -> BTreeSet<ConversationId> {
+        let answers = self.list_answers(peers, self.account_id);
+        answers.flat_map(|peer| parse_ids(&peer.reported_gaps.unrecoverable_conversation_ids)).collect()
     }
 
     /// Whether each of `devices` has answered.

@@ -21,6 +21,8 @@ pub(in crate::device) struct GapView {
     own_gap: Option<(GapRow, BTreeSet<AccountId>)>,
     /// Whether the device lacks conversations whose members it does not know.
     has_unknown_authors: bool,
+    /// Whether an account is blocked, or has not answered since its gap opened.
+    has_unanswered_gap: bool,
     /// The accounts that reported a group as complete, each with its `answered_at`.
     complete_groups: BTreeMap<ConversationId, Vec<(AccountId, u64)>>,
     /// For the groups that this device created, the time through which they had no other operation.
@@ -57,9 +59,10 @@ impl GapView {
         let own_index = gaps.iter().position(|gap| gap.account_id == own_account_id && gap.device_index.is_none());
         let own_gap = own_index.map(|index| gaps.remove(index));
         let lacks_record = progress.own_gap.is_unbounded && !progress.own_gap.has_read_record;
-        let own_gap = own_gap.filter(|_| !progress.own_gap.has_shared_operations || lacks_record);
+        let lacks_shared_operations = !progress.own_gap.has_shared_operations || lacks_record;
         let mut view = Self {
             own_account_id,
+            has_unanswered_gap: gaps.iter().any(|gap| gap.cause == GapCause::Block),
             gaps,
             own_gap: None,
             has_unknown_authors: progress.unknown_senders_at > 0,
@@ -84,7 +87,12 @@ impl GapView {
             }
         }
         view.creation_times = context.store.group_checks().load_completion_times()?;
-        view.own_gap = own_gap.map(|gap| (gap, gap.list_supplying_accounts(&peers)));
+        view.has_unanswered_gap |=
+            view.gaps.iter().any(|gap| gap.list_answers(&peers, gap.account_id).next().is_none());
+        // They are stored only when the own gap closes.
+        view.unrecoverable_conversations.extend(own_gap.iter().flat_map(|gap| gap.list_reported_losses(&peers)));
+        view.own_gap =
+            own_gap.filter(|_| lacks_shared_operations).map(|gap| (gap, gap.list_supplying_accounts(&peers)));
         Ok(view)
     }
 
@@ -109,6 +117,14 @@ impl GapView {
         Ok(self.unrecoverable_conversations.contains(&id)
             || self.find_gap(history, id, |_| true)?.is_some()
             || self.may_lack_own_operations(history, id)?)
+    }
+
+    /// Whether the account is a former member of the group `id`, and a gap may hide that it was added again. It does
+    /// not know the current admins, so that can be any account's gap.
+    pub fn may_hide_add(&self, history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {
+        Ok(self.has_unanswered_gap
+            && id.is_group()
+            && history.list_members(id)?.iter().all(|member| member.account_id != self.own_account_id))
     }
 
     /// Whether all operations of a conversation that the device does not know may be in a gap.

@@ -183,9 +183,8 @@ fn inherit_remaining_losses(context: &mut Context, gap: GapRow, peers: &Peers) -
 /// Records what stays missing when `gap` closes without a complete answer, because its only copy may have been on a
 /// lost or restored device. The account's other devices inherit this record.
 fn record_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()> {
-    let mut lost_ids = BTreeSet::new();
+    let mut lost_ids = gap.list_reported_losses(peers);
     for peer in gap.list_answers(peers, gap.account_id) {
-        lost_ids.extend(parse_ids::<ConversationId>(&peer.reported_gaps.unrecoverable_conversation_ids));
         context.progress.has_lost_private_operations |= peer.reported_gaps.has_lost_private_operations;
     }
     if context.progress.own_gap.is_unbounded && !context.progress.own_gap.has_shared_operations {
