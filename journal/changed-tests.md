@@ -419,3 +419,8 @@ Not yet checked by a second reader.
 `failed_sync_of_any_file_loses_nothing_after_a_restart_and_a_reboot` failed under load with "no sync of /manifest failed", and lost no data.
 It selected a sync by its index among all threads' syncs, so the manifest's only sync had a different index in each run, and none hit it.
 It still fails each of the 200 indexes, and now also the first sync of each kind of file.
+
+## A discarded voter that has left its history
+
+The relay simulator's check for a discarded majority no longer counts a voter that is in a later generation and lacks committed
+entries. In seed 4,276,688 that voter had 5 of 26 entries and a stale recovery's term, and the kept side had two complete logs.

@@ -6,7 +6,7 @@
 use ruvo_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, ShardInfo};
+use crate::ClusterMap;
 
 /// The start of an epoch of the controller, or one leader's confirmation of the epochs of shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,13 +66,15 @@ impl ClusterMap {
             return None;
         }
         let has_controller_moved = self.controller.configuration_version >= recovery.configuration_version
-            && has_majority(&self.controller, |node_id| !recovery.voters.contains(&node_id));
+            && has_majority(&self.controller.replicas, |node_id| !recovery.voters.contains(&node_id));
+        // A group completes its move without the controller, so its target may already be its voters.
+        let mut voter_sets = self.list_groups().flat_map(|group| std::iter::once(&group.replicas).chain(&group.target));
         let has_unknown_group =
-            self.list_groups().any(|group| has_majority(group, |node_id| node_id > recovery.last_node_id));
+            voter_sets.any(|voters| has_majority(voters, |node_id| node_id > recovery.last_node_id));
         (has_controller_moved || has_unknown_group).then_some(recovery)
     }
 }
 
-fn has_majority(group: &ShardInfo, is_included: impl Fn(NodeId) -> bool) -> bool {
-    group.replicas.iter().filter(|&&node_id| is_included(node_id)).count() > group.replicas.len() / 2
+fn has_majority(voters: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {
+    voters.iter().filter(|&&node_id| is_included(node_id)).count() > voters.len() / 2
 }

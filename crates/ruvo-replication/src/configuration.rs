@@ -11,6 +11,8 @@ use crate::position::MAX_NUMBER;
 
 /// The most voters that a shard can have.
 pub const MAX_VOTER_COUNT: usize = 9;
+/// The first version of a child whose parent had not changed since the bootstrap.
+const MIN_CHILD_VERSION: u64 = 2;
 
 /// The members and the hash range of one shard. It is replicated through the shard's log.
 #[derive(Clone, PartialEq, Eq, Message, Serialize, Deserialize)]
@@ -274,6 +276,14 @@ impl Configuration {
         successor.range = Some(Range { first, last: first_hash - 1 });
         let (version, range, voters) = (successor.version, Range { first: first_hash, last }, self.voters.clone());
         successor.splits.push(Split { child: child.0, position, version, range, voters, is_repeated: false });
+        Some(successor)
+    }
+
+    /// Like [`Self::build_split`], for a `child` that exists already and whose configuration is unknown. The record gets the
+    /// lowest version of any child, so that it never outranks that configuration and removes the child's replicas.
+    pub(crate) fn build_lost_split(&self, child: ShardId, first_hash: u64, position: LogPosition) -> Option<Self> {
+        let mut successor = self.build_split(child, first_hash, position)?;
+        successor.splits.last_mut()?.version = MIN_CHILD_VERSION;
         Some(successor)
     }
 

@@ -299,3 +299,14 @@ fn map_does_not_refute_a_recovery_by_voters_whose_move_it_lacks() {
     };
     assert_eq!([0, 5].map(is_refuted), [true, false]);
 }
+
+#[test]
+fn target_with_a_majority_of_unknown_nodes_refutes_a_recovery() {
+    let mut map = build_map(3, 3, 1);
+    let recovery =
+        map.describe_recovery(1, ControllerMembers { voters: map.controller.replicas.clone(), move_version: 0 });
+    for (target, is_refuted) in [([0, 1, 3], false), ([0, 4, 3], true)] {
+        map.shards[0].set_replicas([0, 2, 3].map(NodeId).into(), target.map(NodeId).into());
+        assert_eq!(map.find_stale_recovery(std::slice::from_ref(&recovery)).is_some(), is_refuted);
+    }
+}

@@ -38,7 +38,7 @@ impl Replica {
                 // A new, empty state has no hashes to take back.
                 RecoveryScope::FormerRange if target == last_position => committed.build_without_splits_after(target),
                 // Only the controller may know of this split.
-                _ => next_shard.and_then(|(child, first_hash)| committed.build_split(child, first_hash, target)),
+                _ => next_shard.and_then(|(child, first_hash)| committed.build_lost_split(child, first_hash, target)),
             };
             // The operator's decision counts as committed, and any voter may be the one that logs it.
             if let Some(configuration) = scoped_configuration {

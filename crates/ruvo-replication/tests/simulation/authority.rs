@@ -303,6 +303,21 @@ fn a_forked_voter_votes_for_the_target_of_a_forced_recovery_that_narrows_the_ran
 }
 
 #[test]
+fn a_forced_recovery_that_narrows_the_range_outranks_no_configuration_of_the_child() {
+    let mut cluster = fork_voter_with_former_voters();
+    [0, 3].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(3000);
+    let child_versions = cluster.update_node(0, |process, now| {
+        process
+            .replication
+            .force_recovery(SHARD, RecoveryScope::OwnRange, Some((ShardId(7), 1000)), false, now)
+            .unwrap();
+        Vec::from_iter(process.replication.configuration(SHARD).list_children().map(|(_, child)| child.version()))
+    });
+    assert_eq!(child_versions.unwrap(), [2]);
+}
+
+#[test]
 fn a_superseded_group_under_load_stops_and_is_copied_once() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     let mut recovered = Configuration::new(None, &[3, 4, 5].map(NodeId));

@@ -201,7 +201,17 @@ impl DurabilityOracle {
 
     /// Records that an operator has emptied the node's disk as the status advised, and checks that advice.
     pub fn record_discard(&mut self, node_id: NodeId) -> CheckResult {
-        let count_majorities = |this: &Self| this.ranges.values().filter(|it| it.has_surviving_majority()).count();
+        // A voter that has joined a stale recovery without the committed entries is no part of the surviving majority.
+        let has_left_history = |hash, model: &RangeModel| {
+            find_view(&self.views, node_id, hash).map(|view| view.status.replica).is_some_and(|replica| {
+                extract_generation(replica.term) > extract_generation(model.term)
+                    && replica.last_index < model.commit_index
+            })
+        };
+        let ranges = self.ranges.iter().filter(|&(&hash, model)| !has_left_history(hash, model));
+        let hashes = Vec::from_iter(ranges.map(|(&hash, _)| hash));
+        let count_majorities =
+            |this: &Self| hashes.iter().filter(|hash| this.ranges[hash].has_surviving_majority()).count();
         let (majority_count, has_rival_majority) = (count_majorities(self), self.has_rival_majority(node_id));
         self.record_damage(node_id, Damage::Empty, Vec::new());
         ensure!(
