@@ -91,9 +91,11 @@ impl FailureDetector {
     }
 
     /// Records a handshake. The backoff before it does not age the estimate, or login timeouts would never grow.
-    pub fn record_handshake(&mut self, start: Instant, now: Instant) {
+    ///
+    /// A late answer, as from a node that was paused, lengthens the timeouts no more than the expiry of `timer` would.
+    pub fn record_handshake(&mut self, timer: Timer, now: Instant) {
         self.estimated_at = now;
-        self.record_latency(now.saturating_duration_since(start), now);
+        self.record_latency(now.saturating_duration_since(timer.start).min(estimate_latency_after(timer.timeout)), now);
     }
 
     /// The estimate rises at once and falls by a quarter of the difference, or by more if it is old: an idle device has
@@ -107,7 +109,7 @@ impl FailureDetector {
 
     /// Makes the next timeouts twice as long as `timeout`.
     pub fn record_timeout(&mut self, timeout: Duration) {
-        self.latency_estimate = (timeout * 2 / LATENCY_MULTIPLIER).min(MAX_LATENCY_ESTIMATE);
+        self.latency_estimate = estimate_latency_after(timeout);
     }
 
     /// Records a message other than a pong. Any message proves that the node runs.
@@ -160,6 +162,11 @@ impl FailureDetector {
         let stall = self.stalled_since.map(|start| Timer { start, timeout: self.scale_timeout(options.stall_timeout) });
         pong.into_iter().chain(stall).min_by_key(Timer::deadline)
     }
+}
+
+/// Returns the latency estimate that doubles `timeout`.
+fn estimate_latency_after(timeout: Duration) -> Duration {
+    (timeout * 2 / LATENCY_MULTIPLIER).min(MAX_LATENCY_ESTIMATE)
 }
 
 #[derive(Clone, Copy)]

@@ -273,7 +273,7 @@ impl Session {
             }
             (Kind::Error(error), _) => Err(StopReason::Refused(error).into()),
             (Kind::Challenge(challenge), &State::AwaitingChallenge(timer)) => {
-                self.detector.record_handshake(timer.start, now);
+                self.detector.record_handshake(timer, now);
                 self.handle_challenge(&challenge, now)
             }
             (Kind::Welcome(welcome), State::AwaitingWelcome { .. }) => self.handle_welcome(welcome, now),

@@ -220,3 +220,13 @@ fn missing_leader_is_reported_until_no_replica_confirms_it() {
     expected_events.push(Event::Disconnected(DisconnectReason::Transport("reset".to_owned())));
     assert_eq!(fixture.take_events(), expected_events);
 }
+
+#[test]
+fn late_challenge_gives_the_login_at_most_twice_the_connect_timeout() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.wait_for_connect();
+    let connect_timeout = fixture.session.poll_timeout().unwrap() - fixture.now;
+    fixture.now += connect_timeout - Duration::from_millis(1);
+    fixture.answer_challenge();
+    assert_eq!(fixture.session.poll_timeout(), Some(fixture.now + 2 * connect_timeout));
+}
