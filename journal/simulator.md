@@ -177,6 +177,8 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | A split never happens | Two forks of the map gave one ID to children of different versions of the parent, and a replica of the abandoned child held it | The ID depends on that version too. Discarding the replica would leave a tombstone, which blocks the split as well |
 | A shard and the controller never get a leader | A stale controller removed two nodes that had the current majority, and the merged map kept both facts | A removed node that a row lists is draining again |
 | A forced recovery of the controller never gets a leader | The best log ended with an uncommitted epoch of former voters, which had returned to their tombstones | That replica is discarded. Letting it campaign among the present voters could overwrite intact ones |
+| An epoch changes after one reboot, with no disk lost | A node that had missed two splits destroyed its replica of the parent. While the child's record was being written, the map created the grandchild as `lost` | A child that is not open yet counts as an ancestor |
+| A login waits for 30 s on a silent connection | A paused node's challenge took 7.4 s, and the timeout is four times the latency | A late challenge at most doubles the timeout, as a missing one does. Repeated timeouts still reach 32 s |
 | `DeviceSuperseded` without a copy | A new incarnation had no position, or a request reached another history | The position is kept, and only a login decides |
 
 On real processes, `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` failed in 2 of 7 runs. A replica first

@@ -49,6 +49,8 @@ pub(crate) struct Context {
 
 pub(crate) enum ShardClaim {
     Present,
+    /// A child with this first configuration opens once its record is durable.
+    Pending(Configuration),
     /// Has the committed configuration that removed the replica.
     Removed(Configuration),
 }

@@ -138,7 +138,7 @@ impl Replica {
         if split.is_repeated || !configuration.has_member(self.node_id()) || context.claims.contains_key(&shard) {
             return None;
         }
-        context.claims.insert(shard, ShardClaim::Present);
+        context.claims.insert(shard, ShardClaim::Pending(configuration.clone()));
         let mut record = ReplicaRecord::new(0, checkpoint, configuration);
         record.set_initial_condition(self.recovery.find_inherited_condition(split.position));
         Some(NewReplica { shard, record, starts_election: false })

@@ -66,7 +66,7 @@ impl Replication {
         let is_vacant = match self.context.claims.get(&shard) {
             None => true,
             Some(ShardClaim::Removed(removal)) => removal.version() < configuration.version(),
-            Some(ShardClaim::Present) => false,
+            Some(ShardClaim::Present | ShardClaim::Pending(_)) => false,
         };
         if !is_vacant {
             return self.observe_configuration(shard, configuration);
@@ -74,7 +74,10 @@ impl Replication {
         let node_id = self.context.node_id;
         // A learner waits too. This node may have been a voter at the split, and in the splits of that child, which only
         // the replica that the ancestor creates can pass on.
-        let awaits_split = self.replicas.values().any(|replica| is_unsplit_ancestor(replica, configuration));
+        let is_pending_ancestor =
+            |claim: &ShardClaim| matches!(claim, ShardClaim::Pending(it) if is_ancestor(it, configuration));
+        let awaits_split = self.replicas.values().any(|replica| is_unsplit_ancestor(replica, configuration))
+            || self.context.claims.values().any(is_pending_ancestor);
         if !configuration.is_valid() || !configuration.has_member(node_id) || awaits_split {
             return;
         }
@@ -98,14 +101,14 @@ impl Replication {
     pub fn find_removal(&self, shard: ShardId) -> Option<&Configuration> {
         match self.context.claims.get(&shard)? {
             ShardClaim::Removed(removal) => Some(removal),
-            ShardClaim::Present => None,
+            ShardClaim::Present | ShardClaim::Pending(_) => None,
         }
     }
 
     pub(super) fn handle_message_without_replica(&mut self, shard: ShardId, from: NodeId, term: u64, body: Body) {
         let expected_version = self.expected_shards.get(&shard).copied();
         let removal = match self.context.claims.get(&shard) {
-            Some(ShardClaim::Present) => return,
+            Some(ShardClaim::Present | ShardClaim::Pending(_)) => return,
             _ => self.find_removal(shard).map(|removal| Body::CommittedConfiguration(Box::new(removal.clone()))),
         };
         if expected_version.is_none() && matches!(body, Body::VoteRequest(_) | Body::RecoveryRequest(_)) {
@@ -189,9 +192,12 @@ impl Replication {
 
 /// Whether `replica` will create the shard with `configuration`, once it applies or skips a split.
 fn is_unsplit_ancestor(replica: &Replica, configuration: &Configuration) -> bool {
-    let ancestor = replica.applied_configuration();
     // The range of a replica that is both empty and lost is only as recent as its creator knew.
     (!replica.is_empty() || replica.status().condition != ReplicaCondition::Lost)
-        && ancestor.version() < configuration.version()
+        && is_ancestor(replica.applied_configuration(), configuration)
+}
+
+fn is_ancestor(ancestor: &Configuration, configuration: &Configuration) -> bool {
+    ancestor.version() < configuration.version()
         && ancestor.range().zip(configuration.range()).is_some_and(|(outer, inner)| outer.contains_range(inner))
 }

@@ -374,3 +374,27 @@ fn a_forced_empty_start_leaves_the_range_of_a_child_that_only_the_map_knows() {
     let ranges = [(0, SHARD), (3, child)].map(|(node, shard)| cluster.get_process(node).shards[&shard].range);
     assert_eq!(ranges, expected_ranges);
 }
+
+#[test]
+fn a_grandchild_stays_intact_if_a_map_arrives_between_the_removal_of_the_parent_and_the_start_of_the_child() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.stop_node(2, true);
+    let child = split_shard(&mut cluster);
+    let run_with_maps = |cluster: &mut Cluster| {
+        for _ in 0..10 {
+            synchronize_maps(cluster);
+            cluster.run_for(300);
+        }
+    };
+    run_with_maps(&mut cluster);
+    let range = cluster.map.shards[&child].range();
+    let grandchild = cluster.map.request_split(child, range.first.midpoint(range.last) + 1).unwrap();
+    set_target(&mut cluster, SHARD, &[0, 1, 3]);
+    run_with_maps(&mut cluster);
+
+    cluster.start_node(2);
+    cluster.step_until(3000, |cluster| cluster.get_status(2, SHARD).is_none());
+    cluster.synchronize_map(2);
+    cluster.step_until(3000, |cluster| cluster.get_status(2, grandchild).is_some());
+    assert_eq!(cluster.get_status(2, grandchild).unwrap().condition, ReplicaCondition::Intact);
+}
