@@ -225,6 +225,8 @@ fn missing_leader_is_reported_until_no_replica_confirms_it() {
 fn late_challenge_gives_the_login_at_most_twice_the_connect_timeout() {
     let mut fixture = Fixture::new(|_| {});
     fixture.wait_for_connect();
+    // The second attempt has a connect timeout whose double exceeds `login_timeout`.
+    fixture.wait_for_connect();
     let connect_timeout = fixture.session.poll_timeout().unwrap() - fixture.now;
     fixture.now += connect_timeout - Duration::from_millis(1);
     fixture.answer_challenge();
