@@ -30,6 +30,22 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="RuvoShardUnavailable", alertstate="firing", shard="1", severity="critical"}'
             value: 1
+  # Three nodes are empty. Node d leads every account at first, and later half of them.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_ready{job="ruvo", instance="a"}', values: '0x20'}
+      - {series: 'ruvo_ready{job="ruvo", instance="b"}', values: '0x20'}
+      - {series: 'ruvo_ready{job="ruvo", instance="c"}', values: '0x20'}
+      - {series: 'ruvo_led_range_ratio{job="ruvo", instance="d"}', values: '1x10 0.5x9'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoReplicasMissing"}
+        eval_time: 10m
+        exp_samples: []
+      - expr: ALERTS{alertname="RuvoReplicasMissing", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoReplicasMissing", alertstate="firing", job="ruvo", severity="critical"}'
+            value: 1
   # Two disks of shard 1 are stalled, and one of shard 2.
   - interval: 1m
     input_series:

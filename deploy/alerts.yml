@@ -37,6 +37,16 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, or no majority that makes entries durable"
           runbook: docs/monitoring.md#ruvoshardunavailable
+      # An empty node creates no replica without the controller, so a shard with only such nodes has no series.
+      - alert: RuvoReplicasMissing
+        expr: >-
+          count by (job) (ruvo_ready{job="ruvo"} == 0 unless on (instance) ruvo_shard_leader{job="ruvo"}) >= 3
+          and sum by (job) (ruvo_led_range_ratio{job="ruvo"}) < 1 - 1e-9
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some accounts have no leader, and several nodes have none of their replicas"
+          runbook: docs/monitoring.md#ruvoreplicasmissing
       - alert: RuvoSendsStuck
         expr: >-
           min_over_time(ruvo_shard_outbox_operations{job="ruvo"}[2m]) > 0
