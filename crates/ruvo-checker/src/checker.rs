@@ -193,22 +193,28 @@ impl<F: Fn(DeviceNumber) -> AccountId> Checker<F> {
             .map(|gap| gap.received_ms)
             .max()
             .filter(|_| !record.keeps_envelopes_across_epochs);
+        let epoch_starts = Vec::from_iter(list_epoch_changes(record).map(|gap| gap.envelope_index));
 
         let describe = |entry: &Addressed| {
             let operation_id = entry.operation_id();
             let operation = self.operations[&operation_id];
             let (sender, key) = (operation.sender, get_key(operation_id));
             let previous_index = receipts.range((sender, 0)..key).next_back().map(|(_, &index)| index);
-            let next_index = receipts.range(key..=(sender, OperationId::MAX)).next().map(|(_, &index)| index);
+            let list_later_indexes = || receipts.range(key..=(sender, OperationId::MAX)).map(|(_, &index)| index);
             let is_excused = last_epoch_change_ms.is_some_and(|change_ms| operation.sent_ms <= change_ms);
             let is_between = |gap: &Gap| {
+                // An earlier epoch may be a fork, which delivered later operations without this one.
+                let epoch_start = epoch_starts.iter().copied().rfind(|&index| index <= gap.envelope_index).unwrap_or(0);
+                let next_index = list_later_indexes().find(|&index| index >= epoch_start);
                 previous_index.is_none_or(|index| index < gap.envelope_index)
                     && next_index.is_none_or(|index| gap.envelope_index <= index)
             };
             let is_eligible = |gap: &Gap| is_between(gap) && self.may_cover(gap, &operation);
             Missing {
                 operation_id,
-                is_due: entry.is_required() && !is_excused && (record.is_drained || next_index.is_some()),
+                is_due: entry.is_required()
+                    && !is_excused
+                    && (record.is_drained || list_later_indexes().next().is_some()),
                 eligible_gaps: (0..record.gaps.len()).filter(|&index| is_eligible(&record.gaps[index])).collect(),
             }
         };

@@ -201,14 +201,17 @@ impl DurabilityOracle {
 
     /// Records that an operator has emptied the node's disk as the status advised, and checks that advice.
     pub fn record_discard(&mut self, node_id: NodeId) -> CheckResult {
-        // A voter that has joined a stale recovery without the committed entries is no part of the surviving majority.
-        let has_left_history = |hash, model: &RangeModel| {
-            find_view(&self.views, node_id, hash).map(|view| view.status.replica).is_some_and(|replica| {
-                extract_generation(replica.term) > extract_generation(model.term)
-                    && replica.last_index < model.commit_index
-            })
+        // An old disk counts as damaged, although it may have every committed entry.
+        let has_other_majority = |hash, model: &RangeModel| {
+            let has_committed_entries = |view: &ReplicaView| {
+                (view.status.shard_id, view.status.epoch) == (model.shard_id, model.epoch)
+                    && view.status.configuration_version >= model.version
+                    && view.status.replica.last_index >= model.commit_index
+            };
+            let has_copy = |id| id != node_id && list_views(&self.views, id, hash).any(has_committed_entries);
+            model.voter_sets.iter().all(|voters| is_majority(voters, has_copy))
         };
-        let ranges = self.ranges.iter().filter(|&(&hash, model)| !has_left_history(hash, model));
+        let ranges = self.ranges.iter().filter(|&(&hash, model)| !has_other_majority(hash, model));
         let hashes = Vec::from_iter(ranges.map(|(&hash, _)| hash));
         let count_majorities =
             |this: &Self| hashes.iter().filter(|hash| this.ranges[hash].has_surviving_majority()).count();

@@ -321,6 +321,14 @@ impl Device {
                 }
                 ("stops.RolledBack", Some(*current_incarnation))
             }
+            // A new epoch accepts any incarnation, also that of a clone which this store has replaced.
+            StopReason::RolledBack { current_incarnation }
+                if context.ledger.get_mailbox(self.mailbox).is_cloned
+                    && context.ledger.accounts[self.mailbox.account_index].has_recovered_epoch()
+                    && self.store.credentials.former_incarnations.contains(current_incarnation) =>
+            {
+                ("stops.RolledBack", Some(*current_incarnation))
+            }
             StopReason::CloneDetected { .. } if context.ledger.get_mailbox(self.mailbox).is_cloned => {
                 ("stops.CloneDetected", Some(own_incarnation))
             }

@@ -140,6 +140,10 @@ impl AccountModel {
         self.epochs.iter().map(|&(epoch, _)| epoch).find(|&epoch| !is_recovered_epoch(epoch))
     }
 
+    pub fn has_recovered_epoch(&self) -> bool {
+        self.epochs.iter().any(|&(epoch, _)| is_recovered_epoch(epoch))
+    }
+
     pub fn record_epoch(&mut self, epoch: u64, login_times: Range<Time>) {
         if self.epochs.iter().all(|&(known_epoch, _)| known_epoch != epoch) {
             self.epochs.push((epoch, login_times));
