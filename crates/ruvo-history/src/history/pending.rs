@@ -78,7 +78,8 @@ impl History<'_> {
     pub fn cancel(&mut self, handle: OperationHandle) -> Result<Vec<OperationHandle>, HistoryError> {
         let header = self.load_record(handle)?.header;
         let Payload { conversation_id, identity, lane, ref action, .. } = header.payload;
-        if self.was_sealed(&header)? || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
+        let may_be_uploaded = header.placement.reserved_timestamp != 0 || self.was_sealed(&header)?;
+        if may_be_uploaded || matches!(action, Action::Delete { .. } | Action::CreateGroup { .. }) {
             return Ok(Vec::new());
         } else if !conversation_id.is_group() || lane == Lane::Private {
             return Ok(Vec::from_iter(self.replace_with_no_op(handle)?.then_some(handle)));

@@ -103,3 +103,14 @@ fn backup_does_not_send_a_message_that_failed_before_its_author_was_added_again(
     assert_texts(&mut admin, id, &[]);
     assert!(!get_summary(&mut admin, id).has_gap);
 }
+
+#[test]
+fn message_that_was_sealed_before_its_reissue_cannot_be_cancelled() {
+    let ([mut author, _], id) = create_group(2);
+    let [handle] = create_messages(&mut author, id, ["uploaded"]);
+    author.seal(handle, 10);
+    author.local_device.incarnation += 1;
+    author.open_history().reissue_only_copy(handle).unwrap();
+    assert_eq!(author.open_history().cancel(handle).unwrap(), []);
+    assert_texts(&mut author, id, &["uploaded"]);
+}

@@ -194,6 +194,28 @@ fn removed_or_demoted_admin_keeps_the_changes_that_a_block_withheld() {
 }
 
 #[test]
+fn postponed_confirmation_does_not_end_the_hold_of_a_recovered_device() {
+    let cluster = TestCluster::start();
+    let (admin, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let [creator, former] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = creator.upload(creator.create_group(&[admin.account_id(), former.account_id()])).conversation_id;
+    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    for device in [&creator, &former] {
+        device.sync_once();
+        device.publish(group_id, Change::RemoveMembers(vec![device.account_id()]));
+    }
+
+    // The creator supplies its own leaving, which an admin must confirm, and lacks the later one.
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&recovered, &creator]);
+    recovered.send_text(group_id, "secret").unwrap();
+    assert_eq!(recovered.sync_once().held_count, 1);
+    run_sync_rounds(&[&admin, &recovered, &former]);
+    assert_eq!(admin.read_texts(group_id), ["secret"]);
+    assert!(former.read_texts(group_id).is_empty());
+}
+
+#[test]
 fn removal_of_the_only_other_admin_keeps_the_add_that_a_block_withheld() {
     let cluster = TestCluster::start();
     let [creator, admin, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));

@@ -11,7 +11,7 @@ use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::profile::{OwnGap, Progress};
 use crate::store::Store;
-use crate::store::tables::conversation_gaps::GroupCheck;
+use crate::store::tables::conversation_gaps::{GroupCheck, REVIEW_ONLY};
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
 use crate::{GapCause, Result};
@@ -25,7 +25,7 @@ pub fn open_enrollment_gap(
 ) -> Result<()> {
     progress.own_gap = OwnGap { is_unbounded: true, asks_correspondents, ..OwnGap::default() };
     progress.is_recovery_record_stale = true;
-    let gap = GapRow::new(account_id, GapCause::NewDevice, progress.advance_sync_clock(0));
+    let gap = GapRow::new(account_id, GapCause::NewDevice, progress.advance_sync_clock(REVIEW_ONLY + 1));
     store.gaps().insert(GapRow { is_unbounded: true, ..gap }).map(drop)
 }
 

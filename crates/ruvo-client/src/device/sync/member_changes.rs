@@ -10,7 +10,7 @@ use super::holes::update_holes;
 use super::{HistorySync, advance_sync_clock, resolve_peers};
 use crate::device::context::Context;
 use crate::device::outbox::load_header;
-use crate::store::tables::conversation_gaps::GroupCheck;
+use crate::store::tables::conversation_gaps::{GroupCheck, REVIEW_ONLY};
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
 use crate::{GapCause, Result};
@@ -97,8 +97,10 @@ impl HistorySync {
         if are_answered(context, id, &members, &peers, &suspects)? {
             return Ok(false);
         }
-        // Each answer starts a review of the groups whose `confirmed_at` is not 0.
-        context.store.group_checks().save(id, GroupCheck { confirmed_at: check.confirmed_at.max(1), ..check })?;
+        context
+            .store
+            .group_checks()
+            .save(id, GroupCheck { confirmed_at: check.confirmed_at.max(REVIEW_ONLY), ..check })?;
         self.ask_witnesses(context, &mut peers, id, &members, opened_at).map(|()| true)
     }
 

@@ -10,6 +10,8 @@ use crate::store::{Store, bind_address, read_account_id, read_address};
 
 /// The `complete_at` of an own group whose creation no other device may have seen.
 const UNPUBLISHED: u64 = i64::MAX as u64;
+/// The `confirmed_at` that only makes each answer start a review of its group. Every gap opens later, so it ends no hold.
+pub const REVIEW_ONLY: u64 = 1;
 
 /// A row of `holes`.
 #[derive(Clone, Copy)]

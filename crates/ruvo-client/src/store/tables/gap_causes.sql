@@ -16,8 +16,9 @@ CREATE TABLE gaps (
 -- A block (5) and undecryptable messages (7) can end without an answer, so they merge with no other cause.
 CREATE UNIQUE INDEX gaps_by_author ON gaps (account_id, device_index, cause IN (5, 7));
 -- Format 5 recorded no cause. It tells only an expiry (4) from the causes that concern all authors (1).
+-- It opened the gap of a new device at 1, which is now REVIEW_ONLY.
 INSERT INTO gaps
-    SELECT account_id, -1, iif(is_unbounded, 1, 4), opened_at, caught_up_version, is_unbounded FROM account_gaps;
+    SELECT account_id, -1, iif(is_unbounded, 1, 4), max(opened_at, 2), caught_up_version, is_unbounded FROM account_gaps;
 INSERT INTO gaps
     SELECT account_id, device_index, 7, max(received_at), 0, 0 FROM undecryptable_messages
     GROUP BY account_id, device_index;
