@@ -193,6 +193,9 @@ although it may hide that the account has left, after which no change of members
 | `silent_gap` on a former member | A blocked admin that had joined after its removal added it again | Any block or unanswered gap is shown in the groups that the account has left |
 | `silent_gap` after a restore and a link | Until its own gap closed, the new device ignored the losses in its siblings' answers. It reported the group as complete, which erased their record | Those losses count at once |
 | `stale_state` for a removed author's write | A second, complete confirmation voided it, but was not sent to its author, which reported no failure | It is sent and served if the author may read its view |
+| `silent_gap` in a late group without any own operation | Only such an operation showed that the lost device had known the group | An add or a removal from before the recovery does too |
+| `silent_gap` after a relay restore and a re-add | The messages of the first membership left no hole | A removal from before the loss extends the gap to the group's members |
+| `silent_gap` for a former member's messages after a restore | A complete cutoff ended its time as a correspondent | Only once the device has the cutoff's last message |
 | `not_supplied` after pruning | A device displayed an edit, which a new device could not without the original's text | An edited message awaits no content |
 
 Wrong steps:

@@ -78,6 +78,9 @@ pub struct Progress {
     /// The sync clock when the relay last lost envelopes of unknown senders, or 0.
     #[serde(default)]
     pub unknown_senders_at: u64,
+    /// The sync clock when the own gap of a link, a restore or a loss on the relay last closed, or 0.
+    #[serde(default)]
+    pub recovered_at: u64,
     /// The relay's count of ended blocks, through which they have a gap.
     #[serde(default)]
     pub unblock_count: u64,

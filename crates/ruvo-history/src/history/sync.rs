@@ -73,10 +73,17 @@ impl History<'_> {
     }
 
     /// Returns the accounts whose missing messages would take effect: the members, and the former members whose removal
-    /// has no complete cutoff.
+    /// has no complete cutoff, or a cutoff whose last message this device lacks.
     pub fn list_authors(&mut self, conversation_id: ConversationId) -> Result<Vec<AccountId>, HistoryError> {
         Ok(if conversation_id.is_group() {
-            self.load_membership(conversation_id)?.list_authors().collect()
+            let membership = self.load_membership(conversation_id)?;
+            let mut account_ids: BTreeSet<_> = membership.list_authors().collect();
+            for Dot { stream, counter } in membership.list_last_messages(self.local_account_id()) {
+                if !self.load_stream(conversation_id, stream)?.known.contains(&counter) {
+                    account_ids.insert(stream.device.account_id);
+                }
+            }
+            account_ids.into_iter().collect()
         } else {
             self.list_known_members(conversation_id)?.iter().map(|member| member.account_id).collect()
         })

@@ -3,7 +3,7 @@
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::{Grant, Membership, Node};
-use crate::{Header, Removal, Role};
+use crate::{Dot, Header, Lane, Removal, Role};
 
 /// How long admins leave the confirmation of a removal to its author.
 const CONFIRMATION_TIMEOUT_MS: u64 = 60_000;
@@ -85,6 +85,16 @@ impl Membership {
             })
         };
         self.grants.keys().copied().filter(may_write)
+    }
+
+    /// Returns the message-lane dots of the cutoffs, except those that precede every add of `account_id`.
+    pub fn list_last_messages(&self, account_id: AccountId) -> impl Iterator<Item = Dot> {
+        let nodes = self.nodes.iter().enumerate().filter(move |&(index, _)| {
+            self.current.is_in_force[index]
+                && self.list_grants(account_id, Role::Member).any(|add| !self.is_ancestor(index, add.node_index))
+        });
+        let dots = nodes.flat_map(|(_, node)| &node.copies).flat_map(|copy| &copy.placement.cutoff);
+        dots.copied().filter(|dot| dot.stream.lane == Lane::Message && self.was_added(dot.stream.device.account_id))
     }
 
     /// Returns the accounts whose admin role only a published provisional removal has ended, ascending.

@@ -364,6 +364,22 @@ fn restored_change_of_members_that_was_redundant_does_not_fail() {
 }
 
 #[test]
+fn former_member_is_a_correspondent_while_its_last_message_may_be_missing() {
+    let ([mut admin, mut removed, mut reader, mut added], id) = create_group(3);
+    let message = removed.send_text(id, "last", 10);
+    admin.receive([&message]);
+    reader.receive(&admin.publish(id, build_removal(1), 20));
+    assert!(reader.open_history().list_correspondents().unwrap().contains(&removed.account_id()));
+
+    reader.receive([&message]);
+    admin.publish(id, Change::AddMembers(derive_account_ids([3])), 30);
+    added.sync_from(&mut admin);
+    for device in [&mut reader, &mut added] {
+        assert!(!device.open_history().list_correspondents().unwrap().contains(&removed.account_id()));
+    }
+}
+
+#[test]
 fn removed_account_is_a_correspondent_until_a_cutoff_is_complete() {
     let ([mut admin, removed], id) = create_group(2);
     admin.has_gap = true;

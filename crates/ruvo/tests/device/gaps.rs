@@ -461,6 +461,45 @@ fn recovered_account_shows_a_gap_in_a_group_that_a_former_member_reveals_later()
 }
 
 #[test]
+fn member_that_is_added_again_gets_what_the_relay_lost_before_its_removal() {
+    let cluster = TestCluster::start();
+    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    member.sync_once();
+    back_up_relay(&cluster);
+    let id = admin.upload(admin.create_group(&[member.account_id()])).conversation_id;
+    admin.send(id, "lost by the relay");
+    admin.publish(id, Change::RemoveMembers(vec![member.account_id()]));
+    restore_relay(&cluster);
+    run_sync_rounds(&[&admin, &member]);
+
+    admin.publish(id, Change::AddMembers(vec![member.account_id()]));
+    run_sync_rounds(&[&member, &admin]);
+    assert_converged(&[&member], id, &["lost by the relay"]);
+}
+
+#[test]
+fn recovered_account_shows_a_gap_in_a_late_group_although_no_own_operation_is_left() {
+    let cluster = TestCluster::start();
+    let ((lost, key), creator) = (SdkDevice::create_recoverable_account(&cluster), SdkDevice::create_account(&cluster));
+    let id = creator.upload(creator.create_group(&[lost.account_id()])).conversation_id;
+    creator.publish(id, Change::RemoveMembers(vec![creator.account_id()]));
+    lost.sync_once();
+    lost.send(id, "the only copy");
+    wait_for_trim(&cluster, &lost);
+    let recovered = SdkDevice::recover_account(&cluster, &key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered]);
+
+    // The end of a block starts an exchange.
+    for is_blocked in [true, false] {
+        creator.set_blocked(lost.account_id(), is_blocked, TIMEOUT).unwrap();
+    }
+    run_sync_rounds(&[&creator, &recovered]);
+    assert_eq!(recovered.list_members(id).unwrap().len(), 1);
+    assert!(recovered.has_gap(id));
+}
+
+#[test]
 fn expiry_during_a_link_makes_the_device_read_the_correspondents_again() {
     let cluster = start_cluster_with_short_retention();
     let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));

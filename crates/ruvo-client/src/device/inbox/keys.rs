@@ -12,7 +12,7 @@ use crate::crypto::inbound_megolm::{InboundSession, InboundSessionId};
 use crate::device::accept;
 use crate::device::context::Context;
 use crate::device::decryption::{DecryptedMessage, DecryptionTask, read_message_index};
-use crate::device::sync::HistorySync;
+use crate::device::sync::{HistorySync, Source};
 use crate::store::Store;
 use crate::wire::{MegolmCiphertext, MegolmKey};
 use crate::{GapCause, Result};
@@ -137,7 +137,7 @@ impl Inbox {
         }
         accept::refresh_author_lists(context, &supplied_operations)?;
         let operations = accept::authenticate_operations(context, supplied_operations)?;
-        accept::apply_operations(context, operations)
+        sync.apply_operations(context, operations, Source::Mailbox)
     }
 
     /// Discards the keys of all stored messages. The pipeline must be empty.

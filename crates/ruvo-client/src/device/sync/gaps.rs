@@ -119,7 +119,7 @@ impl HistorySync {
     ) -> Result<()> {
         self.changed_conversations.extend(conversation_ids);
         if context.progress.unknown_senders_at > 0 {
-            // Its earlier operations may be lost. Those of a group leave a hole, and then arrive by sync.
+            // Its earlier operations may be lost. Those of a group leave a hole, or `late_groups` finds them.
             self.extend_gap_to_members(context, conversation_ids.iter().copied().filter(|id| !id.is_group()))?;
         }
         Ok(())
@@ -207,6 +207,9 @@ impl HistorySync {
             return Ok(());
         }
         let is_own = gap.account_id == context.account_id() && gap.device_index.is_none();
+        if is_own && context.progress.own_gap.is_unbounded {
+            context.progress.recovered_at = advance_sync_clock(context);
+        }
         match gap.device_index {
             _ if is_own => context.progress.own_gap = OwnGap::default(),
             None => context.store.gaps().add_correspondent(gap.account_id, gap.opened_at)?,

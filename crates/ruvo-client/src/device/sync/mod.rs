@@ -4,6 +4,7 @@
 //! - `gaps` opens a gap for each cause, and `blocked_accounts` follows the relay's blocks.
 //! - `withheld_changes` learns whether a block hides a change of members.
 //! - `holes` records what the stored operations themselves show to be missing.
+//! - `late_groups` extends past losses to groups that were unknown then.
 //! - `gap_view` decides which conversations are affected, and `member_changes` whether a group's members may be.
 //!
 //! When it is supplied:
@@ -24,6 +25,7 @@ mod gap_view;
 mod gaps;
 mod group_suppliers;
 mod holes;
+mod late_groups;
 mod member_changes;
 mod membership_merge;
 mod own_gap;
@@ -39,6 +41,7 @@ use std::time::{Duration, Instant};
 
 pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
+pub(super) use late_groups::Source;
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, describe_replaced_copy};

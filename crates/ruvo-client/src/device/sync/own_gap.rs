@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{AuthenticOperation, ConversationId};
+use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
@@ -148,27 +148,6 @@ impl HistorySync {
         }
         Ok(is_supplied)
     }
-}
-
-/// Records the unknown groups in which `operations` show that a lost or restored device wrote, after the own gap has
-/// closed with a loss. A member's complete answer ends that.
-pub(super) fn record_late_groups(context: &mut Context, operations: &[AuthenticOperation]) -> Result<()> {
-    let account_id = context.account_id();
-    let payloads = operations.iter().map(|operation| &operation.operation().header.payload);
-    let ids: BTreeSet<_> =
-        payloads.filter(|it| it.identity.author == account_id).map(|it| it.conversation_id).collect();
-    if ids.is_empty()
-        || context.store.gaps().find(account_id)?.is_some()
-        || !GapView::load(context)?.has_lost_own_conversations()
-    {
-        return Ok(());
-    }
-    for id in ids {
-        if context.history.run(&context.store, |history| Ok(history.has_unknown_members(id)?))? {
-            context.store.gaps().add_unrecoverable(id)?;
-        }
-    }
-    Ok(())
 }
 
 /// Records what all complete answers report as lost. Each of them has supplied the rest.

@@ -9,7 +9,7 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::damage::{omit_reported_dots, record_reported_damage};
 use super::group_suppliers::select_filter;
-use super::own_gap::record_late_groups;
+use super::late_groups::Source;
 use super::{HistorySync, Reachability, check_reachability, compute_past_time};
 use crate::Result;
 use crate::device::context::Context;
@@ -89,11 +89,8 @@ impl HistorySync {
                 recovered_dots.entry(conversation_id).or_default().push(header.dot());
             }
         }
-        if is_recovered {
-            record_late_groups(context, &operations)?;
-        }
         recovered_dots.into_iter().try_for_each(|(id, dots)| self.forward_operations(context, id, &dots))?;
-        accept::apply_operations(context, operations)?;
+        self.apply_operations(context, operations, Source::Sync)?;
         // They may have revealed a member, whose messages their supplier lacks too.
         self.extend_gap_to_members(context, control_ids)
     }

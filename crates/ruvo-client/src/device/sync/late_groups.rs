@@ -1,0 +1,60 @@
+//! Extends past losses to the groups that the account was in at the time, and that the device finds only now.
+
+use std::collections::BTreeSet;
+
+use ruvo_history::{Action, AuthenticOperation, Header};
+use ruvo_protocol::AccountId;
+
+use super::{GapView, HistorySync};
+use crate::Result;
+use crate::device::accept;
+use crate::device::context::Context;
+
+/// How operations have reached the device.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    Mailbox,
+    Sync,
+}
+
+impl HistorySync {
+    /// Applies `operations`, and records the gaps of the groups that they reveal.
+    pub(in crate::device) fn apply_operations(
+        &mut self,
+        context: &mut Context,
+        operations: Vec<AuthenticOperation>,
+        source: Source,
+    ) -> Result<()> {
+        let list_groups_before = |lost_at: u64| -> BTreeSet<_> {
+            let headers = operations.iter().filter(|_| lost_at > 0).map(|operation| &operation.operation().header);
+            headers
+                .filter(|header| reveals_membership(header, context.account_id(), source))
+                .filter(|header| header.time_ms().is_some_and(|it| context.progress.read_sync_time(it) <= lost_at))
+                .map(|header| header.payload.conversation_id)
+                .collect()
+        };
+        let [store_loss_ids, relay_loss_ids] =
+            [context.progress.recovered_at, context.progress.unknown_senders_at].map(list_groups_before);
+        if !store_loss_ids.is_empty() && GapView::load(context)?.has_lost_own_conversations() {
+            for id in store_loss_ids {
+                // A lost or restored device may have had the only copy of a message. A member's complete answer ends that.
+                if context.history.run(&context.store, |history| Ok(history.has_unknown_members(id)?))? {
+                    context.store.gaps().add_unrecoverable(id)?;
+                }
+            }
+        }
+        accept::apply_operations(context, operations)?;
+        self.extend_gap_to_members(context, relay_loss_ids)
+    }
+}
+
+/// Whether `header` shows that `account_id` was in its group. The mailbox repeats a removal before the next add, whereas
+/// an add in the mailbox is usually new.
+fn reveals_membership(header: &Header, account_id: AccountId, source: Source) -> bool {
+    let added_ids = match &header.payload.action {
+        Action::ChangeMembers { removals, .. } if removals.iter().any(|it| it.account_id == account_id) => return true,
+        Action::CreateGroup { members } | Action::ChangeMembers { add_members: members, .. } => &members[..],
+        _ => &[],
+    };
+    source == Source::Sync && (header.payload.identity.author == account_id || added_ids.contains(&account_id))
+}
