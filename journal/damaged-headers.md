@@ -41,7 +41,7 @@ The oracle first treated such a device like one that has lost its store. With `-
 Three of those seeds (1373, 1615, 2245) missed a message without a gap. In each, a device had damaged its own creation or its only add
 of a group. That header was its only record of the members, so it asked nobody, sent to nobody else, and reported no gap to them.
 No rule can name the accounts that a lost header named. Every membership operation therefore keeps its second copy, at one row each.
-The migration does not copy those of format 5, for which the rules above remain.
+The migration adds the copies and checksums for format 5, also for its outbox. The rules above remain for earlier damage.
 
 ## Private lane and truncated files
 
@@ -50,12 +50,41 @@ A hole in the private lane set `has_gap`, for good on an account with one device
 A truncated file is extended with zeros, which makes its lost items damaged ones. A missing file stays an error, because it may only
 be misplaced, and the repair would discard every record.
 
-## Open failures
+## Answers name the damaged dots
 
-The oracle now excuses only the conversation and the lane of the damaged header, and no longer a gap of the whole account. With it,
-79 of seeds 0 to 2,499 fail, and none misses a message: 78 with `false_gap` (4, 36, 62), and 1256 with `state_leak`. There, a device
-lost the only copy of a newer value of state, and gave the overwritten one to a member that it then added.
+Once the oracle excused only the conversation and the lane of the damaged header, 78 of seeds 0 to 2,499 failed with `false_gap`.
+An answer reported damage as a gap in all of the author's operations, and its own as a restore. The requester showed that in other
+conversations, as a private gap or as missing conversations, and often recorded it as a permanent loss.
 
-The probable cause of most false gaps is that an answer reports damage as a gap in all of the author's operations, which the requester
-shows in other conversations, as a private gap, or as missing conversations. The option is therefore off by default, also with
-`--all-features`.
+| Option | Assessment |
+|---|---|
+| Report the conversation as unrecoverable | Not built. Nothing tells when the missing operation has arrived from another device |
+| Derive the gap from each device's latest answer | Not built. Asking, holding and reporting would each need a new case |
+| **Report the dots, which become holes** | Chosen. A hole already asks, shows, is passed on and closes. By itself, this passed seeds 0 to 599 |
+
+The reported dots are apart from a stream's highest counter, or a removed member could raise its cutoff. A lost header no longer has an
+audience, so a group's dot may never be supplied. A complete answer marks it as omitted. Merely deleting it would let two devices report
+it to each other forever.
+
+The report used to be added after the last page, which missed damage that was found and repaired in between. It is now made when the
+answer is planned, and new damage restarts unfinished answers. The first test of that passed without the restart, because the first
+page loads 64 records and so failed in the planning's transaction.
+
+## Conversation state has a permanent copy
+
+In seed 1256, a device lost the only copy of a value, and gave the overwritten one to a member that it then added.
+
+| Option | Assessment |
+|---|---|
+| Hold the add | Forever, if no device has the value |
+| Omit all state from the add while a control stream is damaged | The member would silently lack the current values of other keys |
+| Omit what the removed row's key and timestamp show to be overwritten | A device that is linked afterwards has no such row, and would leak the value |
+| **Copy every header of the control lane** | Chosen. It widens an existing rule, loses no value, and a damaged title no longer holds the group |
+
+Messages and read markers get no copy. With 5% of the `history_store` benchmark's 100,000 operations changed to writes of state, the
+store grew from 53 to 56 MiB. CPU time was 3.04, 2.43 and 1.96 s without the copies and 2.19, 1.89 and 2.12 s with them, alternately in
+a development build at a load average of 115, so the noise exceeds any difference. A value whose header was damaged before the migration
+from format 5 has no copy, and can still be lost in this way.
+
+With both changes and header damage in every seed, 1 of seeds 3,000,000 to 3,003,599 failed, with a false gap in a conversation without damage.
+Header damage is now a feature of 15% of the seeds.

@@ -49,9 +49,6 @@ struct Arguments {
     /// Make most actions changes of members, in every seed with that feature instead of a tenth.
     #[arg(long)]
     churn: bool,
-    /// Also flip bits in stored headers. The oracle then accepts more gaps and holds, so no other option includes it.
-    #[arg(long)]
-    damage_headers: bool,
     /// Generate no other features than these.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Feature>,
@@ -112,7 +109,6 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     };
     let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
     scenario.has_churn |= arguments.churn;
-    scenario.features.extend(arguments.damage_headers.then_some(Feature::HeaderDamage));
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
     let mut users = Users::new(scenario, directory);
     users.run();

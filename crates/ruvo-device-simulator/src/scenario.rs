@@ -36,12 +36,11 @@ pub enum Feature {
     /// A bit of a stored text flips.
     Damage,
     /// A bit of a stored header flips.
-    #[value(skip)]
     HeaderDamage,
 }
 
 /// The probability that a seed has each feature. A seed with few reaches states that a uniform mix rarely does.
-const FEATURE_PROBABILITIES: [(Feature, f64); 14] = [
+const FEATURE_PROBABILITIES: [(Feature, f64); 15] = [
     (Feature::Membership, 0.7),
     (Feature::Block, 0.3),
     (Feature::Prune, 0.25),
@@ -56,6 +55,7 @@ const FEATURE_PROBABILITIES: [(Feature, f64); 14] = [
     (Feature::Clock, 0.3),
     (Feature::LargeGroup, 0.01),
     (Feature::Damage, 0.15),
+    (Feature::HeaderDamage, 0.15),
 ];
 
 /// The fixed parameters of one seed.

@@ -31,8 +31,7 @@ fn seeds_with_sampled_features_have_no_violation() {
 #[test]
 fn seeds_with_all_features_have_no_violation() {
     let counters = &assert_no_violation("--seed 0 --seed-count 20 --all-features")["counters"];
-    let activities =
-        "ChangeMembers Block Prune Link Revoke Recover RestoreDevice Crash Expire RestoreRelay ToggleNodes";
+    let activities = "ChangeMembers Block Prune Link Revoke Recover RestoreDevice Crash Expire RestoreRelay ToggleNodes DamageHeader";
     let names = activities.split(' ').map(|activity| format!("activities.{activity}"));
     for name in names.chain(["events.resync_required", "events.restore_detected", "held_operations"].map(String::from))
     {
