@@ -63,8 +63,8 @@ The faults of membership and the livelock are in [membership-faults.md](membersh
 
 ## Open failures
 
-Seeds 0 to 7,499 are not clean. These failed when this was written, and a seed replays only with the same build:
+These failed when this was written, and a seed replays only with the same build:
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 613930 | `delivery_order` | A device applies its mailbox before it learns of a block by another own device, so the gap shows about 100 ms late. Waiting for the list would add a round trip to each login |
+| 1013581 at 1b90b36 | `stale_state` | An admin lacks a title because it blocks its author, and adds a member. That member shows the admin's value without a gap until the author reveals the title or the block ends. Naming the author in the add would reveal the block. A flag in the add would need an answer that ends the gap, which nobody can give once the admin has left a group of two |
