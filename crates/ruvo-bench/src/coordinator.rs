@@ -51,8 +51,8 @@ struct Coordinator<'a> {
     workers: WorkerPool,
     /// `None` for an existing cluster.
     relay: Option<&'a LocalRelay>,
-    /// The resident memory of `relay` before the devices logged in.
-    rss_before_logins_bytes: Option<u64>,
+    /// The resident memory of `relay` without accounts. A later baseline would include memory that connections reuse.
+    initial_rss_bytes: Option<u64>,
     /// Present for an existing cluster whose map is known.
     external_faults: Option<(&'a ExternalFaults, &'a ClusterMap)>,
     has_remote_workers: bool,
@@ -171,7 +171,7 @@ fn run_in_directory(
         workload,
         workers,
         relay: relay.as_ref(),
-        rss_before_logins_bytes: None,
+        initial_rss_bytes: relay.as_ref().map(LocalRelay::sum_rss_bytes),
         external_faults,
         has_remote_workers,
         phase_count: 0,
@@ -246,7 +246,6 @@ impl Coordinator<'_> {
         let started_at = Instant::now();
         self.broadcast_command(Command::CreateAccounts, |_| Ok(()))?;
         let sign_up_s = started_at.elapsed().as_secs_f64();
-        self.rss_before_logins_bytes = self.relay.map(LocalRelay::sum_rss_bytes);
 
         let online_count = population.online_count();
         self.log_progress(&format!("logging in {online_count} devices"));

@@ -64,15 +64,15 @@ pub(crate) struct TrafficOutcome {
     pub start_unix_s: f64,
     /// The packets from and to all simulated devices during the measured interval, on a private network.
     pub device_packet_count: Option<u64>,
-    /// Of a local cluster.
+    /// Of a local cluster without traffic.
     pub relay_memory: Option<RelayMemory>,
 }
 
 /// The sum of the nodes' resident memory.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct RelayMemory {
-    /// When the accounts exist and no simulated device is connected.
-    pub before_logins_bytes: u64,
+    /// Before any account exists.
+    pub initial_bytes: u64,
     /// At the end of the measured interval.
     pub final_bytes: u64,
 }
@@ -234,7 +234,7 @@ impl TrafficReport {
                 .map(|count| divide_by_devices(count as f64) * 60.0 / plan.duration_s),
             relay_bytes_per_device: outcome
                 .relay_memory
-                .map(|memory| divide_by_devices(memory.final_bytes as f64 - memory.before_logins_bytes as f64)),
+                .map(|memory| divide_by_devices(memory.final_bytes as f64 - memory.initial_bytes as f64)),
             relay_memory: outcome.relay_memory,
             relay_counters,
             steps,

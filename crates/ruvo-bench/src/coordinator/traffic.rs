@@ -250,8 +250,9 @@ impl Coordinator<'_> {
             faults,
             start_unix_s,
             device_packet_count: packet_counts.last().zip(packet_counts.first()).map(|(last, first)| last - first),
-            relay_memory: (self.rss_before_logins_bytes.zip(final_rss_bytes))
-                .map(|(before_logins_bytes, final_bytes)| RelayMemory { before_logins_bytes, final_bytes }),
+            relay_memory: (self.initial_rss_bytes.zip(final_rss_bytes))
+                .filter(|_| self.workload.peak_rate() == 0.0)
+                .map(|(initial_bytes, final_bytes)| RelayMemory { initial_bytes, final_bytes }),
         })
     }
 }

@@ -102,8 +102,9 @@ fn report_separates_the_unavailable_shards_and_the_devices_of_failed_nodes() {
 #[test]
 fn private_network_counts_only_the_packets_of_simulated_devices() {
     let workload = format!("{SMALL_WORKLOAD}private_network = true\nwarmup_s = 3");
-    let [idle_count, busy_count] = ["0", "200"]
-        .map(|rate| get_number(&run_workload(&workload, &["--rate", rate]), "/packets_per_device_per_minute"));
+    let reports = ["0", "200"].map(|rate| run_workload(&workload, &["--rate", rate]));
+    assert_eq!(reports.each_ref().map(|report| report["relay_bytes_per_device"].is_number()), [true, false]);
+    let [idle_count, busy_count] = reports.map(|report| get_number(&report, "/packets_per_device_per_minute"));
     // Each of the 84 devices sends 140 operations per minute, and the SDK sample alone would add about 100 packets.
     assert!(idle_count < 50.0 && busy_count > 140.0, "{idle_count} packets when idle, and {busy_count} when busy");
 }
