@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, Message, ShardInfo};
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId, extract_generation};
 use ruvo_replication::{Confirmation, ConfirmationRequest, RecoveryWaitReason, ReplicaCondition};
 
+use crate::build_configuration;
 use crate::node::Node;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -135,8 +136,15 @@ impl Node {
 
 /// Returns the ID and the first hash of the next row after that of `shard_id` whose shard exists.
 pub fn find_next_shard(map: &ClusterMap, shard_id: ShardId) -> Option<(ShardId, u64)> {
-    let mut later_shards = map.shards.iter().skip_while(|row| row.shard_id != shard_id).skip(1);
-    later_shards.find(|row| row.parent_version.is_none()).map(|row| (row.shard_id, row.first_hash))
+    let mut rows = map.shards.iter().skip_while(|row| row.shard_id != shard_id);
+    let parent = build_configuration(map, rows.next()?).unwrap_or_default();
+    // In the shard's own history, a child's version exceeds that of every configuration which still has its hashes.
+    let is_from_fork = |row: &ShardInfo| {
+        parent.range().is_some_and(|range| range.contains(row.first_hash))
+            && row.configuration_version <= parent.version()
+            && extract_generation(row.configuration_version) == extract_generation(parent.version())
+    };
+    rows.find(|row| row.parent_version.is_none() && !is_from_fork(row)).map(|row| (row.shard_id, row.first_hash))
 }
 
 fn build_shard_confirmation(map: &ClusterMap, shard: &ShardInfo) -> Confirmation {
@@ -146,5 +154,29 @@ fn build_shard_confirmation(map: &ClusterMap, shard: &ShardInfo) -> Confirmation
         target_version: shard.target_version,
         has_started: shard.has_started,
         next_shard,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message as _;
+    use ruvo_controller::Policy;
+    use ruvo_protocol::{ClusterId, HashRange};
+    use ruvo_replication::Configuration;
+
+    use super::*;
+    use crate::grid::tests::build_nodes;
+
+    #[test]
+    fn next_shard_is_no_child_that_an_equally_recent_parent_still_covers() {
+        let nodes = build_nodes(3, |index| index);
+        let mut map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
+        let unsplit_range = HashRange { first: 0, last: map.shards[2].first_hash - 1 };
+        map.shards[0].configuration = Configuration::new(Some(unsplit_range), &map.shards[0].replicas).encode_to_vec();
+        for (child_version, expected_index) in [(2, 1), (1, 2)] {
+            map.shards[1].configuration_version = child_version;
+            let expected_row = &map.shards[expected_index];
+            assert_eq!(find_next_shard(&map, ShardId(0)), Some((expected_row.shard_id, expected_row.first_hash)));
+        }
     }
 }
