@@ -48,9 +48,6 @@ Supplying their messages too would repeat the whole history.
   voided an acknowledged add. A timeout would only make that rarer. An unmodified device stops at the provisional removal.
 - **A former member keeps a message that is voided later.** Sending it the confirmation would reveal the changes of members among its
   ancestors. Sending it only while its own removal is provisional would fix the seed that showed this, but not the class.
-- **An admin that the operator deletes stays the admin.** A member could claim that it is deleted, but other devices could check that only
-  with the relay. That would make the relay an authority on membership, and a restore of the relay would revert the fact. A claim
-  that all other members have signed needs no relay, but waits for each of them. It is not built. A leaving admin removes the deleted accounts that it knows.
 - **Version 0.1.0 ignores a successor.** Its rules accept a change only with an admin grant, and only an effective operation of an admin
   gives one. A group without an admin has neither, so no encoding can help. Refusing the successor's changes would be worse: the removed
   member would then read everybody's messages, instead of only those of old devices. The changelog has the upgrade step.

@@ -115,6 +115,8 @@ impl Reader<'_> {
         for length in 1..envelopes.len() {
             unapplied.extend(self.decrypt_operations(&envelopes[..length])?.unwrap_or_default());
         }
+        // Only the device itself verifies a deletion notice.
+        unapplied.retain(|operation| operation.operation().header.payload.find_deleted_account().is_none());
         let (mut store, mut cache) = (SqliteHistoryStore::new(&self.store), MembershipCache::default());
         let status = History::new(&mut store, &mut cache, self.local_device).preview(message, &unapplied)?;
         Ok(match (status, content.clone().and_then(|content| Content::decode(content).ok())) {

@@ -7,6 +7,7 @@
 mod cache;
 mod changes;
 mod confirmations;
+mod deletions;
 mod evaluation;
 mod graph;
 mod rescan;
@@ -21,7 +22,8 @@ use confirmations::UnconfirmedGrant;
 use evaluation::Evaluation;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
-pub(crate) use graph::{list_new_roles, list_required_roles};
+use graph::list_required_roles;
+pub(crate) use graph::{list_action_roles, list_new_roles};
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
@@ -34,6 +36,8 @@ pub(crate) struct Membership {
     nodes: Vec<Node>,
     node_indexes: HashMap<MembershipId, usize>,
     grants: BTreeMap<AccountId, Vec<Grant>>,
+    /// The deletion notices, by the account that they name.
+    notice_indexes: BTreeMap<AccountId, Vec<usize>>,
     current: Arc<Evaluation>,
     heads: View,
     members: Arc<[AccountId]>,
@@ -145,7 +149,7 @@ impl Membership {
         let author_grants = self.list_rank_grants(author);
         let is_in_view = |index| self.expand_view(&self.heads).is_some_and(|view| view.contains(index));
         let grants = self.list_grants(account_id, Role::Admin);
-        let mut grants = grants.filter(|grant| !self.is_ended(grant, &self.current) && is_in_view(grant.node_index));
+        let mut grants = grants.filter(|grant| self.prevents_removal(grant) && is_in_view(grant.node_index));
         author == account_id || grants.all(|grant| self.outranks(&author_grants, grant.node_index))
     }
 
@@ -326,8 +330,11 @@ impl Membership {
         let mut heads = View::new();
         for (index, node) in self.nodes.iter().enumerate().rev() {
             let is_removal = !node.payload().action.removals().is_empty();
+            let may_refute_claim = node.is_valid && self.is_deleted(node.author());
             let is_head = !is_ancestor[index]
-                && (self.current.is_effective[index] || (self.current.is_in_force[index] && is_removal))
+                && (self.current.is_effective[index]
+                    || (self.current.is_in_force[index] && is_removal)
+                    || may_refute_claim)
                 && !node.copies[0].has_unknown_action();
             if is_head {
                 heads.push(node.id);
@@ -355,6 +362,11 @@ impl Membership {
             self.list_live_grants(account_id, role, &self.current).map(|grant| grant.node_index).collect();
         let is_earliest = |&index: &usize| !indexes.iter().any(|&other| self.is_ancestor(other, index));
         indexes.iter().copied().filter(is_earliest).collect()
+    }
+
+    /// Whether only an admin that outranks the admin `grant` can remove its account.
+    fn prevents_removal(&self, grant: &Grant) -> bool {
+        !self.is_ended(grant, &self.current) && self.has_rank(grant.node_index, &self.current)
     }
 
     fn collect_members(&self, evaluations: &[Arc<Evaluation>]) -> Arc<[AccountId]> {

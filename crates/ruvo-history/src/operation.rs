@@ -448,6 +448,20 @@ impl Payload {
             if add_members.is_empty() && removals.is_empty() && add_admins[..] == [self.identity.author])
     }
 
+    /// If this is a *deletion notice*, returns the account whose roles it ends. A notice is a provisional removal of one
+    /// account without an authorization. Apply it only if the relay confirms that the account is deleted.
+    pub fn find_deleted_account(&self) -> Option<AccountId> {
+        let Action::ChangeMembers { add_members, add_admins, removals, is_provisional: true } = &self.action else {
+            return None;
+        };
+        let account_id = removals.first()?.account_id;
+        let is_notice = self.authorization.is_empty()
+            && add_members.is_empty()
+            && add_admins.is_empty()
+            && removals.iter().all(|removal| removal.account_id == account_id);
+        is_notice.then_some(account_id)
+    }
+
     /// Whether the operation keeps its effect after an equivocation or a refusal. An erasure cannot be undone, read
     /// markers only accumulate, and other accounts' operations build on membership operations.
     pub(crate) fn is_irrevocable(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use ruvo_history::{AuthenticOperation, Lane, Operation, OperationError};
+use ruvo_protocol::DeviceAddress;
 
 use super::context::Context;
 use super::get_thread_pool;
@@ -15,9 +16,11 @@ const MIN_BACKGROUND_DROP_COUNT: usize = 128;
 /// Fetches the device lists that lack an author of newly received operations. The supplier may know a later version.
 pub fn refresh_author_lists(context: &mut Context, supplied_operations: &[SuppliedOperation]) -> Result<()> {
     for (supplier, operation) in supplied_operations {
-        if let Ok(operation) = operation
-            && operation.requires_signature(context.account_id(), supplier.account_id)
-        {
+        let Ok(operation) = operation else { continue };
+        if let Some(account_id) = operation.header.payload.find_deleted_account() {
+            context.directory.refresh_deletion(&context.store, account_id)?;
+        }
+        if operation.requires_signature(context.account_id(), supplier.account_id) {
             let author = operation.header.device();
             context.directory.refresh_list(&context.store, author.account_id, author.device_index.0)?;
         }
@@ -26,7 +29,7 @@ pub fn refresh_author_lists(context: &mut Context, supplied_operations: &[Suppli
 }
 
 /// Returns the authentic operations and reports the others. An operation that needs its author's signature waits
-/// in the store until the author's device list is known.
+/// in the store until the author's device list is known, and a deletion notice until the relay has answered.
 pub fn authenticate_operations(
     context: &mut Context,
     supplied_operations: Vec<SuppliedOperation>,
@@ -35,6 +38,7 @@ pub fn authenticate_operations(
     let (mut results, mut signed_operations) = (Vec::with_capacity(supplied_operations.len()), Vec::new());
     for (supplier, operation) in supplied_operations {
         match operation {
+            Ok(operation) if !check_deletion_notice(context, supplier, &operation)? => {}
             Ok(operation) if operation.requires_signature(account_id, supplier.account_id) => {
                 let author = operation.header.device();
                 match context.directory.resolve_device(&context.store, author)? {
@@ -44,7 +48,7 @@ pub fn authenticate_operations(
                         let signing_key = current_key.or_else(|| keys.pop());
                         signed_operations.push((supplier, operation, signing_key, keys));
                     }
-                    None => context.store.unverified().insert(supplier, &operation)?,
+                    None => context.store.unverified().insert(author, supplier, &operation)?,
                 }
             }
             operation => results.push((
@@ -66,6 +70,24 @@ pub fn authenticate_operations(
         result.map_err(|error| context.report_invalid_envelope(supplier, error)).ok()
     };
     Ok(results.into_iter().filter_map(report_failure).collect())
+}
+
+/// Returns false if `operation` is a deletion notice that the relay has not confirmed. It then waits in the store, or is
+/// reported as invalid.
+fn check_deletion_notice(context: &mut Context, supplier: DeviceAddress, operation: &Operation) -> Result<bool> {
+    let Some(account_id) = operation.header.payload.find_deleted_account() else { return Ok(true) };
+    match context.directory.resolve_deletion(&context.store, account_id)? {
+        Some(true) => return Ok(true),
+        Some(false) => context.report_invalid_envelope(
+            supplier,
+            format!("a deletion notice names account {account_id}, which is not deleted"),
+        ),
+        None => {
+            let awaited_device = context.directory.compute_next_device(&context.store, account_id)?;
+            context.store.unverified().insert(awaited_device, supplier, operation)?;
+        }
+    }
+    Ok(false)
 }
 
 pub fn apply_operations(context: &mut Context, operations: Vec<AuthenticOperation>) -> Result<()> {

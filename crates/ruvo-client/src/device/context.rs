@@ -1,5 +1,7 @@
 //! What all components of the device share.
 
+use std::collections::BTreeSet;
+
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceList};
 
 use super::history_access::HistoryAccess;
@@ -32,6 +34,8 @@ pub struct Context {
     pub correspondent_version: u64,
     /// The first own operation since the store was opened. No restored backup contained it or a later one.
     pub first_created_handle: Option<ruvo_history::OperationHandle>,
+    /// The groups in which a call has failed with `not_admin`, until the relay is asked whether their admins are deleted.
+    pub admin_check_group_ids: BTreeSet<ruvo_history::ConversationId>,
 }
 
 impl Context {

@@ -107,6 +107,7 @@ impl Device {
                 has_more_work: false,
                 correspondent_version: 0,
                 first_created_handle: None,
+                admin_check_group_ids: Default::default(),
             },
             config,
             session_number: 0,

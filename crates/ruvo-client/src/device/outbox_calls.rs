@@ -1,6 +1,6 @@
 //! The app's calls that add to the outbox, change it or ask about it.
 
-use ruvo_history::{ConversationId, Draft, OperationId};
+use ruvo_history::{ConversationId, Draft, HistoryError, OperationId};
 
 use super::Device;
 use super::outbox::{self, FailedOperation, HeldOperation, HoldReason, Receipt};
@@ -12,7 +12,7 @@ impl Device {
         if self.context.progress.has_revoked_itself {
             return Err(Error::DeviceRevoked);
         }
-        self.run_transaction(|device| {
+        let result = self.run_transaction(|device| {
             let add_draft = |draft| {
                 let is_new_group = matches!(draft, Draft::CreateGroup { .. });
                 let receipt = outbox::add_draft(&mut device.context, draft, wall_time_ms)?;
@@ -22,7 +22,14 @@ impl Device {
                 Ok(receipt)
             };
             drafts.into_iter().map(add_draft).collect()
-        })
+        });
+        // If the admins are deleted, the next sync gives the group a successor.
+        if let Err(Error::History(error)) = &result
+            && let HistoryError::NotAdmin { conversation_id, .. } = **error
+        {
+            self.context.admin_check_group_ids.insert(conversation_id);
+        }
+        result
     }
 
     /// Makes every later [`Self::submit`] fail.

@@ -57,7 +57,7 @@ impl Device {
                     Some(response::Kind::DeviceList(list)) => list,
                     _ => Default::default(),
                 };
-                context.store.sync_peers().set_deleted(request.account_id, is_deleted)?;
+                self.sync.record_account_state(context, request.account_id, is_deleted)?;
                 if context.directory.complete_request(&context.store, request, &entries)? {
                     uplink.forget_unreachable_devices(request.account_id);
                 }

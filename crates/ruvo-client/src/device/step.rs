@@ -217,7 +217,7 @@ impl Device {
             SessionEvent::SendCompleted { send_sequence, result } => {
                 let mut uplink = Uplink::new(session, &mut self.uplink_state);
                 let result = result.map(|result| *result).unwrap_or_default();
-                outbox::handle_send_completion(&mut self.context, &mut uplink, send_sequence, result)?;
+                outbox::handle_send_completion(&mut self.context, &mut uplink, &mut self.sync, send_sequence, result)?;
                 outcome.require(uplink.finish());
             }
             SessionEvent::SendDeferred(error) => tracing::debug!(%error, "the relay deferred a send"),

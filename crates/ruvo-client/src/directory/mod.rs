@@ -127,6 +127,23 @@ impl Directory {
         self.resolve_list(store, account_id, version).map(drop)
     }
 
+    /// Returns whether the relay reports the account as deleted, or `None` until it has answered a request for the list.
+    pub fn resolve_deletion(&mut self, store: &Store, account_id: AccountId) -> Result<Option<bool>> {
+        let next_device = self.compute_next_device(store, account_id)?;
+        self.resolve_device(store, next_device)?.map(|_| store.sync_peers().is_deleted(account_id)).transpose()
+    }
+
+    /// Makes [`Self::resolve_deletion`] wait for a new answer.
+    pub fn refresh_deletion(&mut self, store: &Store, account_id: AccountId) -> Result<()> {
+        let next_device = self.compute_next_device(store, account_id)?;
+        self.refresh_list(store, account_id, next_device.device_index.0)
+    }
+
+    /// Returns the first address beyond the stored list. Resolving it needs an answer of the relay.
+    pub fn compute_next_device(&mut self, store: &Store, account_id: AccountId) -> Result<DeviceAddress> {
+        Ok(DeviceAddress { account_id, device_index: DeviceIndex(self.load_list(store, account_id)?.version() + 1) })
+    }
+
     /// Returns the next request to send. [`Self::complete_request`] must follow.
     pub fn poll_request(&mut self, store: &Store) -> Result<Option<ListRequest>> {
         let Some(account_id) = self.unrequested_accounts.pop_first() else { return Ok(None) };

@@ -10,7 +10,7 @@ use ruvo_protocol::AccountId;
 
 use super::History;
 use crate::error::check_limit;
-use crate::membership::{Author, MemberChange, Membership, list_required_roles};
+use crate::membership::{Author, MemberChange, Membership, list_action_roles};
 use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 /// The heads of a view. Beyond it, a no-op merges them, so that messages do not grow with concurrent changes.
 const MAX_HEAD_COUNT: usize = 32;
 /// The heads that one no-op merges.
-pub(super) const MAX_MERGED_HEAD_COUNT: usize = 1_000;
+const MAX_MERGED_HEAD_COUNT: usize = 1_000;
 /// The edits that an edit supersedes. The timestamps decide against any others.
 const MAX_SUPERSEDED_COUNT: usize = 64;
 /// The ranges of one read marker. A larger marker is split.
@@ -51,6 +51,14 @@ pub enum Draft {
         conversation_id: ConversationId,
         /// The removals to confirm.
         removals: Vec<Removal>,
+    },
+    /// Ends the roles of a member that the relay reports as deleted, as if it had left. If it was the last admin, the
+    /// earliest member succeeds it.
+    ReportDeletion {
+        /// The group.
+        conversation_id: ConversationId,
+        /// The deleted account.
+        account_id: AccountId,
     },
     /// Follows an own operation that the relay refused and that cannot be undone with a no-op. That shows its
     /// recipients a gap, so they get it by sync.
@@ -160,6 +168,7 @@ impl History<'_> {
                 (ConversationId::derive_group(identity, members), None)
             }
             Draft::MergeMembership { conversation_id, .. }
+            | Draft::ReportDeletion { conversation_id, .. }
             | Draft::RevealOperation { conversation_id, .. }
             | Draft::Change { conversation_id, .. } => {
                 (conversation_id, self.require_conversation(conversation_id)?.decode_direct_peer()?)
@@ -171,6 +180,7 @@ impl History<'_> {
             Draft::OpenDirect { .. } => builder.open_direct()?,
             Draft::CreateGroup { members } => builder.create_group(members)?,
             Draft::MergeMembership { removals, .. } => builder.merge_membership(removals)?,
+            Draft::ReportDeletion { account_id, .. } => builder.report_deletion(account_id)?,
             Draft::RevealOperation { handle, .. } => builder.reveal_operation(handle)?,
             Draft::Change { change, .. } => builder.add_change(change)?,
         }
@@ -202,10 +212,17 @@ impl<R: Rng> Builder<'_, '_, R> {
             payload = self.authorize(payload)?;
         } else {
             // It has no effect, but its dot shows the members what they lack.
-            payload.audience = vec![membership.heads().iter().copied().take(MAX_MERGED_HEAD_COUNT).collect()];
+            payload.audience = vec![list_merged_heads(&membership)];
             payload.authorization = Vec::from_iter(membership.find_last_add(payload.identity.author));
         }
         self.add_operation(payload, None)
+    }
+
+    fn report_deletion(&mut self, account_id: AccountId) -> Result<(), HistoryError> {
+        let membership = self.load_membership()?;
+        let action = self.build_author(&membership).plan_deletion_notice(account_id)?;
+        let audience = vec![list_merged_heads(&membership)];
+        self.add_operation(Payload { audience, ..self.build_payload(Lane::Control, action) }, None)
     }
 
     fn reveal_operation(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
@@ -417,13 +434,13 @@ impl<R: Rng> Builder<'_, '_, R> {
         if self.direct_peer.is_some() || payload.lane == Lane::Private {
             return Ok(payload);
         }
-        if list_required_roles(&payload).contains(&Role::Admin) {
+        if list_action_roles(&payload).contains(&Role::Admin) {
             self.claim_admin_role()?;
         }
         let mut membership = self.load_membership()?;
         payload.authorization = self.build_author(&membership).list_authorization(&payload)?;
         while membership.heads().len() > MAX_HEAD_COUNT {
-            let heads = membership.heads().iter().copied().take(MAX_MERGED_HEAD_COUNT).collect();
+            let heads = list_merged_heads(&membership);
             let no_op = self.build_auxiliary_payload(Lane::Control, Action::NoOp);
             let no_op = Payload { audience: vec![heads], authorization: payload.authorization.clone(), ..no_op };
             self.add_operation(no_op, None)?;
@@ -468,4 +485,9 @@ impl<R: Rng> Builder<'_, '_, R> {
         self.created.handles.push(self.history.insert_pending(payload, placement, content)?);
         Ok(())
     }
+}
+
+/// Returns the heads of `membership` that fit in the view of one operation.
+pub(super) fn list_merged_heads(membership: &Membership) -> View {
+    membership.heads().iter().copied().take(MAX_MERGED_HEAD_COUNT).collect()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{ConversationId, HistoryError, Lane};
+use crate::{ConversationId, HistoryError, Lane, Record};
 
 impl History<'_> {
     /// Resolves again every stored operation on which the rules of store format 5 can differ from the current ones.
@@ -23,6 +23,16 @@ impl History<'_> {
             self.flush()?;
         }
         Ok(())
+    }
+
+    /// Returns the stored deletion notices. Format 5 took them for invalid operations, and did not verify them.
+    pub fn list_deletion_notices(&mut self) -> Result<Vec<Record>, HistoryError> {
+        let mut notices = Vec::new();
+        for conversation_id in self.list_conversation_ids()? {
+            let records = self.load_subject(&Subject::Members(conversation_id))?.into_iter();
+            notices.extend(records.filter(|record| record.header.payload.find_deleted_account().is_some()));
+        }
+        Ok(notices)
     }
 
     fn migrate_streams(&mut self, conversation_id: ConversationId) -> Result<(), HistoryError> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ruvo_protocol::AccountId;
 
-use super::create::{MAX_MERGED_HEAD_COUNT, PLACEMENT_BYTES};
+use super::create::{PLACEMENT_BYTES, list_merged_heads};
 use super::{History, Member};
 use crate::error::check_limit;
 use crate::membership::{Author, MemberChange, Membership};
@@ -278,6 +278,9 @@ impl Pass {
                 }
                 target => target.unwrap_or(&payload).audience.first().cloned(),
             },
+            _ if payload.find_deleted_account().is_some() => {
+                return Ok(Some(Payload { audience: vec![self.list_heads()], ..payload }));
+            }
             _ if payload.action.is_confirmation() => {
                 let removal = self.new_payloads.get(&message_id).unwrap_or(&payload);
                 let action = Action::from_removals(removal.action.removals().to_vec(), false);
@@ -389,7 +392,7 @@ impl Pass {
     }
 
     fn list_heads(&self) -> View {
-        self.membership.heads().iter().copied().take(MAX_MERGED_HEAD_COUNT).collect()
+        list_merged_heads(&self.membership)
     }
 
     fn build_author(&self) -> Author<'_> {

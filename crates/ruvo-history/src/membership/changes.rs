@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ruvo_protocol::AccountId;
 
-use super::{Membership, list_required_roles};
+use super::{Membership, list_action_roles};
 use crate::error::check_limit;
 use crate::{Action, ConversationId, HistoryError, MAX_MEMBER_COUNT, MembershipId, Payload, Removal, Role};
 
@@ -41,7 +41,7 @@ impl Author<'_> {
 
     /// Returns the grants that allow the author to create `payload`, or fails if it lacks a role.
     pub fn list_authorization(self, payload: &Payload) -> Result<Vec<MembershipId>, HistoryError> {
-        let mut authorization = if list_required_roles(payload).contains(&Role::Admin) {
+        let mut authorization = if list_action_roles(payload).contains(&Role::Admin) {
             self.check_role(self.account_id, Role::Admin)?;
             self.membership.list_admin_authorization(self.account_id)
         } else {
@@ -76,6 +76,12 @@ impl Author<'_> {
             return None;
         }
         Some(Action::from_promotion(vec![membership.find_earliest_member(remaining_ids, &membership.current)?]))
+    }
+
+    /// Returns the action of the notice that ends all roles of the deleted `account_id`.
+    pub fn plan_deletion_notice(self, account_id: AccountId) -> Result<Action, HistoryError> {
+        self.check_role(account_id, Role::Member)?;
+        Ok(Action::from_removals(self.build_removals(&[Role::Member, Role::Admin], &[account_id]), true))
     }
 
     fn plan_add(self, role: Role, mut account_ids: Vec<AccountId>) -> Result<Option<Action>, HistoryError> {

@@ -41,9 +41,9 @@ impl Membership {
                 })
                 && match grant.role {
                     Role::Admin => grant.is_given_up || outranks(grant.node_index),
-                    Role::Member => self.list_grants(grant.account_id, Role::Admin).all(|admin_grant| {
-                        self.is_ended(admin_grant, &self.current) || outranks(admin_grant.node_index)
-                    }),
+                    Role::Member => self
+                        .list_grants(grant.account_id, Role::Admin)
+                        .all(|admin_grant| !self.prevents_removal(admin_grant) || outranks(admin_grant.node_index)),
                 }
         };
         let build_removal = |&UnconfirmedGrant { account_id, role, node_index, .. }| Removal {
@@ -104,7 +104,13 @@ impl Membership {
             let mut removals = indexes.map(|&index| &self.nodes[index]);
             removals.clone().any(Node::is_published) && !removals.any(Node::is_final)
         };
-        self.grants.keys().copied().filter(move |&id| self.list_grants(id, Role::Admin).any(is_unconfirmed))
+        // The successor of a deleted admin can confirm only the end of its membership.
+        let is_confirmed_deletion = move |id| {
+            self.is_deleted(id)
+                && self.list_grants(id, Role::Member).all(|grant| !self.list_deciding_removals(id, grant).is_empty())
+        };
+        let account_ids = self.grants.keys().copied().filter(move |&id| !is_confirmed_deletion(id));
+        account_ids.filter(move |&id| self.list_grants(id, Role::Admin).any(is_unconfirmed))
     }
 
     /// Whether a head is the final leaving of its author, which no other account's operation reveals.

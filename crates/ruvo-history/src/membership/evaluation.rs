@@ -59,6 +59,9 @@ impl Membership {
         for index in ranked_indexes {
             let (payload, needs_admin) =
                 (self.nodes[index].payload(), !self.nodes[index].admin_grant_indexes.is_empty());
+            if payload.is_claim() && self.is_refuted(index, &indexes) {
+                continue;
+            }
             evaluation.is_in_force[index] = !needs_admin
                 || self.list_named_grants(payload, Role::Admin).any(|grant| {
                     let (_, others) = self.split_removals(payload.identity.author, grant, &evaluation);

@@ -2,7 +2,8 @@
 //!
 //! An operation is *valid* if its authorization names valid operations that grant the roles that it needs, if it gives
 //! its author no role, and if it removes no admin that its author does not outrank. An admin outranks the admins whose
-//! promotion descends from its own, so admins never remove each other in a cycle.
+//! promotion descends from its own, so admins never remove each other in a cycle. A deletion notice names no grant,
+//! and so outranks every admin.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -11,7 +12,7 @@ use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashMapExt};
 use ruvo_protocol::AccountId;
 
-use super::{Grant, Membership, Node};
+use super::{Evaluation, Grant, Membership, Node};
 use crate::{Action, Header, MembershipId, Payload, Removal, Role};
 
 impl Membership {
@@ -71,12 +72,15 @@ impl Membership {
         });
         self.node_indexes.insert(id, node_index);
         if roles.iter().any(|&role| self.list_named_grants(payload, role).next().is_none())
-            || payload.action.removals().iter().any(|removal| self.removes_senior_admin(node_index, removal))
+            || self.removes_senior_admin(node_index, payload)
             || self.promotes_author_improperly(node_index, payload)
         {
             return;
         }
         self.nodes[node_index].is_valid = true;
+        if let Some(account_id) = payload.find_deleted_account() {
+            self.notice_indexes.entry(account_id).or_default().push(node_index);
+        }
         for (account_id, role) in list_new_roles(payload) {
             let grants = self.grants.entry(account_id).or_default();
             if !grants.last().is_some_and(|last| last.node_index == node_index && last.role == role) {
@@ -93,24 +97,36 @@ impl Membership {
             return matches!(payload.action, Action::ChangeMembers { .. })
                 && list_new_roles(payload).any(|(account_id, _)| account_id == author);
         }
-        self.link_removals();
-        let ancestors = self.close_over_parents(self.nodes[node_index].parents.iter().copied());
-        self.find_successor(&self.evaluate(ancestors.ones())) != Some(author)
+        let evaluation = self.evaluate_ancestors(node_index);
+        self.find_successor(&evaluation) != Some(author)
     }
 
-    /// Whether `removal`, of the operation at `node_index`, ends the membership of an account that is an admin among
-    /// the operation's ancestors and that its author does not outrank.
-    fn removes_senior_admin(&self, node_index: usize, removal: &Removal) -> bool {
-        let (node, account_id) = (&self.nodes[node_index], removal.account_id);
-        let is_senior_grant = |grant: &Grant| {
-            let is_ended_by = |index| self.is_ancestor(index, node_index) && self.ends_grant(index, account_id, grant);
-            self.is_ancestor(grant.node_index, node_index)
-                && !self.outranks(&node.admin_grant_indexes, grant.node_index)
-                && !(0..node_index).any(is_ended_by)
-        };
-        removal.role == Role::Member
-            && account_id != node.payload().identity.author
-            && self.list_grants(account_id, Role::Admin).any(is_senior_grant)
+    fn evaluate_ancestors(&mut self, node_index: usize) -> Evaluation {
+        self.link_removals();
+        self.evaluate(self.close_over_parents(self.nodes[node_index].parents.iter().copied()).ones())
+    }
+
+    /// Whether the operation at `node_index` ends the membership of another account that is an admin among its
+    /// ancestors and that its author does not outrank.
+    fn removes_senior_admin(&mut self, node_index: usize, payload: &Payload) -> bool {
+        let mut senior_indexes = Vec::new();
+        let account_ids = payload.action.list_member_removals().map(|removal| removal.account_id);
+        for account_id in account_ids.filter(|&account_id| account_id != payload.identity.author) {
+            let grants = self.list_grants(account_id, Role::Admin).filter(|grant| {
+                let is_ended_by =
+                    |index| self.is_ancestor(index, node_index) && self.ends_grant(index, account_id, grant);
+                self.is_ancestor(grant.node_index, node_index)
+                    && !self.outranks(&self.nodes[node_index].admin_grant_indexes, grant.node_index)
+                    && !(0..node_index).any(is_ended_by)
+            });
+            senior_indexes.extend(grants.map(|grant| grant.node_index));
+        }
+        // Without a deletion notice, every grant has a rank.
+        if senior_indexes.is_empty() || self.notice_indexes.is_empty() {
+            return !senior_indexes.is_empty();
+        }
+        let evaluation = self.evaluate_ancestors(node_index);
+        senior_indexes.into_iter().any(|index| self.has_rank(index, &evaluation))
     }
 
     /// Whether the operation at `node_index` ends `grant`, of `account_id`, while it is in force.
@@ -181,7 +197,12 @@ impl Membership {
 }
 
 /// Returns the roles that the author of a membership operation needs.
-pub(crate) fn list_required_roles(payload: &Payload) -> &'static [Role] {
+pub(super) fn list_required_roles(payload: &Payload) -> &'static [Role] {
+    if payload.find_deleted_account().is_some() { &[] } else { list_action_roles(payload) }
+}
+
+/// Returns the roles for the action of `payload`. It ignores the authorization, which a new operation does not have yet.
+pub(crate) fn list_action_roles(payload: &Payload) -> &'static [Role] {
     match &payload.action {
         Action::CreateGroup { .. } => &[],
         _ if payload.is_claim() => &[Role::Member],

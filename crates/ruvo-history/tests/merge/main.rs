@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod convergence;
+mod deletions;
 mod forgery;
 mod groups;
 mod messages;

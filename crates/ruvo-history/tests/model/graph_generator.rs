@@ -15,7 +15,12 @@ use crate::membership::{Membership, gives_role};
 const ROLES: [Role; 2] = [Role::Member, Role::Admin];
 
 /// Returns a group's creation and `operation_count - 1` changes of members, each after its parents.
-pub fn generate_graph(rng: &mut StdRng, account_count: u32, operation_count: usize) -> Vec<Operation> {
+pub fn generate_graph(
+    rng: &mut StdRng,
+    account_count: u32,
+    operation_count: usize,
+    has_deletions: bool,
+) -> Vec<Operation> {
     let account_ids: Vec<_> = (1..=account_count).map(TestDevice::derive_account_id).collect();
     let mut creator = TestDevice::new(1, 1);
     let (_, mut operations) = creator.publish_draft(Draft::CreateGroup { members: account_ids[1..3].to_vec() }, 1_000);
@@ -34,6 +39,12 @@ pub fn generate_graph(rng: &mut StdRng, account_count: u32, operation_count: usi
             action: choose_action(rng, &operations, subject),
             ..creation.payload.clone()
         };
+        if has_deletions && rng.random_bool(0.05) {
+            let removals = choose_removals(rng, &operations, subject, &ROLES);
+            (payload.action, payload.authorization) = (Action::from_removals(removals, true), Vec::new());
+        } else if has_deletions && rng.random_bool(0.3) {
+            payload.action = Action::from_promotion(vec![author]);
+        }
         payload.identity.author = author;
         payload.identity.id = OperationId::generate(1_000, rng);
         let placement = Placement { incarnation: operations.len() as u64, ..creation.placement.clone() };
@@ -56,10 +67,13 @@ fn choose_action(rng: &mut StdRng, operations: &[Operation], account_id: Account
         let [add_members, add_admins] = ROLES.map(list_added);
         return Action::ChangeMembers { add_members, add_admins, removals: Vec::new(), is_provisional: false };
     }
-    let removals = (roles.iter())
+    Action::from_removals(choose_removals(rng, operations, account_id, roles), rng.random_bool(0.3))
+}
+
+fn choose_removals(rng: &mut StdRng, operations: &[Operation], account_id: AccountId, roles: &[Role]) -> Vec<Removal> {
+    (roles.iter())
         .map(|&role| Removal { account_id, role, grants: choose_grants(rng, operations, account_id, role) })
-        .collect();
-    Action::from_removals(removals, rng.random_bool(0.3))
+        .collect()
 }
 
 /// Returns up to 3 of the operations that list `account_id` for `role`.

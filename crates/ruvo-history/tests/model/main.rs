@@ -52,21 +52,35 @@ fn groups_with_forgeries_match_the_model() {
 /// Devices rarely create the operations on which the rules of rank and of leaving differ.
 #[test]
 fn forged_membership_graphs_match_the_model() {
-    for seed in list_seeds() {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let mut operations = generate_graph(&mut rng, 3 + seed as u32 % 3, 20);
-        let conversation_id = operations[0].header.payload.conversation_id;
-        if seed % 4 == 0 {
-            operations.shuffle(&mut rng);
-        }
-        let mut observer = Observer::new(2);
-        for end in 1..=operations.len() {
-            observer.receive([&operations[end - 1]]);
-            let expected = Model::new(observer.device.account_id(), &operations[..end]).compute_outcome();
-            let actual = observer.read_outcome(conversation_id);
-            assert!(actual == expected, "seed {seed}: {}", describe_minimal_case(2, operations[..end].to_vec()));
-        }
+    list_seeds().for_each(|seed| drop(check_forged_graph(seed, false)));
+}
+
+#[test]
+fn forged_graphs_with_deletion_notices_match_the_model() {
+    let graphs: Vec<_> = list_seeds().map(|seed| check_forged_graph(seed, true)).collect();
+    for is_refuted in [false, true] {
+        let mut memberships =
+            graphs.iter().map(|graph| membership::Membership::new(graph.iter().map(|it| &*it.header)));
+        assert!(memberships.any(|it| it.has_claim_after_deletion(is_refuted)), "no claim has is_refuted {is_refuted}");
     }
+}
+
+/// Compares the engine with the model after each operation of a random graph, which it returns.
+fn check_forged_graph(seed: u64, has_deletions: bool) -> Vec<Operation> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut operations = generate_graph(&mut rng, 3 + seed as u32 % 3, 20, has_deletions);
+    let conversation_id = operations[0].header.payload.conversation_id;
+    if seed % 4 == 0 {
+        operations.shuffle(&mut rng);
+    }
+    let mut observer = Observer::new(2);
+    for end in 1..=operations.len() {
+        observer.receive([&operations[end - 1]]);
+        let expected = Model::new(observer.device.account_id(), &operations[..end]).compute_outcome();
+        let actual = observer.read_outcome(conversation_id);
+        assert!(actual == expected, "seed {seed}: {}", describe_minimal_case(2, operations[..end].to_vec()));
+    }
+    operations
 }
 
 #[test]
@@ -104,8 +118,10 @@ fn merging_membership_terminates_despite_forgeries() {
         let shape = Shape { account_count: 4, operation_count: 60, forgery_probability: 0.3 };
         assert_merging_terminates(seed, &Scenario::generate(seed, shape).operations, 1);
         // A confirmation can restore an add of the admin that left, which the next merge reveals.
-        let graph = generate_graph(&mut StdRng::seed_from_u64(seed), 3 + seed as u32 % 3, 20);
-        assert_merging_terminates(seed, &graph, 2);
+        for has_deletions in [false, true] {
+            let graph = generate_graph(&mut StdRng::seed_from_u64(seed), 3 + seed as u32 % 3, 20, has_deletions);
+            assert_merging_terminates(seed, &graph, 2);
+        }
     }
 }
 

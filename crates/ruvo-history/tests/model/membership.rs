@@ -146,8 +146,12 @@ impl<'a> Membership<'a> {
         let is_removed_by_ancestor =
             |grant| node.proper_ancestors.iter().any(|id| self.removes_grant(&self.nodes[id], grant));
         let author = node.payload.identity.author;
+        let restrict_to_ancestors = || self.restrict_to_view(&Vec::from_iter(node.proper_ancestors.clone()));
+        let lacks_rank = |grant: Grant| {
+            !self.list_deleted_before(node).is_empty() && !restrict_to_ancestors().is_in_force(grant.source)
+        };
         let is_allowed_promotion = if is_claim(node.payload) {
-            self.restrict_to_view(&Vec::from_iter(node.proper_ancestors.clone())).find_successor() == Some(author)
+            restrict_to_ancestors().find_successor() == Some(author)
         } else {
             [Role::Member, Role::Admin].iter().all(|&role| !gives_role(node.payload, author, role))
         };
@@ -156,7 +160,7 @@ impl<'a> Membership<'a> {
             && (removals.iter())
                 .filter(|removal| removal.role == Role::Member && removal.account_id != node.payload.identity.author)
                 .flat_map(|removal| self.list_grants(&node.proper_ancestors, removal.account_id, Role::Admin))
-                .all(|grant| self.outranks_grant(node, grant) || is_removed_by_ancestor(grant))
+                .all(|grant| self.outranks_grant(node, grant) || is_removed_by_ancestor(grant) || lacks_rank(grant))
     }
 
     fn lists_grant(&self, node: &Node, grant: Grant) -> bool {
@@ -198,7 +202,42 @@ impl<'a> Membership<'a> {
                 && (removals.is_empty() || removals.iter().any(|removal| removal.proper_ancestors.contains(&node.id)))
         };
         node.is_valid
+            && !self.is_refuted(node)
             && (!requires_admin(node.payload) || self.list_named_grants(node.payload, Role::Admin).any(is_usable))
+    }
+
+    fn list_deleted_before(&self, node: &Node) -> BTreeSet<AccountId> {
+        node.proper_ancestors.iter().filter_map(|id| find_deleted_account(self.nodes[id].payload)).collect()
+    }
+
+    fn is_refuted(&self, claim: &Node) -> bool {
+        if !is_claim(claim.payload) {
+            return false;
+        }
+        let (claimant, deleted_ids) = (claim.payload.identity.author, self.list_deleted_before(claim));
+        let is_concurrent = |node: &&Node| {
+            node.id != claim.id
+                && !claim.proper_ancestors.contains(&node.id)
+                && !node.proper_ancestors.contains(&claim.id)
+        };
+        let refutes_claim = |node: &Node| {
+            let (author, action) = (node.payload.identity.author, &node.payload.action);
+            let Action::ChangeMembers { add_admins, removals, .. } = action else { return false };
+            let removes_claimant = removals.iter().any(|it| (it.account_id, it.role) == (claimant, Role::Member));
+            if deleted_ids.contains(&author) {
+                removes_claimant || !add_admins.is_empty()
+            } else {
+                removes_claimant && author == claimant
+            }
+        };
+        !deleted_ids.is_empty()
+            && self.nodes.values().filter(|node| node.is_valid).filter(is_concurrent).any(refutes_claim)
+    }
+
+    /// Whether a claim that follows a deletion notice is valid, and with `is_refuted`, refuted.
+    pub fn has_claim_after_deletion(&self, is_refuted: bool) -> bool {
+        let mut claims = self.nodes.values().filter(|node| node.is_valid && is_claim(node.payload));
+        claims.any(|claim| !self.list_deleted_before(claim).is_empty() && self.is_refuted(claim) == is_refuted)
     }
 
     fn list_ending_removals(&self, grant: Grant) -> Vec<&Node<'a>> {
@@ -284,6 +323,7 @@ fn list_required_roles(payload: &Payload) -> &'static [Role] {
     match &payload.action {
         _ if payload.direct_peer.is_some() || payload.lane == Lane::Private => &[],
         Action::CreateGroup { .. } | Action::Delete { .. } => &[],
+        _ if find_deleted_account(payload).is_some() => &[],
         _ if is_claim(payload) => &[Role::Member],
         Action::ChangeMembers { add_members, add_admins, removals, .. }
             if !add_members.is_empty()
@@ -299,6 +339,16 @@ fn list_required_roles(payload: &Payload) -> &'static [Role] {
 fn is_claim(payload: &Payload) -> bool {
     matches!(&payload.action, Action::ChangeMembers { add_members, add_admins, removals, .. }
         if add_members.is_empty() && removals.is_empty() && *add_admins == [payload.identity.author])
+}
+
+/// Returns the account that `payload` names, if it is a deletion notice.
+fn find_deleted_account(payload: &Payload) -> Option<AccountId> {
+    let Action::ChangeMembers { add_members, add_admins, removals, is_provisional: true } = &payload.action else {
+        return None;
+    };
+    let account_ids = BTreeSet::from_iter(removals.iter().map(|removal| removal.account_id));
+    let has_only_removals = add_members.is_empty() && add_admins.is_empty() && payload.authorization.is_empty();
+    account_ids.first().copied().filter(|_| has_only_removals && account_ids.len() == 1)
 }
 
 fn is_final(node: &Node) -> bool {

@@ -8,6 +8,7 @@ mod app_api;
 mod app_suspension;
 mod commands;
 mod damage;
+mod deleted_admins;
 #[allow(dead_code)]
 #[path = "../cluster/device.rs"]
 mod device;

@@ -455,16 +455,16 @@ fn accept_receipt(context: &mut Context, envelope: &QueuedEnvelope, body_kind: O
     Ok(false)
 }
 
-/// Verifies the waiting operations whose author's device list has arrived, and requests the other lists.
+/// Verifies the waiting operations whose device list has arrived, and requests the other lists.
 fn retry_verification(context: &mut Context, sync: &mut HistorySync) -> Result<()> {
-    let authors = context.store.unverified().list_authors()?;
-    for &author in &authors {
-        while context.directory.resolve_device(&context.store, author)?.is_some()
-            && let operations = context.store.unverified().take_page(author)?
+    let devices = context.store.unverified().list_awaited_devices()?;
+    for &device in &devices {
+        while context.directory.resolve_device(&context.store, device)?.is_some()
+            && let operations = context.store.unverified().take_page(device)?
             && !operations.is_empty()
         {
             sync.apply_supplied_operations(context, operations)?;
         }
     }
-    if authors.is_empty() { Ok(()) } else { context.store.unverified().clear_if_empty() }
+    if devices.is_empty() { Ok(()) } else { context.store.unverified().clear_if_empty() }
 }

@@ -7,6 +7,7 @@ use super::failures::{FailureReason, record_entry_failure};
 use super::{key_distribution, load_header};
 use crate::device::context::Context;
 use crate::device::parse_ids;
+use crate::device::sync::HistorySync;
 use crate::device::uplink::Uplink;
 use crate::store::tables::outbox::OutboxEntry;
 use crate::{Event, Result};
@@ -14,6 +15,7 @@ use crate::{Event, Result};
 pub fn handle_send_completion(
     context: &mut Context,
     uplink: &mut Uplink<'_>,
+    sync: &mut HistorySync,
     send_sequence: u64,
     result: SendResult,
 ) -> Result<()> {
@@ -25,7 +27,7 @@ pub fn handle_send_completion(
         context.store.sends().discard_payload(send)?;
     }
     for account_id in parse_ids(result.recipients.iter().filter(|it| it.is_deleted).map(|it| &it.account_id)) {
-        context.store.sync_peers().set_deleted(account_id, true)?;
+        sync.record_account_state(context, account_id, true)?;
     }
     let Some(entry) = context.store.outbox().find_sent_entry(send_sequence)? else { return Ok(()) };
     // A group continues without a deleted member, and the own devices still apply a delete.

@@ -164,7 +164,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         let are_blocks_checked = self.sync.is_ready() && self.sync.check_blocks(self.context, self.uplink, entry)?;
         if self.outbox.mailbox_checks.covers(position) && are_blocks_checked {
             if prerequisite == Prerequisite::Membership
-                && self.sync.may_hide_member_change(self.context, conversation_id, entry.handle)?
+                && self.sync.may_hide_member_change(self.context, conversation_id, Some(entry.handle))?
             {
                 return holds::start_hold(self.context, conversation_id, position).map(|()| Membership::Held);
             }

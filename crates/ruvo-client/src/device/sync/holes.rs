@@ -18,7 +18,8 @@ impl HistorySync {
             return Ok(());
         }
         for id in std::mem::take(&mut self.changed_conversations) {
-            if !self.review_membership(context, id)? {
+            let has_reported_admins = self.report_deleted_admins(context, id)?;
+            if !self.review_membership(context, id)? || !has_reported_admins {
                 self.changed_conversations.insert(id);
             }
             let holes = update_holes(context, id)?;
@@ -34,6 +35,11 @@ impl HistorySync {
         let mut peers = context.store.sync_peers().load_all()?;
         let members = context.history.run(&context.store, |history| history.list_members(id))?;
         let admins = members.iter().filter(|member| member.is_admin || !id.is_group()).map(|member| member.account_id);
+        // All members would otherwise ask the successor for a deletion notice that they are verifying.
+        let awaited_devices = context.store.unverified().list_awaited_devices()?;
+        if id.is_group() && admins.clone().any(|admin| awaited_devices.iter().any(|it| it.account_id == admin)) {
+            return Ok(());
+        }
         let authors = holes.iter().map(|row| row.hole.account_id);
         let mut account_ids: BTreeSet<_> = admins.chain(authors).chain([context.account_id()]).collect();
         account_ids.extend(context.history.run(&context.store, |history| history.list_members_behind_damage(id))?);

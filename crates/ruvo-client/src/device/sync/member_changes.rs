@@ -28,11 +28,12 @@ struct Suspect {
 impl HistorySync {
     /// Whether the own operation `handle` must wait for an answer about the members of the group `id`. It then asks the
     /// devices that can know. A block does not hold leaving, and no gap of an account holds its removal by another.
+    /// Without a `handle`, neither exception applies.
     pub(in crate::device) fn may_hide_member_change(
         &mut self,
         context: &mut Context,
         id: ConversationId,
-        handle: OperationHandle,
+        handle: Option<OperationHandle>,
     ) -> Result<bool> {
         let mut gaps = context.store.gaps().load_all()?;
         if gaps.is_empty() && !context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap {
@@ -41,8 +42,9 @@ impl HistorySync {
         // A later removal in the outbox does not undo what its account has changed before.
         let all_members = context.history.run(&context.store, |history| history.list_published_members(id))?;
         let mut members = all_members.clone();
-        if let Action::ChangeMembers { removals, is_provisional: true, .. } =
-            &load_header(context, handle)?.payload.action
+        if let Some(handle) = handle
+            && let Action::ChangeMembers { removals, is_provisional: true, .. } =
+                &load_header(context, handle)?.payload.action
         {
             let own_account_id = context.account_id();
             let removed_ids: BTreeSet<_> =

@@ -20,6 +20,7 @@
 mod answers;
 mod blocked_accounts;
 mod damage;
+mod deleted_accounts;
 mod delivered;
 mod gap_view;
 mod gaps;
@@ -108,6 +109,7 @@ impl HistorySync {
             self.changed_conversations.extend(context.store.holes().list_conversations()?);
             self.changed_conversations.extend(context.store.group_checks().list_confirmed_groups()?);
         }
+        deleted_accounts::refresh_admin_states(context)?;
         self.review_holes(context)?;
         if self.must_review {
             self.review_gaps(context, uplink)?;

@@ -2,6 +2,7 @@
 
 use ruvo_protocol::DeviceAddress;
 
+use super::deleted_accounts::list_replaceable_admins;
 use super::{HistorySync, RETRY_INTERVAL_MS, advance_sync_clock, compute_past_time, resolve_peers};
 use crate::crypto::inbound_megolm;
 use crate::device::context::Context;
@@ -34,6 +35,9 @@ impl HistorySync {
         let summaries = context.history.run(&context.store, |history| history.list_conversations())?;
         let incomplete_summaries = summaries.iter().filter(|summary| summary.has_gap || summary.has_private_gap);
         self.changed_conversations.extend(incomplete_summaries.map(|summary| summary.id));
+        for id in summaries.iter().map(|summary| summary.id) {
+            self.changed_conversations.extend((!list_replaceable_admins(context, id)?.is_empty()).then_some(id));
+        }
         Ok(())
     }
 

@@ -45,6 +45,15 @@ impl Operations<'_> {
         Ok(())
     }
 
+    /// Makes the header of `handle` unreadable, so that its record is removed with the damaged ones.
+    pub fn invalidate_header(&mut self, handle: OperationHandle) -> Result<(), StoreError> {
+        self.flush()?;
+        let location = self.store.headers.borrow_mut().append(&[&[u8::MAX]]).map_err(StoreError::new)?;
+        self.database.execute("DELETE FROM history_header_copies WHERE handle IN (?1, -?1)", [handle.0])?;
+        self.database
+            .execute("UPDATE history_operations SET header_location = ? WHERE handle = ?", (location.0, handle.0))
+    }
+
     pub fn remove_damaged_records(&mut self) -> Result<Vec<RemovedRecord>, StoreError> {
         self.flush()?;
         let mut statement = self.database.prepare(select_records!("history_operations AS operation"))?;

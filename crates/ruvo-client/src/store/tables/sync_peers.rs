@@ -148,6 +148,10 @@ impl PeerTable<'_> {
         self.0.execute(sql, [account_id.0]).map(drop)
     }
 
+    pub fn has_deleted_accounts(&self) -> Result<bool> {
+        self.0.query_value("SELECT EXISTS (SELECT 1 FROM deleted_accounts)", ())
+    }
+
     pub fn is_deleted(&self, account_id: AccountId) -> Result<bool> {
         self.0.query_value("SELECT EXISTS (SELECT 1 FROM deleted_accounts WHERE account_id = ?)", [account_id.0])
     }

@@ -1,4 +1,5 @@
-//! `unverified_operations`: operations that a third account supplied, until their author's device list arrives.
+//! `unverified_operations`: operations that a third account supplied, until their author's device list arrives, and
+//! deletion notices, until that of their deleted account does.
 
 use ruvo_history::{Operation, OperationError};
 use ruvo_protocol::DeviceAddress;
@@ -21,12 +22,13 @@ impl Store {
 }
 
 impl UnverifiedTable<'_> {
-    pub fn insert(&self, supplier: DeviceAddress, operation: &Operation) -> Result<()> {
-        let (author, supplier) = (bind_address(operation.header.device()), bind_address(supplier));
+    /// Stores `operation` until the directory has resolved `awaited_device`.
+    pub fn insert(&self, awaited_device: DeviceAddress, supplier: DeviceAddress, operation: &Operation) -> Result<()> {
+        let (device, supplier) = (bind_address(awaited_device), bind_address(supplier));
         self.0.execute(
             "INSERT INTO unverified_operations (account_id, device_index, supplier_account_id, supplier_device_index, operation)
              VALUES (?, ?, ?, ?, ?)",
-            (author.0, author.1, supplier.0, supplier.1, &operation.encode()[..]),
+            (device.0, device.1, supplier.0, supplier.1, &operation.encode()[..]),
         )?;
         Ok(())
     }
@@ -39,17 +41,17 @@ impl UnverifiedTable<'_> {
         self.0.query_value("SELECT count(*) FROM unverified_operations", ())
     }
 
-    pub fn list_authors(&self) -> Result<Vec<DeviceAddress>> {
+    pub fn list_awaited_devices(&self) -> Result<Vec<DeviceAddress>> {
         self.0.query_all("SELECT DISTINCT account_id, device_index FROM unverified_operations", (), read_address)
     }
 
-    /// Deletes and returns up to [`PAGE_LENGTH`] operations of `author`.
-    pub fn take_page(&self, author: DeviceAddress) -> Result<Vec<SuppliedOperation>> {
+    /// Deletes and returns up to [`PAGE_LENGTH`] operations that wait for `device`.
+    pub fn take_page(&self, device: DeviceAddress) -> Result<Vec<SuppliedOperation>> {
         self.0.query_all(
             "DELETE FROM unverified_operations
              WHERE id IN (SELECT id FROM unverified_operations WHERE account_id = ? AND device_index = ? LIMIT ?)
              RETURNING supplier_account_id, supplier_device_index, operation",
-            (author.account_id.0, author.device_index.0, PAGE_LENGTH),
+            (device.account_id.0, device.device_index.0, PAGE_LENGTH),
             |row| Ok((read_address(row)?, Operation::decode(row.get::<_, Vec<u8>>(2)?.into()))),
         )
     }
