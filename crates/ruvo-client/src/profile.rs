@@ -152,6 +152,9 @@ pub struct OwnGap {
     /// Only the private lane may still lack operations.
     #[serde(default)]
     pub has_shared_operations: bool,
+    /// The relay has counted shared operations that the device lacks.
+    #[serde(default)]
+    pub lacks_counted_operations: bool,
 }
 
 /// What the relay's last accepted send revealed about another copy of the device.

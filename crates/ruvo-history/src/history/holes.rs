@@ -7,7 +7,7 @@ use ruvo_protocol::AccountId;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{ConversationId, Header, HistoryError, Lane, Record, Status, VersionVector};
+use crate::{ConversationId, Header, HistoryError, Lane, MembershipId, Record, Status, VersionVector};
 
 /// What is missing of, or for, one account's operations in a conversation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +55,37 @@ impl History<'_> {
             Ok(())
         })?;
         Ok(holes.into_values().collect())
+    }
+
+    /// Returns the missing or buffered membership operations that a member's operation names, each with that member.
+    pub fn list_missing_memberships(
+        &mut self,
+        conversation_id: ConversationId,
+    ) -> Result<BTreeSet<(AccountId, MembershipId)>, HistoryError> {
+        let mut missing = BTreeSet::new();
+        if !self.get_conversation(conversation_id)?.has_gap {
+            return Ok(missing);
+        }
+        let (membership, members) =
+            (self.load_membership(conversation_id)?, self.list_published_members(conversation_id)?);
+        self.scan_waiting(conversation_id, |_, Record { header, resolution, .. }| {
+            let author = header.payload.identity.author;
+            if resolution.lacks_membership && members.binary_search_by_key(&author, |it| it.account_id).is_ok() {
+                let ids = header.payload.list_membership_references().filter(|id| !membership.contains(id));
+                missing.extend(ids.map(|&id| (author, id)));
+            }
+            Ok(())
+        })?;
+        Ok(missing)
+    }
+
+    /// Whether the membership operation `id` is stored and not buffered.
+    pub fn contains_membership(
+        &mut self,
+        conversation_id: ConversationId,
+        id: MembershipId,
+    ) -> Result<bool, HistoryError> {
+        Ok(self.load_membership(conversation_id)?.contains(&id))
     }
 
     /// Returns the groups in which a shared operation of the local account lacks its view, so that sync cannot serve it.

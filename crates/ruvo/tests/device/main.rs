@@ -26,6 +26,7 @@ mod gateway;
 mod groups;
 mod interruptions;
 mod linking;
+mod lost_removals;
 mod merging;
 mod outbox;
 mod privacy;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{Action, ConversationId, Member, OperationHandle};
+use ruvo_history::{Action, ConversationId, Member, MembershipId, OperationHandle};
 use ruvo_protocol::AccountId;
 
 use super::group_suppliers::list_suppliers;
@@ -62,10 +62,12 @@ impl HistorySync {
             return Ok(true);
         }
         let mut peers = context.store.sync_peers().load_all()?;
+        let is_change_missing = lacks_named_change(context, id, &all_members, &peers, &suspects)?;
         for suspect in suspects {
             // The account that the operation removes or demotes need not answer, but its answer counts.
-            if !is_witnessed(context, id, &all_members, &peers, suspect)?
-                && !is_exhausted(context, id, &members, &peers, suspect)?
+            if is_change_missing
+                || !(is_witnessed(context, id, &all_members, &peers, suspect)?
+                    || is_exhausted(context, id, &members, &peers, suspect)?)
             {
                 return self.ask_witnesses(context, &mut peers, id, &all_members, opened_at).map(|()| true);
             }
@@ -142,7 +144,11 @@ pub(super) fn has_current_members(
     if gaps.iter().any(|gap| gap.cause == GapCause::Block && is_member(gap)) {
         return Ok(false);
     }
-    for suspect in list_suspects(context, id, &members, gaps, context.store.group_checks().load(id)?)? {
+    let suspects = list_suspects(context, id, &members, gaps, context.store.group_checks().load(id)?)?;
+    if lacks_named_change(context, id, &members, peers, &suspects)? {
+        return Ok(false);
+    }
+    for suspect in suspects {
         // One unused device of any member would otherwise hold the group for everybody after a loss on the relay.
         // Other causes show that the member has sent something.
         let has_not_left = !suspect.may_concern_others
@@ -193,6 +199,39 @@ fn list_suspects(
         suspects.push(Suspect { gap, may_concern_others: true, is_unconfirmed_admin: false });
     }
     Ok(suspects)
+}
+
+/// Whether this device lacks a membership operation that a member's operation names, here or on a device that has answered
+/// since one of `suspects` opened. No other answer outweighs that.
+fn lacks_named_change(
+    context: &mut Context,
+    id: ConversationId,
+    members: &[Member],
+    peers: &Peers,
+    suspects: &[Suspect],
+) -> Result<bool> {
+    let Some(gap) = suspects.iter().map(|suspect| suspect.gap).min_by_key(|gap| gap.opened_at) else {
+        return Ok(false);
+    };
+    let answers = members.iter().flat_map(|member| gap.list_answers(peers, member.account_id));
+    let reports = answers.flat_map(|peer| &peer.reported_gaps.missing_memberships).filter(|it| it.group_id == id.0[..]);
+    context.history.run(&context.store, |history| {
+        for membership_id in reports.filter_map(|report| report.membership_id[..].try_into().ok()).map(MembershipId) {
+            if !history.contains_membership(id, membership_id)? {
+                return Ok(true);
+            }
+        }
+        Ok(!history.list_missing_memberships(id)?.is_empty())
+    })
+}
+
+/// Whether the relay has counted an operation of the account of `gap` that its answering devices lack. It may be a
+/// removal in any group.
+fn lacks_counted_operations(context: &Context, peers: &Peers, gap: GapRow) -> bool {
+    if gap.account_id == context.account_id() {
+        return context.progress.own_gap.lacks_counted_operations;
+    }
+    gap.list_answers(peers, gap.account_id).any(|peer| peer.reported_gaps.lacks_counted_operations)
 }
 
 /// Whether answers have supplied every change that `suspect` may hide, or have shown that no device can.
@@ -261,7 +300,7 @@ fn is_witness(id: ConversationId, peers: &Peers, gap: GapRow, account_id: Accoun
     })
 }
 
-/// Whether everybody has answered who could supply the change, so that no other device will ever learn of it.
+/// Whether everybody has answered who could supply the change, and nothing shows that an operation is lost.
 fn is_exhausted(
     context: &mut Context,
     id: ConversationId,
@@ -276,7 +315,10 @@ fn is_exhausted(
             || resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices)))
         && context.store.unverified().is_empty()?
         && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?)
-        && (members.len() == 1 || witnesses.is_empty() || confirms_members(context, id, &witnesses, suspect)?))
+        && (members.len() == 1
+            || witnesses.is_empty()
+            || !(suspect.may_concern_others && lacks_counted_operations(context, peers, gap))
+                && confirms_members(context, id, &witnesses, suspect)?))
 }
 
 /// Returns the other accounts among `account_ids` that are not deleted.

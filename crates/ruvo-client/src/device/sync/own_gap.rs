@@ -124,6 +124,11 @@ impl HistorySync {
         }
         state.has_shared_operations =
             !state.is_restored && authors.iter().all(|author| complete_devices.contains(&author.device_index));
+        let mut indexes =
+            authors.iter().map(|author| author.device_index).chain(state.is_restored.then_some(own_index));
+        // The proof outlasts the session, and a later loss of the relay's counts.
+        state.lacks_counted_operations |= indexes.any(|index| self.send_counts.is_incomplete(index));
+        state.lacks_counted_operations &= !state.has_shared_operations;
         if *state != old_state {
             context.report_gap_change();
             context.has_more_work = true;

@@ -11,10 +11,13 @@ use super::group_suppliers::select_filter;
 use super::member_changes::has_current_members;
 use crate::Result;
 use crate::device::context::Context;
-use crate::wire::ReportedGaps;
+use crate::wire::{MissingMembership, ReportedGaps};
 
 /// The accounts and conversations that fit in one `SyncComplete`.
 const MAX_REPORTED_ID_COUNT: usize = 6_000;
+/// The missing membership operations that fit besides them, in all and for one group.
+const MAX_MEMBERSHIP_COUNT: usize = 64;
+const MAX_GROUP_MEMBERSHIP_COUNT: usize = 8;
 
 impl HistorySync {
     /// Records `peer` if the answer that is being planned for it may be incomplete. It omits the operations that wait
@@ -58,7 +61,28 @@ pub(super) fn report_gaps(
         report_to_correspondent(context, requester, known_ids, named_group_ids)?
     };
     let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
-    Ok(ReportedGaps { device_list_version, ..report })
+    let lacks_counted_operations = context.progress.own_gap.lacks_counted_operations && report.includes(own_account_id);
+    let missing_memberships = list_missing_memberships(context, requester)?;
+    Ok(ReportedGaps { device_list_version, lacks_counted_operations, missing_memberships, ..report })
+}
+
+/// Returns the membership operations that this device is known to lack, in the groups of which `requester` is a member.
+fn list_missing_memberships(context: &mut Context, requester: AccountId) -> Result<Vec<MissingMembership>> {
+    let (group_ids, mut missing) = (context.store.holes().list_conversations()?, Vec::new());
+    context.history.run(&context.store, |history| {
+        for group_id in group_ids {
+            if history.list_members(group_id)?.iter().any(|member| member.account_id == requester) {
+                let ids =
+                    BTreeSet::from_iter(history.list_missing_memberships(group_id)?.into_iter().map(|(_, id)| id));
+                missing.extend(ids.into_iter().take(MAX_GROUP_MEMBERSHIP_COUNT).map(|id| MissingMembership {
+                    group_id: group_id.to_bytes(),
+                    membership_id: id.0.to_vec().into(),
+                }));
+            }
+        }
+        missing.truncate(MAX_MEMBERSHIP_COUNT);
+        Ok(missing)
+    })
 }
 
 fn report_to_own_device(context: &Context) -> Result<ReportedGaps> {

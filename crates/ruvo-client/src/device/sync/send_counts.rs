@@ -16,21 +16,33 @@ use crate::profile::{ReplacedCopy, SEND_ID_COUNT_MASK};
 
 /// How long after its detection the other copy must be replaced. It can send until then, which would outdate the count.
 const MAX_REPLACEMENT_DELAY_MS: u64 = 60_000;
+/// A greater difference of counts proves nothing: it comes from a random send ID of version 0.1.0.
+const MAX_MISSING_COUNT: u64 = 1 << 16;
+
+/// The numbers of shared operations, by device and incarnation.
+type OperationCounts = BTreeMap<(DeviceIndex, u64), u64>;
 
 /// The comparison of the stored operations with the relay's send IDs.
 #[derive(Default)]
 pub struct SendCounts {
     /// The `opened_at` of the own gap that it is for.
     gap_opened_at: u64,
-    /// By device and incarnation, as of the last request. A later operation could otherwise make up for a missing one.
-    stored_counts: Option<BTreeMap<(DeviceIndex, u64), u64>>,
+    /// As of the last request. A later operation could otherwise make up for a missing one.
+    stored_counts: Option<OperationCounts>,
     is_awaited: bool,
     complete_devices: BTreeSet<DeviceIndex>,
+    /// The devices that have certainly sent more operations than were stored at some comparison.
+    incomplete_devices: BTreeSet<DeviceIndex>,
 }
 
 impl SendCounts {
     pub fn is_awaited(&self) -> bool {
         self.is_awaited
+    }
+
+    /// Whether a count has proved that an operation of the device is missing, and no later one that none is.
+    pub fn is_incomplete(&self, device_index: DeviceIndex) -> bool {
+        self.incomplete_devices.contains(&device_index) && !self.complete_devices.contains(&device_index)
     }
 
     /// Returns the devices of which nothing is missing for the own gap, and asks the relay about operations that have
@@ -49,10 +61,10 @@ impl SendCounts {
         }
         let counts = context.history.run(&context.store, |history| history.count_shared_operations())?;
         let own_index = context.address().device_index;
-        if let Some(ReplacedCopy { incarnation, last_send_id, .. }) = context.progress.own_gap.replaced_copy
-            && has_all_operations(&counts, own_index, IncarnationEnd { incarnation, accepted_send_id: last_send_id })
-        {
-            self.complete_devices.insert(own_index);
+        if let Some(ReplacedCopy { incarnation, last_send_id, .. }) = context.progress.own_gap.replaced_copy {
+            let end = IncarnationEnd { incarnation, accepted_send_id: last_send_id };
+            self.complete_devices.extend(has_all_operations(&counts, own_index, end).then_some(own_index));
+            self.incomplete_devices.extend(lacks_operations(&counts, own_index, end).then_some(own_index));
         }
         // A relay that has lost data may have lost sends too.
         if context.progress.unknown_senders_at == 0 && self.stored_counts.as_ref() != Some(&counts) {
@@ -70,11 +82,11 @@ impl HistorySync {
         let Some(counts) = &state.stored_counts else { return };
         for device in &incarnations.devices {
             let index = DeviceIndex(device.device_index);
-            let is_complete = |&end: &IncarnationEnd| {
-                end.incarnation == context.progress.incarnation.id || has_all_operations(counts, index, end)
-            };
-            if device.incarnations.iter().all(is_complete) {
+            let mut ends = device.incarnations.iter().filter(|end| end.incarnation != context.progress.incarnation.id);
+            if ends.clone().all(|&end| has_all_operations(counts, index, end)) {
                 state.complete_devices.insert(index);
+            } else if ends.any(|&end| lacks_operations(counts, index, end)) {
+                state.incomplete_devices.insert(index);
             }
         }
     }
@@ -96,11 +108,16 @@ pub(in crate::device) fn check_replacement_delay(context: &mut Context) {
     });
 }
 
-fn has_all_operations(
-    counts: &BTreeMap<(DeviceIndex, u64), u64>,
-    device_index: DeviceIndex,
-    end: IncarnationEnd,
-) -> bool {
+fn has_all_operations(counts: &OperationCounts, device_index: DeviceIndex, end: IncarnationEnd) -> bool {
+    count_missing_operations(counts, device_index, end) == 0
+}
+
+fn lacks_operations(counts: &OperationCounts, device_index: DeviceIndex, end: IncarnationEnd) -> bool {
+    (1..=MAX_MISSING_COUNT).contains(&count_missing_operations(counts, device_index, end))
+}
+
+/// Returns the relay's count minus the stored one, modulo the range of a send ID's count.
+fn count_missing_operations(counts: &OperationCounts, device_index: DeviceIndex, end: IncarnationEnd) -> u64 {
     let stored_count = counts.get(&(device_index, end.incarnation)).copied().unwrap_or(0);
-    stored_count & SEND_ID_COUNT_MASK == end.accepted_send_id & SEND_ID_COUNT_MASK
+    end.accepted_send_id.wrapping_sub(stored_count) & SEND_ID_COUNT_MASK
 }

@@ -1,0 +1,74 @@
+//! A removal that no store has any more still holds its group while a device has evidence of it.
+
+use ruvo_client::{Change, ConversationId, HoldReason, StateScope};
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::outbox::create_group;
+use crate::restores::{back_up_relay, restore_relay};
+use crate::sdk_device::{SdkDevice, run_sync_rounds, wait_for_trim};
+
+/// Asserts that a message of `sender` is held although all `devices` answer, and that a release sends it.
+#[track_caller]
+fn assert_held_until_release(sender: &SdkDevice, devices: &[&SdkDevice], group_id: ConversationId) {
+    let text = format!("secret of {}", sender.account_id());
+    sender.send_text(group_id, &text).unwrap();
+    run_sync_rounds(devices);
+    let count_readers = || devices.iter().filter(|device| device.read_texts(group_id).contains(&text)).count();
+    assert_eq!(count_readers(), 1);
+    assert_eq!(sender.get_conversation(group_id).unwrap().hold_reason, Some(HoldReason::MembershipGap));
+    sender.upload(sender.release_held_operations(group_id));
+    run_sync_rounds(devices);
+    assert_eq!(count_readers(), devices.len());
+    sender.send(group_id, "is not held");
+}
+
+#[test]
+fn operation_that_the_relay_has_counted_and_nobody_stores_holds_the_group() {
+    for restores_relay in [false, true] {
+        println!("restores_relay is {restores_relay}");
+        let cluster = TestCluster::start();
+        let (devices, group_id) = create_group(&cluster);
+        let restored = devices.each_ref().map(|device| device.copy(&cluster));
+        devices[0].publish(group_id, Change::RemoveMembers(vec![devices[2].account_id()]));
+        for device in &devices {
+            device.publish(
+                group_id,
+                Change::SetState { scope: StateScope::Account, key: "muted".into(), value: "1".into() },
+            );
+            device.sync_once();
+            wait_for_trim(&cluster, device);
+        }
+        if restores_relay {
+            restored[0].sync_once();
+            back_up_relay(&cluster);
+            restore_relay(&cluster);
+        }
+
+        run_sync_rounds(&restored.each_ref());
+        restored[..2].iter().for_each(|sender| assert_held_until_release(sender, &restored.each_ref(), group_id));
+    }
+}
+
+#[test]
+fn message_that_names_a_lost_removal_holds_the_group_for_other_members_too() {
+    let cluster = TestCluster::start();
+    let devices = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let [admin, author, removed, observer] = &devices;
+    let group_id = admin.upload(admin.create_group(&devices.each_ref().map(|it| it.account_id()))).conversation_id;
+    run_sync_rounds(&devices.each_ref());
+    back_up_relay(&cluster);
+    let restored = [admin, author, removed].map(|device| device.copy(&cluster));
+    observer.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    observer.disconnect();
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    author.send(group_id, "names the removal");
+    observer.set_blocked(admin.account_id(), false, TIMEOUT).unwrap();
+    observer.sync_once();
+    restore_relay(&cluster);
+
+    let devices: Vec<_> = restored.iter().chain([observer]).collect();
+    run_sync_rounds(&devices);
+    for sender in [observer, &restored[1], &restored[0]] {
+        assert_held_until_release(sender, &devices, group_id);
+    }
+}

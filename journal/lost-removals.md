@@ -1,0 +1,28 @@
+# A removal that no store has
+
+## Problem
+
+In one random sequence of a review, every store that had a removal was lost or restored. The hold ended because all members had
+answered, and the removed member read later messages. "Everybody has answered" had been taken for "nothing is missing".
+
+## Two reductions
+
+Both are in `crates/ruvo/tests/device/lost_removals.rs`, and leaked before the change.
+
+| Case | Evidence that was ignored | Rule |
+|---|---|---|
+| All three members are restored from before the removal | The relay had counted more operations of the admin than the admin stored | Answers report that, and the answers of all members then no longer resolve that admin's gap. Members without the gap still do |
+| The relay is restored too. One member, which had blocked the admin, has a later message | That message names the missing removal | No answer ends the hold. Answers list such IDs, so the other members hold too |
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Never end a hold by exhaustion | The shortest rule, and no leak. But after a relay restore, every sender would have to release each group whose admin was restored or deleted |
+| Any hole in a control lane is evidence | A lost title would hold the group. A lost change of members is named by its stream's next operation anyway |
+| Any operation that names a missing change is evidence | A removed account could hold the group again and again with invented IDs. Only members' operations count, and an admin can release and remove one |
+| Report a flag for each group instead of IDs | The requester could not tell that it has the operation, and would wait for another answer |
+
+The relay's count covers all conversations, so a lost direct message of an admin holds a group in which no member can testify. I first
+computed that proof anew in each session, where it was false until the relay had answered, and the hold ended in that moment. I also tried
+to read the counts after a relay restore, but the relay withholds those of an earlier epoch.
