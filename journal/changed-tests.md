@@ -424,3 +424,7 @@ It still fails each of the 200 indexes, and now also the first sync of each kind
 
 The relay simulator's check for a discarded majority no longer counts a voter that is in a later generation and lacks committed
 entries. In seed 4,276,688 that voter had 5 of 26 entries and a stale recovery's term, and the kept side had two complete logs.
+## Notifications with preceding envelopes
+
+`notification_shows_the_first_message_of_a_new_contact_device_or_group` expected `Unavailable` for a message more than 4 envelopes after its
+group's creation. It now expects the text. A new test expects `Unavailable` beyond the new limit of 256.

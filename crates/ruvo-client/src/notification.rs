@@ -1,5 +1,7 @@
 //! Decrypts an envelope for a notification, in a process that does not own the device and changes nothing.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use prost::Message;
 use ruvo_history::{
@@ -75,7 +77,7 @@ pub(crate) fn read_notification(
         return Ok(Ok(Notification::Unavailable));
     }
     let local_device = LocalDevice { address: membership.address, incarnation: Progress::load(&store)?.incarnation.id };
-    Reader { store, local_device, fetched_list }.read_notification(envelopes)
+    Reader { store, local_device, fetched_list, sessions: BTreeMap::new() }.read_notification(envelopes)
 }
 
 /// Opens the last commit of a device that belongs to an account.
@@ -91,10 +93,12 @@ struct Reader<'a> {
     store: Store,
     local_device: LocalDevice,
     fetched_list: Option<&'a DeviceList>,
+    /// The sessions that have decrypted an envelope. Finding a key may take an Olm handshake.
+    sessions: BTreeMap<InboundSessionId, InboundSession>,
 }
 
 impl Reader<'_> {
-    fn read_notification(&self, envelopes: &[Envelope]) -> Result<Result<Notification, Missing>> {
+    fn read_notification(&mut self, envelopes: &[Envelope]) -> Result<Result<Notification, Missing>> {
         let Some(operations) = self.decrypt_operations(envelopes)? else {
             return Ok(match envelopes.last().and_then(parse_sender) {
                 Some(sender) if self.find_sender_keys(sender)?.is_none() => Err(Missing::DeviceList(sender.account_id)),
@@ -127,15 +131,18 @@ impl Reader<'_> {
     }
 
     /// Returns the sender's own valid operations in the last of `envelopes`, or `None` if its key is missing.
-    fn decrypt_operations(&self, envelopes: &[Envelope]) -> Result<Option<Vec<AuthenticOperation>>> {
+    fn decrypt_operations(&mut self, envelopes: &[Envelope]) -> Result<Option<Vec<AuthenticOperation>>> {
         let own_account_id = self.local_device.address.account_id;
         let Some((id, message)) = envelopes.last().and_then(parse_megolm_body) else { return Ok(Some(Vec::new())) };
-        let stored_session = id.load(&self.store)?.filter(|session| session.first_index <= message.message_index());
+        let known_session =
+            self.sessions.remove(&id).map_or_else(|| id.load(&self.store), |session| Ok(Some(session)))?;
+        let stored_session = known_session.filter(|session| session.first_index <= message.message_index());
         let session = match stored_session {
             Some(session) => Some(session),
             None => self.find_key(id, message.message_index(), envelopes)?,
         };
-        let Some(mut session) = session else { return Ok(None) };
+        let Some(session) = session else { return Ok(None) };
+        let session = self.sessions.entry(id).or_insert(session);
         // The stored ratchet is past the messages that the device has received.
         let Ok(decrypted) = session.ratchet.decrypt(&message) else { return Ok(Some(Vec::new())) };
         let batch = OperationBatch::decode(Bytes::from(decrypted.plaintext)).unwrap_or_default();

@@ -1,6 +1,6 @@
 //! Answers `PeekEnvelope` and `ListMailboxSenders` on the shard's leader, and reads the store outside the event loop.
 
-use ruvo_protocol::wire::{Error, ErrorCode, MailboxSenders, PeekedEnvelopes, response};
+use ruvo_protocol::wire::{Error, ErrorCode, MailboxSenders, PeekEnvelope, response};
 use ruvo_protocol::{DeviceAddress, ShardId};
 use ruvo_shard::format::Origin;
 use ruvo_shard::{Page, Peek, PeekStatus};
@@ -10,7 +10,7 @@ use crate::effect::{Effect, JobOutput, JobResult};
 use crate::node::Node;
 use crate::queries::QuerySource;
 
-/// The peeks and scans of senders that wait for the store. Each holds at most 256 headers and a page.
+/// The peeks and scans of senders that wait for the store. Each holds at most 256 headers or 256 KiB of envelopes, and a page.
 const MAX_READING_PEEK_COUNT: usize = 8;
 
 pub struct PendingPeek {
@@ -24,9 +24,9 @@ impl Node {
         shard_id: ShardId,
         source: QuerySource,
         device: DeviceAddress,
-        sequence: u64,
+        request: PeekEnvelope,
     ) -> Result<(), StorageError> {
-        let peek = self.replicas[&shard_id].shard.start_peek(device, sequence);
+        let peek = self.replicas[&shard_id].shard.start_peek(device, request);
         self.advance_peek(Box::new(PendingPeek { source, peek }), None)
     }
 
@@ -39,7 +39,7 @@ impl Node {
         // Without a leader here, the requesting node repeats the request.
         let Some(shard_id) = self.find_led_shard(pending.peek.device().account_id.shard_hash()) else { return Ok(()) };
         let kind = match self.get_replica(shard_id).shard.advance_peek(&mut pending.peek, page)? {
-            PeekStatus::Completed(Ok(envelopes)) => response::Kind::PeekedEnvelopes(PeekedEnvelopes { envelopes }),
+            PeekStatus::Completed(Ok(peeked)) => response::Kind::PeekedEnvelopes(peeked),
             PeekStatus::Completed(Err(error)) => response::Kind::Error(error),
             PeekStatus::PageRequired(_) if self.reading_peek_count == MAX_READING_PEEK_COUNT => build_overload_error(),
             PeekStatus::PageRequired(read) => {

@@ -69,7 +69,7 @@ impl Node {
             let kind = Some(response::Kind::Error(error.with_retry_delay(TICK_INTERVAL)));
             self.send_to_node(node_id, peer_message::Kind::Response(Response { request_id: source.request_id, kind }));
         } else if let (Some(shard_request::Kind::PeekEnvelope(peek)), Some(device)) = (&request.kind, device) {
-            self.start_peek(shard_id, source, device, peek.sequence)?;
+            self.start_peek(shard_id, source, device, *peek)?;
         } else if let (Some(shard_request::Kind::ListMailboxSenders(_)), Some(origin)) =
             (&request.kind, &request.origin)
         {

@@ -1,7 +1,7 @@
-//! Reads one envelope for a notification, with the earlier headers that may hold its key.
+//! Reads one envelope for a notification, with the earlier headers that may hold its key, or the whole earlier envelopes.
 
 use bytes::Bytes;
-use ruvo_protocol::wire::{Envelope, Error, ErrorCode};
+use ruvo_protocol::wire::{Envelope, Error, ErrorCode, PeekEnvelope, PeekedEnvelopes};
 use ruvo_protocol::{ClusterId, DeviceAddress};
 use ruvo_storage::StorageError;
 
@@ -10,22 +10,26 @@ use crate::{MailboxReader, Page, PageRead, ReadStatus, Shard, build_revoked_erro
 
 const LOOK_BACK_COUNT: u64 = 256;
 const MAX_HEADER_COUNT: usize = 16;
+const MAX_PRECEDING_BYTES: usize = 256 << 10;
 const PAGE_BYTES: usize = 256 << 10;
 
 /// A `PeekEnvelope` in progress.
 pub struct Peek {
     device: DeviceAddress,
     sequence: u64,
+    preceding_count: u64,
     epoch: u64,
     reader: MailboxReader,
-    /// The envelopes so far that have a header, without their bodies.
+    /// The size of `earlier_envelopes`, if the request has a `preceding_count`.
+    preceding_bytes: usize,
+    /// The envelopes so far. Without a `preceding_count`, only those that have a header, without their bodies.
     earlier_envelopes: Vec<Envelope>,
 }
 
 /// The result of [`Shard::advance_peek`].
 pub enum PeekStatus {
-    /// The value of `PeekedEnvelopes.envelopes`.
-    Completed(Result<Vec<Envelope>, Error>),
+    /// The response.
+    Completed(Result<PeekedEnvelopes, Error>),
     /// Advance again with the page that this reads.
     PageRequired(PageRead),
 }
@@ -38,10 +42,19 @@ impl Peek {
 }
 
 impl Shard {
-    /// Starts to look for the envelope of `device` with `sequence`. A read-index check must have preceded it.
-    pub fn start_peek(&self, device: DeviceAddress, sequence: u64) -> Peek {
-        let reader = open_reader(device, sequence.saturating_sub(LOOK_BACK_COUNT + 1));
-        Peek { device, sequence, epoch: self.epoch, reader, earlier_envelopes: Vec::new() }
+    /// Starts to look for the requested envelope of `device`. A read-index check must have preceded it.
+    pub fn start_peek(&self, device: DeviceAddress, PeekEnvelope { sequence, preceding_count }: PeekEnvelope) -> Peek {
+        let look_back_count = if preceding_count == 0 { LOOK_BACK_COUNT } else { preceding_count };
+        let reader = open_reader(device, sequence.saturating_sub(look_back_count).saturating_sub(1));
+        Peek {
+            device,
+            sequence,
+            epoch: self.epoch,
+            reader,
+            preceding_count,
+            preceding_bytes: 0,
+            earlier_envelopes: Vec::new(),
+        }
     }
 
     /// Continues `peek`. The shard may have changed in any way since the last call.
@@ -53,6 +66,12 @@ impl Shard {
         let Some(device) = account.and_then(|account| account.find_device(peek.device.device_index)) else {
             return Ok(PeekStatus::Completed(Err(build_revoked_error(peek.device))));
         };
+        if peek.preceding_count > LOOK_BACK_COUNT {
+            return Ok(build_limit_error(format!(
+                "preceding_count {} exceeds {LOOK_BACK_COUNT}",
+                peek.preceding_count
+            )));
+        }
         let exists = peek.epoch == self.epoch && peek.sequence <= device.mailbox.last_sequence();
         peek.reader.forget_log_addresses();
         while exists && peek.reader.next_sequence() <= peek.sequence {
@@ -61,15 +80,26 @@ impl Shard {
                 sequence += 1;
                 if sequence == peek.sequence {
                     requested_envelope = Some(copy_envelope(envelope));
+                } else if peek.preceding_count > 0 {
+                    peek.preceding_bytes += envelope.header.len() + envelope.body.len();
+                    peek.earlier_envelopes.push(copy_envelope(envelope));
                 } else if !envelope.header.is_empty() {
                     peek.earlier_envelopes.push(copy_envelope(EnvelopeView { body: &[], ..envelope }));
                 }
-                sequence < peek.sequence
+                sequence < peek.sequence && peek.preceding_bytes <= MAX_PRECEDING_BYTES
             })?;
+            if peek.preceding_bytes > MAX_PRECEDING_BYTES {
+                return Ok(build_limit_error(format!("the preceding envelopes exceed {MAX_PRECEDING_BYTES} bytes")));
+            }
             match (requested_envelope, status) {
                 (Some(envelope), _) => {
-                    let earlier_envelopes = std::mem::take(&mut peek.earlier_envelopes);
-                    return Ok(PeekStatus::Completed(Ok(select_envelopes(earlier_envelopes, envelope))));
+                    let (mut envelopes, has_preceding_envelopes) =
+                        (std::mem::take(&mut peek.earlier_envelopes), peek.preceding_count > 0);
+                    if !has_preceding_envelopes {
+                        retain_key_headers(&mut envelopes, &envelope);
+                    }
+                    envelopes.push(envelope);
+                    return Ok(PeekStatus::Completed(Ok(PeekedEnvelopes { envelopes, has_preceding_envelopes })));
                 }
                 (None, ReadStatus::PageRequired { .. }) if peek.reader.next_sequence() <= peek.sequence => {
                     return Ok(PeekStatus::PageRequired(self.prepare_page_read(&peek.reader, PAGE_BYTES)));
@@ -100,12 +130,14 @@ fn copy_envelope(envelope: EnvelopeView<'_>) -> Envelope {
     }
 }
 
-fn select_envelopes(mut envelopes: Vec<Envelope>, requested: Envelope) -> Vec<Envelope> {
+fn build_limit_error(message: String) -> PeekStatus {
+    PeekStatus::Completed(Err(Error::new(ErrorCode::LimitExceeded, message)))
+}
+
+fn retain_key_headers(envelopes: &mut Vec<Envelope>, requested: &Envelope) {
     envelopes.retain(|envelope| {
         envelope.sender_account_id == requested.sender_account_id
             && envelope.sender_device_index == requested.sender_device_index
     });
     envelopes.drain(..envelopes.len().saturating_sub(MAX_HEADER_COUNT));
-    envelopes.push(requested);
-    envelopes
 }

@@ -1,6 +1,6 @@
 //! Fetches the envelope that a push wake-up names, beside the process that owns the device.
 
-use ruvo_protocol::wire::{ErrorCode, PeekEnvelope, request, response};
+use ruvo_protocol::wire::{ErrorCode, PeekEnvelope, PeekedEnvelopes, request, response};
 use ruvo_session::Credentials;
 
 use super::Deadline;
@@ -9,9 +9,11 @@ use super::single_request::run_single_request;
 use crate::crypto::identity::Identity;
 use crate::directory::verify_list;
 use crate::notification::{Missing, open_device_snapshot, read_notification};
+use crate::profile::Progress;
 use crate::{Error, Notification, Result, StoreOptions};
 
-/// The preceding envelopes in which a group's creation or change of members is sought. Each takes a connection.
+/// The preceding envelopes in which a group's creation or change of members is sought on a relay of version 0.1.0.
+/// Each takes a connection.
 const MAX_EARLIER_ENVELOPE_COUNT: usize = 4;
 
 /// Fetches and decrypts the envelope with the `sequence` of a push wake-up. It changes neither the store nor the
@@ -24,24 +26,41 @@ pub fn fetch_notification(
     let (options, deadline) = (options.into(), &timeout.into());
     let (store, config, membership) = open_device_snapshot(&options)?;
     let login = Identity::load(&store)?.build_login(membership.address);
+    let mut unapplied_count = sequence.saturating_sub(Progress::load(&store)?.stored_sequence() + 1);
     // An open snapshot delays the app's erasures.
     drop(store);
 
     let credentials = || Credentials { is_peek_only: true, subscribe: false, ..Credentials::new(login.clone(), 1) };
     let send_request =
         |kind| run_single_request(&config, Some(credentials()), kind, deadline)?.result.map_err(Error::from);
-    let peek_envelope = |sequence| match send_request(request::Kind::PeekEnvelope(PeekEnvelope { sequence })) {
-        Ok(Some(response::Kind::PeekedEnvelopes(peeked))) => Ok(peeked.envelopes),
+    let peek_envelope = |sequence, preceding_count| match send_request(request::Kind::PeekEnvelope(PeekEnvelope {
+        sequence,
+        preceding_count,
+    })) {
+        Ok(Some(response::Kind::PeekedEnvelopes(peeked))) => Ok(peeked),
         Ok(_) => Err(Error::InvalidResponse { name: "peeked envelope" }),
         // The app has already received it, or it has expired.
-        Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => Ok(Vec::new()),
+        Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => Ok(PeekedEnvelopes::default()),
         Err(error) => Err(error),
     };
 
-    let (mut envelopes, mut list) = (peek_envelope(sequence)?, None);
+    let (mut peeked, mut list) = (peek_envelope(sequence, 0)?, None);
     let mut earlier_sequences = (1..sequence).rev().take(MAX_EARLIER_ENVELOPE_COUNT);
     loop {
-        match read_notification(&options, &envelopes, list.as_ref())? {
+        let result = read_notification(&options, &peeked.envelopes, list.as_ref())?;
+        let depends_on_members = match &result {
+            Ok(Notification::Message { conversation_id, .. }) => conversation_id.is_group(),
+            result => matches!(result, Err(Missing::Membership)),
+        };
+        match result {
+            _ if depends_on_members && unapplied_count > 0 => {
+                match peek_envelope(sequence, std::mem::take(&mut unapplied_count)) {
+                    Err(Error::Refused(error)) if error.code() == ErrorCode::LimitExceeded => {
+                        return Ok(Notification::Unavailable);
+                    }
+                    result => peeked = result?,
+                }
+            }
             Ok(notification) => return Ok(notification),
             Err(Missing::DeviceList(account_id)) if list.is_none() => {
                 match fetch_list_entries(account_id, send_request) {
@@ -51,8 +70,11 @@ pub fn fetch_notification(
                     Err(error) => return Err(error),
                 }
             }
-            Err(Missing::Membership) if let Some(sequence) = earlier_sequences.next() => {
-                envelopes.splice(..0, peek_envelope(sequence)?);
+            Err(Missing::Membership)
+                if !peeked.has_preceding_envelopes
+                    && let Some(sequence) = earlier_sequences.next() =>
+            {
+                peeked.envelopes.splice(..0, peek_envelope(sequence, 0)?.envelopes);
             }
             Err(_) => return Ok(Notification::Unavailable),
         }

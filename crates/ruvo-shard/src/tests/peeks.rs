@@ -1,6 +1,6 @@
 //! `PeekEnvelope`.
 
-use ruvo_protocol::wire::{DeviceHeader, ErrorCode};
+use ruvo_protocol::wire::{DeviceHeader, ErrorCode, PeekEnvelope};
 
 use super::*;
 use crate::PeekStatus;
@@ -26,13 +26,17 @@ fn send_envelope(
     shard.apply(command::Kind::AcceptSend(prepare_send(sender.build_origin(), send)));
 }
 
-/// Returns each envelope as its header and its body, with a slash between them.
 fn peek(shard: &mut TestShard, account: &TestAccount, sequence: u64) -> Result<Vec<String>, ErrorCode> {
-    let (mut peek, mut page) = (shard.shard.start_peek(account.device, sequence), None);
+    run_peek(shard, account, PeekEnvelope { sequence, preceding_count: 0 })
+}
+
+/// Returns each envelope as its header and its body, with a slash between them.
+fn run_peek(shard: &mut TestShard, account: &TestAccount, request: PeekEnvelope) -> Result<Vec<String>, ErrorCode> {
+    let (mut peek, mut page) = (shard.shard.start_peek(account.device, request), None);
     let envelopes = loop {
         match shard.shard.advance_peek(&mut peek, page.take()).unwrap() {
             PeekStatus::PageRequired(read) => page = Some(read.run().unwrap()),
-            PeekStatus::Completed(result) => break result.map_err(|error| error.code())?,
+            PeekStatus::Completed(result) => break result.map_err(|error| error.code())?.envelopes,
         }
     };
     let format_parts = |parts: [&[u8]; 3]| String::from_utf8(parts.concat()).unwrap().trim_end().to_owned();
@@ -73,6 +77,25 @@ fn peek_skips_expired_envelopes() {
     for _ in 0..3 {
         assert_eq!(peek(&mut shard, &recipient, 1), Err(ErrorCode::NotFound));
         assert_eq!(peek(&mut shard, &recipient, 2).unwrap(), ["/2"]);
+        shard.write_checkpoint();
+    }
+}
+
+#[test]
+fn peek_returns_the_preceding_envelopes_of_all_senders_within_its_limits() {
+    let [sender, other, recipient] = [1, 2, 3].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &other, &recipient]);
+    send_envelope(&mut shard, &other, 1, &recipient, true);
+    (1..=100).for_each(|sequence| send_envelope(&mut shard, &sender, sequence, &recipient, false));
+    for _ in 0..2 {
+        let mut peek_with =
+            |sequence, preceding_count| run_peek(&mut shard, &recipient, PeekEnvelope { sequence, preceding_count });
+        assert_eq!(peek_with(3, 256).unwrap(), ["1/1", "/1", "/2"]);
+        assert_eq!(peek_with(3, 1).unwrap(), ["/1", "/2"]);
+        assert_eq!(peek_with(101, 65).unwrap().len(), 66);
+        for (sequence, preceding_count) in [(101, 66), (3, 257), (3, u64::MAX)] {
+            assert_eq!(peek_with(sequence, preceding_count), Err(ErrorCode::LimitExceeded));
+        }
         shard.write_checkpoint();
     }
 }

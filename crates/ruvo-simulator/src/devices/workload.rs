@@ -118,7 +118,8 @@ impl Devices {
                 let cursor = device.store.credentials.cursor.as_ref();
                 let sequence = cursor.map_or(0, |cursor| cursor.sequence) + scheduler.random.draw_size(1..=8);
                 let expectation = Expectation::PeekedEnvelope { mailbox: device.mailbox, sequence };
-                request = Some((request::Kind::PeekEnvelope(PeekEnvelope { sequence }), expectation));
+                request =
+                    Some((request::Kind::PeekEnvelope(PeekEnvelope { sequence, preceding_count: 0 }), expectation));
             }
             Activity::ChangeDeviceList | Activity::Clone | Activity::DeleteAccount => {}
         }

@@ -9,7 +9,10 @@ use serde_json::{Value, json};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::gateway::Gateway;
-use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds, start_unfinalized_cluster};
+use crate::outbox::create_group;
+use crate::sdk_device::{
+    SdkDevice, assert_converged, count_envelopes, generate_texts, run_sync_rounds, start_unfinalized_cluster,
+};
 
 fn start_cluster(gateway: &Gateway) -> TestCluster {
     let push = PushConfig {
@@ -193,11 +196,33 @@ fn notification_shows_the_first_message_of_a_new_contact_device_or_group() {
     let group_id = stranger.upload(stranger.create_group(&[phone.account_id()])).conversation_id;
     let title = Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: "River".into() };
     stranger.publish(group_id, title);
-    for (text, expected_text) in [("1", "1"), ("2", "2"), ("3", "3"), ("4", "Unavailable")] {
+    for text in ["1", "2", "3", "4"] {
         stranger.send(group_id, text);
-        assert_eq!(fetch_last_text(&cluster, &phone), expected_text);
+        assert_eq!(fetch_last_text(&cluster, &phone), text);
     }
     phone.sync_once();
     assert_eq!(phone.read_texts(id), ["new contact", "new device"]);
     assert_eq!(phone.read_texts(group_id), ["1", "2", "3", "4"]);
+}
+
+#[test]
+fn notification_hides_a_message_that_a_removal_in_the_mailbox_voids() {
+    let cluster = TestCluster::start();
+    let ([admin, removed, phone], group_id) = create_group(&cluster);
+    removed.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    removed.send(group_id, "before");
+    assert_eq!(fetch_last_text(&cluster, &phone), "before");
+    phone.sync_once();
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    admin.send_all(group_id, &generate_texts("text", 200));
+    assert_eq!(fetch_last_text(&cluster, &phone), "text 199");
+    removed.publish_despite_hold(group_id, Change::Send(Content::from_text("voided")));
+    removed.send(group_id, "voided");
+    assert_eq!(fetch_last_text(&cluster, &phone), "Silent");
+
+    admin.send_all(group_id, &generate_texts("text", 56));
+    removed.send(group_id, "voided");
+    assert_eq!(fetch_last_text(&cluster, &phone), "Unavailable");
+    phone.sync_once();
+    assert_eq!(phone.read_texts(group_id).len(), 257);
 }
