@@ -46,7 +46,9 @@ impl LinkCode {
         self.keys.to_wire()
     }
 
-    pub(crate) fn link_id(&self) -> Bytes {
+    /// The key of the link record on the relay. It selects a shard like an account ID.
+    #[doc(hidden)]
+    pub fn link_id(&self) -> Bytes {
         derive_key::<16>(&self.secret, "ruvo link id v1").to_vec().into()
     }
 

@@ -2,7 +2,7 @@
 
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
-    AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetRecoveryRecord,
+    AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord, GetRecoveryRecord,
     ListMailboxSenders, Prekey, PutLinkRecord, PutRecoveryRecord, request, response,
 };
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
@@ -26,12 +26,18 @@ impl Client {
     }
 
     /// Adds the device that shows `code` to the account. It can then read everything that the account can. The call
-    /// may be repeated until the code expires.
+    /// may be repeated until the code expires. If the relay fails during the call, the device may be listed without being
+    /// linked: repeat the call, or revoke [`LinkCode::device_id`].
     pub fn approve_link(&self, code: &LinkCode, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
         self.wait_for_call(Call::Login, deadline)?;
         if self.shared.lock_device()?.relay_time_ms() >= code.expires_at_ms {
             return Err(Error::LinkExpired);
+        }
+        // The record is on another shard than the list, which must not change while that shard is unavailable.
+        match self.send_request(request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() }), deadline) {
+            Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => {}
+            result => drop(result?),
         }
         let device_index = self.edit_own_list(deadline, |editor| editor.add_device(code.keys, &code.fallback_key))?;
         let address = DeviceAddress { account_id: self.account_id(), device_index };

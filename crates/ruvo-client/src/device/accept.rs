@@ -6,6 +6,7 @@ use ruvo_protocol::DeviceAddress;
 
 use super::context::Context;
 use super::get_thread_pool;
+use super::outbox::record_shared_failure;
 use crate::Result;
 use crate::directory::forks::list_abandoned_keys;
 use crate::store::tables::unverified::SuppliedOperation;
@@ -98,6 +99,9 @@ pub fn apply_operations(context: &mut Context, operations: Vec<AuthenticOperatio
         context.history.mark_control_operation();
     }
     context.history.run(&context.store, |history| history.apply(&operations))?;
+    for operation in &operations {
+        record_shared_failure(context, &operation.operation().header.payload)?;
+    }
     if operations.len() >= MIN_BACKGROUND_DROP_COUNT {
         get_thread_pool().spawn(move || drop(operations));
     }

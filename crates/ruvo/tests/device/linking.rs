@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use ruvo_client::{Client, Error};
+use ruvo_protocol::AccountId;
 
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::outbox::create_account_by_availability;
 use crate::sdk_device::{SdkDevice, create_directory_path};
 
 #[test]
@@ -52,4 +54,31 @@ fn new_device_waits_for_its_approval() {
         laptop.approve_link(&code, TIMEOUT).unwrap();
         assert_eq!(waiter.join().unwrap().unwrap().account_id(), laptop.account_id());
     });
+}
+
+#[test]
+fn approval_lists_no_device_while_the_shard_of_its_record_is_unavailable() {
+    const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
+    let cluster = TestCluster::start_with(|options| options.node_count = 5);
+    let shard_id = cluster.list_shard_ids()[0];
+    let failed_nodes = &cluster.list_replicas(shard_id)[..2];
+    let laptop = create_account_by_availability(&cluster, failed_nodes, false);
+    let (directory, code) = loop {
+        let directory = create_directory_path(&cluster);
+        let code = Client::request_link(&directory, cluster.client_config(), TIMEOUT).unwrap();
+        if cluster.cluster_map().find_shard(AccountId::try_from(&code.link_id()[..]).unwrap().shard_hash()).shard_id
+            == shard_id
+        {
+            break (directory, code);
+        }
+    };
+    failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
+    laptop.sync(TIMEOUT).unwrap();
+
+    assert!(matches!(laptop.approve_link(&code, SHORT_TIMEOUT), Err(Error::Timeout { .. })));
+    laptop.sync_once();
+    assert_eq!(laptop.list_devices().unwrap().len(), 1);
+    cluster.start_stopped_nodes();
+    laptop.approve_link(&code, TIMEOUT).unwrap();
+    Client::complete_link(&directory, TIMEOUT).unwrap();
 }

@@ -282,7 +282,11 @@ fn direct_message_does_not_overtake_a_group_message_that_waits_for_the_mailbox_a
 }
 
 /// Creates an account whose shard has all of `failed_nodes` if it `is_unavailable`, and otherwise does not.
-fn create_account_by_availability(cluster: &TestCluster, failed_nodes: &[usize], is_unavailable: bool) -> SdkDevice {
+pub fn create_account_by_availability(
+    cluster: &TestCluster,
+    failed_nodes: &[usize],
+    is_unavailable: bool,
+) -> SdkDevice {
     loop {
         let device = SdkDevice::create_account(cluster);
         let replicas =
@@ -406,6 +410,7 @@ fn device_uploads_its_outbox_before_it_deletes_its_account() {
 fn message_to_a_deleted_account_fails() {
     let cluster = TestCluster::start();
     let [laptop, stranger, deleted] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
     let conversation_id = laptop.open_conversation(&deleted);
     let earlier_id = laptop.send(conversation_id, "before");
     deleted.delete_account(TIMEOUT).unwrap();
@@ -417,7 +422,11 @@ fn message_to_a_deleted_account_fails() {
     expect_failure(&stranger, &opening, FailureReason::RecipientDeleted);
     expect_failure(&laptop, &laptop.send_text(conversation_id, "after").unwrap(), FailureReason::RecipientDeleted);
     laptop.upload(laptop.delete_message(conversation_id, earlier_id));
-    let messages = laptop.read_messages(conversation_id, ruvo_client::Direction::Forward, None, 10).unwrap();
-    let reasons: Vec<_> = messages.iter().map(|message| message.failure_reason).collect();
-    assert_eq!(reasons, [None, Some(FailureReason::RecipientDeleted)]);
+    let later_device = laptop.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone, &later_device]);
+    for device in [&laptop, &phone, &later_device] {
+        let messages = device.read_messages(conversation_id, ruvo_client::Direction::Forward, None, 10).unwrap();
+        let reasons: Vec<_> = messages.iter().map(|message| message.failure_reason).collect();
+        assert_eq!(reasons, [None, Some(FailureReason::RecipientDeleted)]);
+    }
 }

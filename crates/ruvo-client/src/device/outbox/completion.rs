@@ -1,10 +1,10 @@
 //! Takes the outcome of sends, and removes acknowledged operations from the outbox.
 
-use ruvo_history::{Action, Draft};
+use ruvo_history::Draft;
 use ruvo_protocol::wire::{self, SendResult};
 
-use super::failures::{FailureReason, record_entry_failure};
-use super::{key_distribution, load_header};
+use super::failures::{FailureReason, record_deleted_recipient, record_entry_failure};
+use super::key_distribution;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::sync::HistorySync;
@@ -30,12 +30,9 @@ pub fn handle_send_completion(
         sync.record_account_state(context, account_id, true)?;
     }
     let Some(entry) = context.store.outbox().find_sent_entry(send_sequence)? else { return Ok(()) };
-    // A group continues without a deleted member, and the own devices still apply a delete.
-    if result.recipients.iter().any(|recipient| recipient.is_deleted)
-        && !entry.conversation_id.is_group()
-        && !matches!(load_header(context, entry.handle)?.payload.action, Action::Delete { .. })
-    {
-        record_entry_failure(context, &entry, FailureReason::RecipientDeleted)?;
+    // A group continues without a deleted member.
+    if result.recipients.iter().any(|recipient| recipient.is_deleted) && !entry.conversation_id.is_group() {
+        record_deleted_recipient(context, &entry)?;
     }
     match result.refusal {
         Some(error) if !entry.is_no_op => handle_refusal(context, &entry, error),

@@ -1,10 +1,16 @@
 //! Records and reports the own operations that did not reach their recipients.
 
-use ruvo_history::{ConversationId, HistoryError, Identity, OperationHandle, OperationId};
+use ruvo_history::{
+    Action, Change, ConversationId, Draft, HistoryError, Identity, Lane, OperationHandle, OperationId, Payload,
+    StateScope,
+};
 
 use crate::device::context::Context;
 use crate::store::tables::outbox::OutboxEntry;
 use crate::{Event, Result};
+
+/// With a message's ID, the key of the account state that marks it as sent to a deleted account.
+const UNDELIVERED_KEY_PREFIX: &str = "ruvo.undelivered.";
 
 /// An own operation that its recipients do not show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -128,6 +134,38 @@ pub(super) fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, r
     let operation_id = super::load_header(context, entry.handle)?.payload.identity.id;
     let failure = FailedOperation { conversation_id: entry.conversation_id, operation_id, reason };
     record_failure(context, failure, Some(entry.position))
+}
+
+/// Reports that the recipient of `entry` is deleted. The account's other devices show a message too, and learn that from
+/// a register of account state.
+pub(super) fn record_deleted_recipient(context: &mut Context, entry: &OutboxEntry) -> Result<()> {
+    let header = super::load_header(context, entry.handle)?;
+    match header.payload.action {
+        // The own devices still apply it.
+        Action::Delete { .. } => return Ok(()),
+        Action::Message => {
+            let key = format!("{UNDELIVERED_KEY_PREFIX}{}", header.payload.identity.id);
+            let change = Change::SetState { scope: StateScope::Account, key, value: Default::default() };
+            super::add_draft(
+                context,
+                Draft::Change { conversation_id: entry.conversation_id, change },
+                context.relay_time_ms,
+            )?;
+        }
+        _ => {}
+    }
+    record_entry_failure(context, entry, FailureReason::RecipientDeleted)
+}
+
+/// Reports the failure of a message if `payload` is from [`record_deleted_recipient`] on another device of the account.
+pub fn record_shared_failure(context: &mut Context, payload: &Payload) -> Result<()> {
+    if let (Lane::Private, Action::SetState { key, .. }) = (payload.lane, &payload.action)
+        && let Some(Ok(operation_id)) = key.strip_prefix(UNDELIVERED_KEY_PREFIX).map(str::parse)
+    {
+        let (conversation_id, reason) = (payload.conversation_id, FailureReason::RecipientDeleted);
+        record_failure(context, FailedOperation { conversation_id, operation_id, reason }, None)?;
+    }
+    Ok(())
 }
 
 /// Reports `failure` once. `position` is the operation's entry in the outbox, if it has one.

@@ -20,7 +20,8 @@ use std::time::Instant;
 
 pub use completion::handle_send_completion;
 pub use failures::{
-    FailedOperation, FailureReason, list_failed_operations, record_voided_operations, withdraw_failures,
+    FailedOperation, FailureReason, list_failed_operations, record_shared_failure, record_voided_operations,
+    withdraw_failures,
 };
 pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_reason, list_held_operations};
 pub use key_distribution::discard_backfill_keys;
