@@ -115,14 +115,25 @@ impl Reader<'_> {
             }
             _ => return Ok(Ok(Notification::Silent)),
         }
-        let mut unapplied = operations.clone();
+        let (mut unapplied, mut unreadable_senders) = (operations.clone(), Vec::new());
         for length in 1..envelopes.len() {
-            unapplied.extend(self.decrypt_operations(&envelopes[..length])?.unwrap_or_default());
+            match self.decrypt_operations(&envelopes[..length])? {
+                Some(operations) => unapplied.extend(operations),
+                None => unreadable_senders.extend(parse_sender(&envelopes[length - 1]).map(|sender| sender.account_id)),
+            }
         }
         // Only the device itself verifies a deletion notice.
         unapplied.retain(|operation| operation.operation().header.payload.find_deleted_account().is_none());
         let (mut store, mut cache) = (SqliteHistoryStore::new(&self.store), MembershipCache::default());
-        let status = History::new(&mut store, &mut cache, self.local_device).preview(message, &unapplied)?;
+        let mut history = History::new(&mut store, &mut cache, self.local_device);
+        let status = history.preview(message, &unapplied)?;
+        // An admin's unreadable envelope may remove the author.
+        if status == Status::Original && !unreadable_senders.is_empty() {
+            let members = history.list_known_members(conversation_id)?;
+            if let Some(admin) = members.iter().find(|it| it.is_admin && unreadable_senders.contains(&it.account_id)) {
+                return Ok(Err(Missing::DeviceList(admin.account_id)));
+            }
+        }
         Ok(match (status, content.clone().and_then(|content| Content::decode(content).ok())) {
             (Status::Original, Some(content)) => Ok(Notification::Message { conversation_id, identity, content }),
             (Status::Buffered, _) => Err(Missing::Membership),

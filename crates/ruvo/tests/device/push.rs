@@ -209,11 +209,13 @@ fn notification_shows_the_first_message_of_a_new_contact_device_or_group() {
 fn notification_hides_a_message_that_a_removal_in_the_mailbox_voids() {
     let cluster = TestCluster::start();
     let ([admin, removed, phone], group_id) = create_group(&cluster);
+    let tablet = admin.link_device(&cluster);
+    run_sync_rounds(&[&tablet, &admin]);
     removed.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
     removed.send(group_id, "before");
     assert_eq!(fetch_last_text(&cluster, &phone), "before");
     phone.sync_once();
-    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    tablet.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
     admin.send_all(group_id, &generate_texts("text", 200));
     assert_eq!(fetch_last_text(&cluster, &phone), "text 199");
     removed.publish_despite_hold(group_id, Change::Send(Content::from_text("voided")));
