@@ -51,7 +51,7 @@ impl Requests {
     }
 
     pub fn count(&self) -> usize {
-        self.entries.len()
+        self.entries.iter().filter(|entry| !entry.is_cancelled).count()
     }
 
     pub fn find_refusal(&self) -> Option<&Error> {

@@ -306,7 +306,7 @@ impl Session {
         self.requests.find_refusal()
     }
 
-    /// The number of requests without a final answer.
+    /// The number of requests that have no final answer and are not cancelled.
     pub fn request_count(&self) -> usize {
         self.requests.count()
     }
