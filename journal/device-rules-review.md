@@ -49,26 +49,26 @@ simulator's users never made. In 10 sequences, an account outside the group show
 
 ## Open
 
-Each directed case ran at 1b90b36. Those of rows 1, 4, 8 and 9, and two of row 5, also fail at 60cd9f9.
+Each directed case ran at 1b90b36.
 
 | Rule | Steps | Result |
 |---|---|---|
-| 5 | The operator deletes a group's only admin | Nobody can change the members again |
-| 2 | Every store that had a removal is lost or restored, and all members answer | The hold ends by itself, and the removed member reads later messages |
+| 2 | The relay and every store that had a removal are lost or restored, and all members answer | No device has [evidence](lost-removals.md). The hold ends by itself, and the removed member reads later messages |
 | 4 | M1 is in a backup's outbox, is sent, and expires or is withheld by a block. M2 is sent, and the backup is restored | All show M2 before M1, with a gap |
 | 5 | After a relay restore, one member of five stays offline | Each other member's operations are held until it returns, or until they release them |
 | 5 | One other member can answer, after a restore of the admin and the relay, a loss beside a deleted admin, or a blocked admin's change in any shared group | The hold ends only by a release, because no answer confirms its own author |
 | 6 | A message fails with `not_member`, its author is added again, and an earlier backup is restored | It is delivered, and `list-failed` is empty |
-| 1 | A removed 0.1.0 device sends before it syncs | `fetch-notification` shows the text, which the next sync voids |
 | 3 | The header of a read marker is damaged on an account's only device | The conversation keeps `has_gap`, although it shows every message |
 | 3 | A 0.1.0 device is added after a title was overwritten | It shows a gap until it upgrades |
 | 5 | `headers` or `contents` is 5 bytes short | Every call fails with `corrupt_store`, whereas a changed byte is only a gap |
 
-The second row occurred in one random sequence, and was not reduced to a directed case. Three others leaked a message after a release, as documented.
+Three random sequences leaked a message after a release, as documented.
 
-Minor: only the sending device marks a message to a deleted account as failed. While 2 of 6 nodes were down, 3 of 10 approvals of a link
-timed out although the account's shard was available, and each left its device in the list. A group's first message has no preview
-after 4 changes of state. A new read marker does not cover a silent message, which a 0.1.0 device of the account counts as unread.
+Minor: a new read marker does not cover a silent message, which a 0.1.0 device of the account counts as unread.
+
+Fixed since, each with a directed test: a [deleted admin](deleted-admins.md); a [lost removal](lost-removals.md) with evidence; the preview
+of a removed member's text, and none after 4 changes of state; a failure that only the sending device showed; and a link approval that left its
+device in the list, because the link record's shard was unavailable.
 
 ## Changed tests
 

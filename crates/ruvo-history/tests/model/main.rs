@@ -70,7 +70,7 @@ fn check_forged_graph(seed: u64, has_deletions: bool) -> Vec<Operation> {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut operations = generate_graph(&mut rng, 3 + seed as u32 % 3, 20, has_deletions);
     let conversation_id = operations[0].header.payload.conversation_id;
-    if seed % 4 == 0 {
+    if seed.is_multiple_of(4) {
         operations.shuffle(&mut rng);
     }
     let mut observer = Observer::new(2);
