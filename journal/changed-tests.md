@@ -428,3 +428,8 @@ entries. In seed 4,276,688 that voter had 5 of 26 entries and a stale recovery's
 
 `notification_shows_the_first_message_of_a_new_contact_device_or_group` expected `Unavailable` for a message more than 4 envelopes after its
 group's creation. It now expects the text. A new test expects `Unavailable` beyond the new limit of 256.
+
+## An operation that a lost removal had voided
+
+A removed member that blocked the admin released a message, which the admin rightly hid. A restore then took the only copy of the
+removal, so no failure was ever reported, and the oracle required the message at the earlier time too. It now requires it only after that loss.

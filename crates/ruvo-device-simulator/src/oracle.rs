@@ -93,7 +93,18 @@ impl Oracle<'_> {
             // A failure could not be reported to a device that no longer has the operation.
             && (self.find_author_status(operation) == Status::Member
                 // A restored outbox may send a voided operation again, after its author was added again.
-                || self.has_reachable_author(operation) && (!operation.is_restored || operation.settled_at < time))
+                || self.has_reachable_author(operation) && (!operation.is_restored || operation.settled_at < time) && !self.may_be_voided_until_loss(operation, time))
+    }
+
+    /// Whether a removal of the author of `operation` existed at `time`, and its only copy may have been lost since. The
+    /// author is then never told of a failure.
+    fn may_be_voided_until_loss(&self, operation: &Operation, time: Time) -> bool {
+        self.record.list_operations(operation.conversation).any(|it| {
+            it.action == Action::Remove(operation.account)
+                && it.created_at < operation.acknowledged_at
+                && (time..NEVER).contains(&it.discarded_at)
+                && !self.is_durable(it)
+        })
     }
 
     /// Whether the device of `observation` must have `operation`, or show a gap.
