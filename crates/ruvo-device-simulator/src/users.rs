@@ -5,6 +5,7 @@ mod devices;
 mod ending;
 mod enrollment;
 mod relay_faults;
+mod sequences;
 
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
@@ -58,10 +59,12 @@ enum Activity {
     SendDuringOutage,
     Damage,
     DamageHeader,
+    LeaveDuringBlock,
+    RestoreCancelledOperation,
 }
 
 /// Each activity's usual weight, and the feature that it needs.
-const ACTIVITIES: [(Activity, u32, Option<Feature>); 32] = [
+const ACTIVITIES: [(Activity, u32, Option<Feature>); 34] = [
     (Activity::OpenDirect, 4, None),
     (Activity::CreateGroup, 2, None),
     (Activity::Send, 36, None),
@@ -76,6 +79,7 @@ const ACTIVITIES: [(Activity, u32, Option<Feature>); 32] = [
     (Activity::Wait, 3, None),
     (Activity::ChangeMembers, 16, Some(Feature::Membership)),
     (Activity::Block, 4, Some(Feature::Block)),
+    (Activity::LeaveDuringBlock, 1, Some(Feature::Block)),
     (Activity::Prune, 3, Some(Feature::Prune)),
     (Activity::Link, 4, Some(Feature::Link)),
     (Activity::CompleteLink, 2, Some(Feature::Link)),
@@ -83,6 +87,7 @@ const ACTIVITIES: [(Activity, u32, Option<Feature>); 32] = [
     (Activity::Recover, 2, Some(Feature::Recovery)),
     (Activity::BackUpDevice, 3, Some(Feature::DeviceRestore)),
     (Activity::RestoreDevice, 3, Some(Feature::DeviceRestore)),
+    (Activity::RestoreCancelledOperation, 1, Some(Feature::DeviceRestore)),
     (Activity::Crash, 4, Some(Feature::Crash)),
     (Activity::ResetConnection, 4, Some(Feature::Crash)),
     (Activity::Expire, 3, Some(Feature::Expiry)),
@@ -203,6 +208,8 @@ impl Users {
             Activity::Recover => self.recover_after_loss(self.get_account(device)),
             Activity::BackUpDevice => self.back_up_device(device),
             Activity::RestoreDevice => self.restore_any_device(),
+            Activity::RestoreCancelledOperation => self.restore_cancelled_operation(device),
+            Activity::LeaveDuringBlock => self.leave_during_block(device),
             Activity::Crash => self.crash_device(device),
             Activity::ResetConnection => {
                 self.log_action(device, "loses its connection");

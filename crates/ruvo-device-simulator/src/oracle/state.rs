@@ -61,7 +61,7 @@ impl Oracle<'_> {
                 later.action == write.action
                     && is_overwritten(write, later)
                     && self.is_binding(later, add.created_at.min(add.membership_time))
-                    && self.record.last_loss_at < write.created_at
+                    && (self.record.last_loss_at < write.created_at || !add.is_released)
                     && self.record.list_withholding_blocks(later, add.account).next().is_none()
                     && self.is_durable(later)
             };

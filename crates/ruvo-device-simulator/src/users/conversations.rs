@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use ruvo_client::{AccountId, Change, Client, Content, ConversationId, Error, OperationId, Receipt, StateScope};
+use ruvo_client::{
+    AccountId, Change, Client, Content, ConversationId, Error, HeldOperation, OperationId, Receipt, StateScope,
+};
 
 use super::Users;
 use crate::monitor::{self, STATE_KEY};
@@ -51,11 +53,21 @@ impl Users {
         let mut members = vec![account];
         members.extend((0..active_count).filter(|&other| other != account && self.random.random_bool(0.75)));
         members.extend((active_count..self.recovery_keys.len()).filter(|_| group_count == 0));
+        self.create_group_with(device, members);
+    }
+
+    /// `members` starts with the account of `device`.
+    pub(super) fn create_group_with(
+        &mut self,
+        device: DeviceNumber,
+        members: Vec<AccountNumber>,
+    ) -> Option<ConversationNumber> {
         let member_ids: Vec<_> = members[1..].iter().map(|&member| self.get_account_id(member)).collect();
-        let Ok(receipt) = self.call(device, |client| client.create_group(&member_ids)) else { return };
+        let receipt = self.call(device, |client| client.create_group(&member_ids)).ok()?;
         let conversation = self.add_conversation(receipt.conversation_id, None);
         self.record_operation(device, conversation, Action::CreateGroup(members), &receipt, Time::ZERO);
         self.finish_action(device, Some(receipt));
+        Some(conversation)
     }
 
     /// Sends one message, or several to any conversations.
@@ -108,20 +120,7 @@ impl Users {
         let Some(held) = held_operations.choose(&mut self.random) else { return };
         let conversation = self.record.borrow().find_conversation(held.conversation_id).expect("a user created it");
         if self.random.random() {
-            self.log_action(device, format_args!("cancels {}", held.operation_id));
-            let may_be_refused = self.may_be_irrevocable(held.operation_id);
-            let cancel = |client: &Client| match client.cancel_held_operations(held.conversation_id, held.operation_id)
-            {
-                Err(Error::NotCancellable { .. }) if may_be_refused => Ok(Vec::new()),
-                result => result,
-            };
-            let cancelled_ids = self.call(device, cancel).unwrap_or_default();
-            let record = &mut *self.record.borrow_mut();
-            for operation in record.operations.iter_mut().filter(|it| cancelled_ids.contains(&it.id)) {
-                let cancellation = if operation.is_restored { Cancellation::Unreliable } else { Cancellation::Pending };
-                operation.cancellation.get_or_insert(cancellation);
-                operation.fail(device);
-            }
+            self.cancel_operation(device, held);
         } else if self.call(device, |client| client.release_held_operations(held.conversation_id)).is_ok() {
             self.log_action(device, format_args!("releases its operations in c{conversation}"));
             let record = &mut *self.record.borrow_mut();
@@ -131,9 +130,29 @@ impl Users {
         }
     }
 
+    pub(super) fn cancel_operation(&mut self, device: DeviceNumber, held: &HeldOperation) {
+        self.log_action(device, format_args!("cancels {}", held.operation_id));
+        let may_be_refused = self.may_be_irrevocable(held.operation_id);
+        let cancel = |client: &Client| match client.cancel_held_operations(held.conversation_id, held.operation_id) {
+            Err(Error::NotCancellable { .. }) if may_be_refused => Ok(Vec::new()),
+            result => result,
+        };
+        let cancelled_ids = self.call(device, cancel).unwrap_or_default();
+        let record = &mut *self.record.borrow_mut();
+        for operation in record.operations.iter_mut().filter(|it| cancelled_ids.contains(&it.id)) {
+            let cancellation = if operation.is_restored { Cancellation::Unreliable } else { Cancellation::Pending };
+            operation.cancellation.get_or_insert(cancellation);
+            operation.fail(device);
+        }
+    }
+
     pub(super) fn toggle_block(&mut self, device: DeviceNumber) {
-        let (account, is_blocked, timeout) =
-            (self.choose_other_account(device), self.random.random(), self.draw_timeout());
+        let (account, is_blocked) = (self.choose_other_account(device), self.random.random());
+        self.set_blocked(device, account, is_blocked);
+    }
+
+    pub(super) fn set_blocked(&mut self, device: DeviceNumber, account: AccountNumber, is_blocked: bool) {
+        let timeout = self.draw_timeout();
         self.log_action(device, format_args!("{} a{account}", if is_blocked { "blocks" } else { "unblocks" }));
         let (blocker, account_id) = (self.get_account(device), self.get_account_id(account));
         let block = Block { blocker, blocked: account, started_at: system::get_time(), ended_at: NEVER };

@@ -199,10 +199,15 @@ impl Users {
     }
 
     pub(super) fn restore_any_device(&mut self) {
-        let backups: Vec<_> =
-            self.list_devices().into_iter().filter_map(|it| Some((it, self.apps[it].backup?))).collect();
-        let Some(&(device, backup)) = backups.choose(&mut self.random) else { return };
-        let DeviceBackup { time: backup_time, pruned_before, operation_count } = backup;
+        let devices: Vec<_> = self.list_devices().into_iter().filter(|&it| self.apps[it].backup.is_some()).collect();
+        if let Some(&device) = devices.choose(&mut self.random) {
+            self.restore_device(device);
+        }
+    }
+
+    pub(super) fn restore_device(&mut self, device: DeviceNumber) {
+        let DeviceBackup { time: backup_time, pruned_before, operation_count } =
+            self.apps[device].backup.expect("the device has a backup");
         self.crash_device(device);
         let (directory, is_snapshot) = (self.get_directory(device), self.random.random_bool(0.3));
         let source_name = if is_snapshot { "snapshot" } else { "backup" };
