@@ -119,7 +119,8 @@ impl Oracle<'_> {
     }
 
     /// Whether `removal` is a leaving during a block, which does not hold it, and that block may have withheld the add of
-    /// the window's account. That account has no sign of the leaving until a device that knows both reveals it.
+    /// the window's account; or whether it voided such an add that another device of its author was uploading. That
+    /// account has no sign of the leaving until a device that knows both reveals it.
     fn may_omit_device(&self, removal: &Operation, window: &Window) -> bool {
         let account = self.record.devices[window.device].account;
         let is_withheld = |add: &Operation| {
@@ -131,6 +132,11 @@ impl Oracle<'_> {
                     .blocks
                     .iter()
                     .any(|it| (it.blocker, it.blocked) == (removal.account, add.account) && it.overlaps(removal))
+        };
+        let is_voided_concurrently = |add: &Operation| {
+            (add.account == removal.account && add.device != removal.device)
+                && add.compute_earliest_upload_time() <= removal.settled_at
+                && (removal.compute_earliest_upload_time()..NEVER).contains(&add.failed_at)
         };
         let has_revealed_leaving = |observation: &Observation| {
             let knows_both = |view: &View| {
@@ -148,7 +154,7 @@ impl Oracle<'_> {
         removal.action == Action::Remove(removal.account)
             && account != removal.account
             && !window.is_settled
-            && self.list_adds(removal.conversation, account).any(is_withheld)
+            && self.list_adds(removal.conversation, account).any(|it| is_withheld(it) || is_voided_concurrently(it))
             && !self.record.observations.iter().any(has_revealed_leaving)
     }
 
