@@ -433,3 +433,8 @@ group's creation. It now expects the text. A new test expects `Unavailable` beyo
 
 A removed member that blocked the admin released a message, which the admin rightly hid. A restore then took the only copy of the
 removal, so no failure was ever reported, and the oracle required the message at the earlier time too. It now requires it only after that loss.
+## An add that its own account's leaving voids
+
+In seed 4540792 of d914177, one device added an account 4 ms before another device of its account left. The leaving voided the add and
+omitted that account, whose next message reached the former member before it failed. If the adding device goes offline, nothing can tell
+that account. `leak` and `wrong_members` now accept this until all devices are online, only for an add that overlapped the leaving and failed.
