@@ -37,3 +37,10 @@ member could put a true notice on the view of the creation, claim the role, and 
 | A voided promotion by the deleted admin is no head, and would refute every honest claim | A deleted account's valid operations are heads |
 
 Letting any omitted operation of the deleted admin refute the claim is shorter. An add that the successor had missed would then undo its removals.
+
+## What 20,000 forged graphs found
+
+The test that merging terminates runs 200 seeds. With 20,000, at least 7 graphs made a successor's claim fail or its confirmation repeat
+without end, two of them without any notice. A witness or a refutation counts without being in force, but only operations in force were heads,
+so the successor's own view had another admin than the whole set. Both kinds are now heads. A few graphs need more than the test's 2 merges,
+with or without notices, and then end.

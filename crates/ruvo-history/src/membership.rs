@@ -328,13 +328,14 @@ impl Membership {
     fn find_heads(&self) -> View {
         let mut is_ancestor = vec![false; self.nodes.len()];
         let mut heads = View::new();
+        let witness_indexes: FixedBitSet =
+            self.grants.values().flatten().flat_map(|grant| &grant.witness_indexes).copied().collect();
         for (index, node) in self.nodes.iter().enumerate().rev() {
             let is_removal = !node.payload().action.removals().is_empty();
-            let may_refute_claim = node.is_valid && self.is_deleted(node.author());
+            // These count without being in force.
+            let is_evidence = witness_indexes.contains(index) || self.may_refute_claim(node);
             let is_head = !is_ancestor[index]
-                && (self.current.is_effective[index]
-                    || (self.current.is_in_force[index] && is_removal)
-                    || may_refute_claim)
+                && (self.current.is_effective[index] || (self.current.is_in_force[index] && is_removal) || is_evidence)
                 && !node.copies[0].has_unknown_action();
             if is_head {
                 heads.push(node.id);

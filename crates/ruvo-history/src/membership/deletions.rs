@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use ruvo_protocol::AccountId;
 
-use super::{Evaluation, Membership, list_new_roles};
+use super::{Evaluation, Membership, Node, list_new_roles};
 use crate::Role;
 
 impl Membership {
@@ -25,6 +25,12 @@ impl Membership {
                 && !self.is_ancestor(claim_index, index)
         };
         !deleted_ids.is_empty() && indexes.iter().any(refutes_claim)
+    }
+
+    /// Whether `node` can refute a later claim whose view omits it.
+    pub(super) fn may_refute_claim(&self, node: &Node) -> bool {
+        let is_leaving = node.payload().action.list_member_removals().any(|it| it.account_id == node.author());
+        node.is_valid && (self.is_deleted(node.author()) || (is_leaving && !self.notice_indexes.is_empty()))
     }
 
     /// Whether the admin grants of the operation at `index` protect their accounts from admins that do not outrank them.

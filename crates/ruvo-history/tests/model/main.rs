@@ -125,6 +125,18 @@ fn merging_membership_terminates_despite_forgeries() {
     }
 }
 
+/// In these graphs, an operation that is not in force decides who the admin is. A view without it makes that admin's
+/// claim or confirmation invalid.
+#[test]
+fn views_include_witnesses_and_refutations_that_are_not_in_force() {
+    for (seed, has_deletions) in
+        [(2_031, true), (3_066, true), (7_497, true), (8_462, true), (16_416, true), (6_623, false), (16_137, false)]
+    {
+        let graph = generate_graph(&mut StdRng::seed_from_u64(seed), 3 + seed as u32 % 3, 20, has_deletions);
+        assert_merging_terminates(seed, &graph, 2);
+    }
+}
+
 #[test]
 fn sync_serves_messages_only_to_their_audience() {
     for (seed, shape) in list_seeds().zip([DIRECT, GROUP, FORGED_GROUP].into_iter().cycle()) {
