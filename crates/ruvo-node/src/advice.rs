@@ -253,7 +253,10 @@ impl<'a> RecoveryAdvisor<'a> {
     fn find_former_range(&self, group: &ShardInfo) -> Option<HashRange> {
         let RecoveryWait::LostSplit { child_id } = self.find_recovery_wait(group)? else { return None };
         let (_, child) = build_configuration(self.map, group)?.list_children().find(|&(id, _)| id == child_id)?;
-        let range = HashRange { first: group.first_hash, last: child.range()?.last };
+        // A replica that knows of no split names only the nearest child.
+        let own_ranges = group.list_nodes().filter_map(|node_id| self.find_replica(group.shard_id, node_id)?.range);
+        let last = own_ranges.map(|range| range.last).fold(child.range()?.last, u64::max);
+        let range = HashRange { first: group.first_hash, last };
         // A bootstrapped log ends at index 1.
         let is_empty = |row: &ShardInfo| row.list_nodes().all(|node_id| self.has_no_entry_after(1, row, node_id));
         let mut children =

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId, extract_generation};
 use ruvo_storage::{DamagedDisk, Storage, StorageError, WriteBatch};
 use serde::Serialize;
 
@@ -160,8 +160,13 @@ impl SalvagedLog {
     ) -> Result<(), StorageError> {
         let Self { record: source_record, entries, term } = self;
         let checkpoint = Checkpoint { state_id, ..source_record.checkpoint };
+        // The configurations since a recovery count as committed. Otherwise the map's would replace the checkpoint's,
+        // and the recovery's later terms would seem to include splits that this log lacks.
+        let generation = extract_generation(source_record.configuration.version());
+        let logged = entries.iter().flat_map(|entry| &entry.control).map(|control| control.configuration.clone());
+        let recovered = logged.filter(|it| extract_generation(it.version()) > generation);
         let record = ReplicaRecord {
-            observed_configuration: source_record.observed_configuration,
+            observed_configuration: recovered.chain(source_record.observed_configuration).max_by_key(|it| it.version()),
             ..ReplicaRecord::new(rand::random(), checkpoint, source_record.configuration)
         };
         record.write(shard, &mut batch);

@@ -1,7 +1,7 @@
 //! Former nodes return with empty, bootstrapped or old disks, after every shard has moved away from them.
 
 use ruvo_cluster::{Administrator, LocalNode};
-use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::NodeId;
 use ruvo_replication::RecoveryWaitReason;
 
@@ -76,11 +76,15 @@ async fn assert_second_cluster_stops(cluster: &TestCluster, mut conversation: Co
     // A salvage loads neither the discarded controller nor a shard that other nodes have.
     let node = &first_nodes[0];
     node.kill().unwrap();
-    let (config_path, source_path) = (node.config_path(), node.data_directory().join("quarantine-1"));
-    let (config_path, source_path) = (config_path.to_str().unwrap(), source_path.to_str().unwrap());
-    let result = cluster.run_admin(&["salvage", "--relay-config", config_path, "--from", source_path]);
+    let result = salvage_quarantine(cluster, node);
     let replicas = result["replicas"].as_array().unwrap();
     assert!(!replicas.is_empty() && replicas.iter().all(|replica| replica["outcome"] == "unneeded"), "{result}");
+}
+
+fn salvage_quarantine(cluster: &TestCluster, node: &LocalNode) -> serde_json::Value {
+    let (config_path, source_path) = (node.config_path(), node.data_directory().join("quarantine-1"));
+    let (config_path, source_path) = (config_path.to_str().unwrap(), source_path.to_str().unwrap());
+    cluster.run_admin(&["salvage", "--relay-config", config_path, "--from", source_path])
 }
 
 fn has_file(node: &LocalNode, prefix: &str) -> bool {
@@ -347,4 +351,57 @@ fn child_that_a_forced_recovery_and_its_controller_forgot_is_superseded() {
     survivor.start().unwrap();
     cluster.run_admin(&["status", "--wait", "2m"]);
     assert!(has_file(survivor, &format!("superseded-shard-{child_id}-")));
+}
+
+/// Drains `node_ids` until `is_done`, and returns the map once the moves in progress have ended.
+fn drain_until(cluster: &TestCluster, node_ids: [u32; 3], is_done: impl Fn(&ClusterMap) -> bool) -> ClusterMap {
+    let (administrator, node_ids) = (cluster.administrator(), node_ids.map(NodeId));
+    administrator.set_draining(&node_ids, true).unwrap();
+    wait_until("the drain", || is_done(&administrator.fetch_cluster_map()));
+    administrator.set_draining(&node_ids, false).unwrap();
+    wait_until("the map to settle", || administrator.fetch_cluster_map().list_groups().all(ShardInfo::is_settled));
+    administrator.fetch_cluster_map()
+}
+
+#[test]
+fn salvaged_fork_from_before_a_split_waits_for_the_operator() {
+    let mut cluster = TestCluster::start();
+    let directory = tempfile::tempdir().unwrap();
+    let backup_path = directory.path().join("backup").to_str().unwrap().to_owned();
+    cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
+    cluster.run_admin(&["backup", "--output", &backup_path]);
+    (0..6).for_each(|shard_id| _ = cluster.run_admin(&["split-shard", &shard_id.to_string()]));
+    cluster.add_nodes(3).unwrap();
+    let count_first_nodes = |group: &ShardInfo| group.replicas.iter().filter(|node_id| node_id.0 < 3).count();
+    // A drain moves the controller first and shard 0 last.
+    wait_until("the controller to move without shard 0", || {
+        drain_until(&cluster, [3, 4, 5], |map| map.list_groups().all(|group| count_first_nodes(group) == 3));
+        let map = drain_until(&cluster, [0, 1, 2], |map| count_first_nodes(&map.controller) == 0);
+        count_first_nodes(&map.shards[0]) == 3
+    });
+
+    let kept_map = toml::to_string(&cluster.administrator().fetch_cluster_map()).unwrap();
+    let (first_nodes, later_nodes) = cluster.nodes().split_at(3);
+    kill_nodes(cluster.nodes());
+    restore_backup(&cluster, first_nodes, &backup_path);
+    start_nodes(first_nodes);
+    wait_until("the fork to serve", || (0..3).all(|index| cluster.get_node_state(index).is_some_and(|it| it.ready)));
+    start_nodes(later_nodes);
+    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2`");
+    for node in first_nodes {
+        std::fs::write(node.config_path().with_file_name("cluster.toml"), &kept_map).unwrap();
+    }
+    cluster.run_admin(&["discard-history", "0", "1", "2"]);
+    wait_until("three empty replicas of shard 0", || {
+        let shards = (0..3).filter_map(|index| cluster.get_node_state(index)).flat_map(|node| node.shards);
+        shards.filter(|it| it.shard_id.0 == 0 && it.replica.last_index == 0).count() == 3
+    });
+    kill_nodes(first_nodes);
+    first_nodes.iter().for_each(|node| _ = salvage_quarantine(&cluster, node));
+    start_nodes(first_nodes);
+    wait_until("shard 0 to wait because of its split", || {
+        let shards = cluster.get_node_state(0).into_iter().flat_map(|node| node.shards);
+        let mut reasons = shards.filter(|it| it.shard_id.0 == 0).flat_map(|it| it.replica.recovery_wait_reason);
+        matches!(reasons.next(), Some(RecoveryWaitReason::LostSplit { .. }))
+    });
 }
