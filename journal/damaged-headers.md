@@ -86,5 +86,6 @@ store grew from 53 to 56 MiB. CPU time was 3.04, 2.43 and 1.96 s without the cop
 a development build at a load average of 115, so the noise exceeds any difference. A value whose header was damaged before the migration
 from format 5 has no copy, and can still be lost in this way.
 
-With both changes and header damage in every seed, 1 of seeds 3,000,000 to 3,003,599 failed, with a false gap in a conversation without damage.
+With both changes and header damage in every seed, 1 of seeds 3,000,000 to 3,004,999 failed (3,002,608), with a false gap in a conversation
+without damage. The requester's last answers from its peer predate the end of that peer's own gap, so it probably waits for the daily retry.
 Header damage is now a feature of 15% of the seeds.

@@ -74,6 +74,8 @@ impl RecordUpdate {
 
         self.correspondent_version = context.correspondent_version;
         let mut account_ids = context.history.run(&context.store, |history| history.list_correspondents())?;
+        // An account may have been added and have left between two updates of the record.
+        account_ids.extend(context.history.run(&context.store, |history| history.list_former_authors())?);
         account_ids.extend(context.store.gaps().list_correspondents()?);
         account_ids.retain(|&account_id| account_id != context.account_id());
         match extend_record(&key, sealed_record, account_ids, context.progress.unknown_senders_at > 0) {

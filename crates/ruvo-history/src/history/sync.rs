@@ -72,6 +72,20 @@ impl History<'_> {
         Ok(account_ids.into_iter().collect())
     }
 
+    /// Returns the former members of any group that have addressed a message of it to the local account.
+    pub fn list_former_authors(&mut self) -> Result<BTreeSet<AccountId>, HistoryError> {
+        let mut account_ids = BTreeSet::new();
+        for id in self.list_conversation_ids()?.into_iter().filter(|id| id.is_group()) {
+            for account_id in self.load_membership(id)?.list_former_members() {
+                let streams = self.list_streams(id, Some(account_id))?;
+                if streams.iter().any(|(stream, state)| stream.lane == Lane::Message && !state.known.is_empty()) {
+                    account_ids.insert(account_id);
+                }
+            }
+        }
+        Ok(account_ids)
+    }
+
     /// Returns the accounts whose missing messages would take effect: the members, and the former members whose removal
     /// has no complete cutoff, or a cutoff whose last message this device lacks.
     pub fn list_authors(&mut self, conversation_id: ConversationId) -> Result<Vec<AccountId>, HistoryError> {

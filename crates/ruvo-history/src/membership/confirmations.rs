@@ -77,6 +77,11 @@ impl Membership {
         limited_grants
     }
 
+    /// Returns the accounts that have had a role and are no members, ascending.
+    pub fn list_former_members(&self) -> impl Iterator<Item = AccountId> {
+        self.grants.keys().copied().filter(|account_id| self.members.binary_search(account_id).is_err())
+    }
+
     /// Returns the members, and the former members whose messages no complete cutoff limits yet, ascending.
     pub fn list_authors(&self) -> impl Iterator<Item = AccountId> {
         let may_write = |&account_id: &AccountId| {

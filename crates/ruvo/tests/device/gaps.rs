@@ -554,3 +554,43 @@ fn link_whose_approval_the_relay_lost_completes_after_another_approval() {
     run_sync_rounds(&[&phone, &laptop]);
     assert_converged(&[&phone, &laptop], id, &["note"]);
 }
+
+#[test]
+fn recovered_account_asks_an_author_that_left_before_its_first_sync() {
+    let cluster = TestCluster::start();
+    let author = SdkDevice::create_account(&cluster);
+    let (phone, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let id = author.upload(author.create_group(&[phone.account_id()])).conversation_id;
+    author.send(id, "before leaving");
+    author.publish(id, Change::RemoveMembers(vec![author.account_id()]));
+    run_sync_rounds(&[&author, &phone]);
+    wait_for_trim(&cluster, &phone);
+
+    let laptop = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&laptop, &author]);
+    assert_eq!(laptop.read_texts(id), ["before leaving"]);
+}
+
+#[test]
+fn lost_no_op_of_a_failed_message_leaves_no_gap() {
+    let cluster = start_cluster_with_short_retention();
+    let [admin, laptop, newcomer] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let id = admin.upload(admin.create_group(&[laptop.account_id()])).conversation_id;
+    admin.publish(id, Change::AddAdmins(vec![laptop.account_id()]));
+    run_sync_rounds(&[&phone, &laptop, &admin]);
+    admin.publish(id, Change::RemoveMembers(vec![laptop.account_id()]));
+    // The message's view has the add, which fails too. Only the admin can later supply the message's no-op.
+    phone.submit(id, Change::AddMembers(vec![newcomer.account_id()])).unwrap();
+    phone.send_text(id, "failed").unwrap();
+    run_sync_rounds(&[&phone, &admin]);
+    admin.publish(id, Change::AddMembers(vec![laptop.account_id()]));
+    run_sync_rounds(&[&phone, &admin]);
+    phone.send(id, "sent");
+    admin.sync_once();
+    wait_for_expiry();
+
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&laptop, &admin]);
+    assert_converged(&[&laptop], id, &["sent"]);
+}
