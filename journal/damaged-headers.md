@@ -41,7 +41,10 @@ The oracle first treated such a device like one that has lost its store. With `-
 Three of those seeds (1373, 1615, 2245) missed a message without a gap. In each, a device had damaged its own creation or its only add
 of a group. That header was its only record of the members, so it asked nobody, sent to nobody else, and reported no gap to them.
 No rule can name the accounts that a lost header named. Every membership operation therefore keeps its second copy, at one row each.
-The migration adds the copies and checksums for format 5, also for its outbox. The rules above remain for earlier damage.
+The migration adds the copies for format 5, also for its outbox. The rules above remain for earlier damage.
+
+Format 5 has no checksums, so a review saw a flipped bit in an upgraded store undo an edit without a gap. The migration now records one
+per header in a table. Rewriting the headers would need free space for all of them, which iOS would not return.
 
 ## Private lane and truncated files
 

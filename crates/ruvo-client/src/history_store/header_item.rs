@@ -14,10 +14,14 @@ pub fn encode_header<T>(header: &Header, append: impl FnOnce(&[&[u8]]) -> T) -> 
     append(&[&prefix, &header.signature, &header.encoded, &hasher.finalize().to_le_bytes()])
 }
 
+pub fn has_checksum(item: &[u8]) -> bool {
+    item.first().is_some_and(|prefix| prefix & CHECKSUM_FLAG != 0)
+}
+
 /// Returns `None` if `item` is damaged.
 pub fn decode_header(mut item: Bytes) -> Option<Header> {
     let prefix = *item.first()?;
-    if prefix & CHECKSUM_FLAG != 0 {
+    if has_checksum(&item) {
         let (text, checksum) = item.split_last_chunk()?;
         if crc32fast::hash(text) != u32::from_le_bytes(*checksum) {
             return None;

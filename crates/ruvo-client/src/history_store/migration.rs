@@ -16,6 +16,7 @@ pub(crate) fn migrate(store: &Store) -> Result<()> {
     // Only the creation of operations depends on the incarnation.
     let local_device = LocalDevice { address: membership.address, incarnation: 0 };
     let (mut history_store, mut membership_cache) = (SqliteHistoryStore::new(store), MembershipCache::default());
+    history_store.operations.get_mut().add_header_checksums().map_err(HistoryError::from)?;
     history_store.operations.get_mut().add_header_copies().map_err(HistoryError::from)?;
     History::new(&mut history_store, &mut membership_cache, local_device).migrate_resolutions()?;
     move_notices_to_unverified(store, local_device)

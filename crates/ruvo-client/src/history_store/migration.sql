@@ -12,5 +12,8 @@ CREATE TRIGGER delete_header_copy AFTER DELETE ON outbox BEGIN
     DELETE FROM history_header_copies WHERE handle = old.handle;
 END;
 
+-- The CRC-32 of each item that format 5 wrote to the file of headers. Rewriting those would double the file.
+CREATE TABLE history_header_checksums (handle INTEGER PRIMARY KEY, checksum BLOB NOT NULL) STRICT;
+
 -- Like erased_contents, for replaced headers that contain a value of conversation state.
 CREATE TABLE erased_headers (location INTEGER PRIMARY KEY);

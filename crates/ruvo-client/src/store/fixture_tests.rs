@@ -199,3 +199,23 @@ fn migration_copies_the_headers_of_members_state_and_the_outbox() {
         assert_eq!(read_texts(&mut device, own_id), ["unacknowledged", "unsent"]);
     }
 }
+
+#[test]
+fn flipped_bit_in_a_migrated_header_is_a_gap() {
+    let copy = tempfile::tempdir().unwrap();
+    copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-5/silent"), copy.path());
+    let mut device = ScriptedDevice::open(Store::open(&copy, Duration::ZERO).unwrap(), copy);
+    let conversation = device.device.list_conversations(1).unwrap().remove(0);
+    let message_id = conversation.last_message.unwrap().id;
+    let path = device.directory.path().join(super::HEADER_FILE_NAME);
+    let mut bytes = fs::read(&path).unwrap();
+    // The header still decodes.
+    let offset = bytes.windows(16).position(|window| window == message_id.0).unwrap();
+    bytes[offset + 15] ^= 1;
+    fs::write(&path, bytes).unwrap();
+
+    let error = device.device.list_conversations(1).unwrap_err();
+    assert!(device.device.discard_damage(Some(&error)).unwrap());
+    assert_eq!(read_texts(&mut device, conversation.id), ["+1"]);
+    assert!(device.device.get_conversation(conversation.id).unwrap().has_gap);
+}

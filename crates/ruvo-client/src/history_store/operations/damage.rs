@@ -1,12 +1,13 @@
 //! Damaged headers: the second copy of a control operation or one in the outbox, and the removal of other records.
 
+use bytes::Bytes;
 use rusqlite::Row;
 use ruvo_history::{ConversationId, Dot, Header, Lane, OperationHandle, RemovedRecord, StoreError, Stream, SubjectKey};
 
 use super::{Operations, StoredRow, select_records};
 use crate::Error;
 use crate::history_store::dots::DotEntry;
-use crate::history_store::header_item::{decode_header, encode_header};
+use crate::history_store::header_item::{decode_header, encode_header, has_checksum};
 
 /// The `header_location` of a removed record, whose row stays so that its handle is not used again. No item is empty.
 pub const REMOVED_LOCATION: i64 = 0;
@@ -29,7 +30,20 @@ impl Operations<'_> {
         Ok(restored_count)
     }
 
-    /// Gives the headers that format 5 stored in the control lane and the outbox a checksum and a second copy.
+    /// Records the checksum of every header of a store of format 5, whose items have none.
+    pub fn add_header_checksums(&mut self) -> Result<(), StoreError> {
+        let mut statement = self.database.prepare(select_records!("history_operations AS operation"))?;
+        for row in statement.query_map((), StoredRow::parse).map_err(StoreError::new)? {
+            let row = row.map_err(StoreError::new)?;
+            if let Some(item) = self.read_item(&row)? {
+                let sql = "INSERT INTO history_header_checksums VALUES (?, ?)";
+                self.database.execute(sql, (row.handle.0, crc32fast::hash(&item).to_le_bytes()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the headers that format 5 stored in the control lane and the outbox a second copy.
     pub fn add_header_copies(&mut self) -> Result<(), StoreError> {
         // The last byte of a stream is its lane.
         let sql = select_records!(
@@ -38,7 +52,6 @@ impl Operations<'_> {
         );
         for row in self.database.query_rows(sql, [[Lane::Control as u8]], usize::MAX, StoredRow::parse)? {
             if let Some(header) = self.read_first_copy(&row)? {
-                self.rewrite_header(row.handle, &header)?;
                 self.copy_header(row.handle, &header)?;
             }
         }
@@ -86,9 +99,21 @@ impl Operations<'_> {
     }
 
     fn read_first_copy(&self, row: &StoredRow) -> Result<Option<Header>, StoreError> {
+        let Some(item) = self.read_item(row)? else { return Ok(None) };
+        if !has_checksum(&item) {
+            let sql = "SELECT checksum FROM history_header_checksums WHERE handle = ?";
+            let checksum = self.database.query_bytes(sql, [row.handle.0])?;
+            if checksum.is_none_or(|checksum| checksum[..] != crc32fast::hash(&item).to_le_bytes()) {
+                return Ok(None);
+            }
+        }
+        Ok(decode_header(item))
+    }
+
+    fn read_item(&self, row: &StoredRow) -> Result<Option<Bytes>, StoreError> {
         match self.store.headers.borrow().read(row.header_location) {
             Err(Error::CorruptStore { .. }) => Ok(None),
-            result => result.map(decode_header).map_err(StoreError::new),
+            result => result.map(Some).map_err(StoreError::new),
         }
     }
 
