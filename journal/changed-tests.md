@@ -202,6 +202,28 @@ These come from reading each change, by a model that wrote none of them. No faul
 | The relay simulator after a loss | Yes for `DeviceSuperseded`, `Unauthenticated` and the liveness timeout, since the commands are finitely many. The other rows were not read |
 | A second cluster in the simulator | **Weaker**, by two limits that the documents state |
 
+A third model read the relay's remaining and later sections, and wrote none of them.
+
+| Section | As strict |
+|---|---|
+| Recovery without a timeout: the random faults | Stricter. They force fewer recoveries |
+| The relay simulator after a loss: removed nodes, the end of a risk, positions and the operator | Stricter, as stated |
+| The advice to discard, one history again, and a second cluster | They were not. [Narrowed](recovery-review.md#the-oracles-exemptions) since |
+| A restore in place after a relay restore | Yes. Both cases keep the assertions |
+| An image of a lost history with a higher term | Weaker, for a documented limit, and only after an earlier risk |
+| Rollbacks without positions | Stricter. The relabelled resync still needs a risk |
+| Child IDs and removals in forks of the map | Yes. `validate` checks that the new ID is unused, and the gossip test now asserts the removal |
+| A failed sync of each file | Stricter. It keeps the 200 indexes, and each kind of file gets the whole check. It was also run |
+| A discarded voter that has left its history | **No.** It also excused a voter whose complete log a stale recovery had replaced. Now the other voters with every committed entry must be a majority, and its seed passes |
+
+That model made these changes itself, and no second reader has checked them.
+
+| Check | Change | Reason |
+|---|---|---|
+| `RolledBack` without a loss | Accepted for a cloned device after a new epoch, if the shard has an incarnation that this store replaced | In seed 4184380 of d914177, the replaced clone logged in first |
+| The checker's gaps | Only a later operation of the same epoch bounds the gap of a missing one | A fork delivered it, and the earlier one then expired in the surviving history |
+| Three tests of an unfinalized upgrade | Stricter: they call `finalize_upgrade` once | The command waits for the nodes' reports |
+
 ## Recovery without a timeout
 
 These asserted behavior that [recovery-authority.md](recovery-authority.md) removed. The tests in `reinstallation.rs` now
@@ -393,8 +415,6 @@ In 3 of 160,000 seeds, a majority was rolled back unnoticed, and one node later 
 Its term was higher than the leader's, so its log won the next recovery. Raft cannot tell that from a newer log of the same history.
 The oracle now counts such an image as a return of the lost history, and `guarantees.md` states the limit.
 ## Rollbacks without positions
-
-Not yet checked by a second reader.
 
 | Check of the relay simulator | Change | Reason |
 |---|---|---|

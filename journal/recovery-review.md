@@ -71,7 +71,7 @@ No fix explains their passing runs, so the causes are still present.
 
 | Test | Failure | Evidence |
 |---|---|---|
-| `reinstalled_controller_waits_for_the_map_of_slow_nodes` | Two shards get no leader | 1 of 6 runs, and 0 of 8 with the second patch |
+| `reinstalled_controller_waits_for_the_map_of_slow_nodes` | Two shards get no leader | 1 of 6 runs, and 0 of 8 with the second patch. 0 of 40 in the third review, at a load average of about 100. The cause is unknown |
 | A full btrfs disk | A node was down before the disk filled | 1 of 12 runs, without a log. Of 62 later runs, one ended with other output, which was not kept, and the next 52 passed. The script reserves no ports |
 
 ## Second review
@@ -89,10 +89,10 @@ one to four times. The fixes of faults 13 to 22 were checked on caabf7e and 1b90
 | 17 | One bit of each node's manifest is flipped | `salvage` reports the shards as loaded, and ignores the intact WAL. Every account is lost | The manifest has the WAL's salt | Yes |
 | 18 | One bit of the store's metadata is flipped on each node | `salvage` fails, although the journal and the WAL are intact | The store does not open | Yes |
 | 19 | Removed nodes reboot with old disks while the controller's nodes are paused and three other nodes run | They acknowledge sends, and `status` never shows a conflict. The senders' next sync delivered them | Only the controller's nodes contact removed ones | Yes, with those three nodes running |
-| 20 | The former nodes get a backup of version 0.1.0, serve, and are discarded, before or after `finalize-upgrade` | Their devices get `device_superseded` without a copy. Their sends are missing without a gap, until `resume` | That side has feature version 1 | Fixed later, and run only by the author of the [fix](rollback-detection.md#histories-without-positions) |
+| 20 | The former nodes get a backup of version 0.1.0, serve, and are discarded, before or after `finalize-upgrade` | Their devices get `device_superseded` without a copy. Their sends are missing without a gap, until `resume` | That side has feature version 1 | Yes, by the third review: with the [fix](rollback-detection.md#histories-without-positions), all 32 messages arrived in each of 4 runs |
 | 21 | A power loss during a rolling upgrade, while the controller's nodes have version 0.1.0 | 6 of 12 shards wait for a confirmation that it cannot give | The first survey starts before the map's feature version is set | Yes |
 | 22 | The same with one lost disk. Or a former voter with version 0.1.0 is still in the map's row | Shards wait, in the second case until that node was upgraded. `status` names no upgrade | That version neither confirms nor reports a missing replica | No, but `status` names the upgrade in the first case. The second was not repeated |
-| 23 | Nodes 0 to 2 of a grown cluster get a backup from before its growth, while the others are down. Half of the shards are only on them | The advised `discard-history` also moves those shards' only copies aside. `status` then asks for a salvage or a restore | It discards whole disks. A `salvage` of the quarantine also loaded the discarded controller, which brought the conflict back | `status` now names that salvage, which omits the controller and other nodes' shards. Run only by the fix's author |
+| 23 | Nodes 0 to 2 of a grown cluster get a backup from before its growth, while the others are down. Half of the shards are only on them | The advised `discard-history` also moves those shards' only copies aside. `status` then asks for a salvage or a restore | It discards whole disks. A `salvage` of the quarantine also loaded the discarded controller, which brought the conflict back | `status` now names that salvage, which omits the controller and other nodes' shards. The third review got every message back, but see 25 |
 
 ### What held
 
@@ -150,3 +150,44 @@ The simulator runs one build, so it cannot find faults 21 and 22.
 | A device that lacks a message from a wrong clock writes before it | That message waits in its mailbox, and the relay knows its time. Only concurrent messages are affected, until the next sync |
 | A repeated term, at 1 in 4,096 | A wider random part, or a random ID in each leader's first entry |
 | One dead node of the controller stops every shard after a power loss | It costs only time. But if every other node answers without a newer map, the shards have nearly the same evidence |
+
+## Third review
+
+A third model, which wrote none of the code, ran 3 to 6 processes on builds from 0312376 to c559752, with default settings. Only
+the benchmark's runs had no rate limits. It wrote the fixes of 25 to 27 itself, and nobody else has run them.
+
+| | Scenario | Result | Cause | State |
+|---|---|---|---|---|
+| 24 | The conflict of 23 | Above the conflict, `status` says that every replica is empty, and offers `recover-shard` | It judged the stopped side's replicas by the other side's map | Fixed and verified |
+| 25 | As 23, but a salvaged shard has split since, and a child has replicas on other nodes | The shard takes its range back without an operator. The serving child is superseded, and `status` is healthy | The fork's later terms seemed to include the split. The advice also checked only the nearest child | Fixed. Treating only the recovery's entry as committed was not enough, since the next configuration outranked the forced one |
+| 26 | All three disks are empty, under a running Prometheus | No critical alert fires | An empty node has no series of any shard | Fixed by `RuvoReplicasMissing` |
+| 27 | `finalize-upgrade` right after a start | It was refused once, and not in these runs | By reading: a new leader of the controller has no reports yet | It retries for 10 s. The tests no longer do |
+| 28 | Two one-device accounts write in a fork of feature version 2, and return to the first history | Their conversation keeps a gap although nothing is missing, after 16 rounds of syncs. All 12 devices in two runs, and fewer in others | By reading: `replaced_active_incarnation` takes the device's own former incarnation for another copy | **Open.** Ignoring former incarnations would hide a restored copy that has one, so the device must also store their epochs |
+| 29 | As 25, with an empty child between the shard and the serving one | The empty child starts without its accounts, although the salvaged copy has them. Their devices get `account_lost` | A forced recovery takes back the whole former range or nothing | **Open** |
+| 30 | Seed 4096652 of d914177: the first nodes are bootstrapped again, and one returns from a machine snapshot before they elect a leader. The current nodes are down | They acknowledge sends with the snapshot's data, until the conflict | The snapshot's map lists the current nodes, but the controller had asked only those of the first map | **Open**, as the first limit above. The oracle does not excuse it |
+
+### What held
+
+| Subject | Scenarios |
+|---|---|
+| Load | Three runs of 150 s on 6 nodes with 5 controller replicas, 2,000 devices and 400 operations/s, during splits. Syncs of each kind of file failed on up to 6 nodes, followed by a restart and a reboot. The failed pages were not dropped. Pairs of disks were swapped, and a zone got old or empty ones. No violation in 1,009,994 envelopes |
+| Lost majorities | 17 seeds of 4 rounds, with 8 writing devices, 3 or 5 controller replicas, drains and splits. In each round, 2 to 4 disks were empty, old, restored or bootstrapped, while the other nodes ran, were paused or rebooted. No device that could sync lacked a message without a gap. In two runs, the script did not follow the advice for empty shards |
+| `salvage --incomplete` | Two runs with 6 flipped bits in each value log. Recipients had gaps until the senders supplied every message |
+| Alerts | One and two stalled disks, a dead and a rebooted node, and a conflict. The alerts, `/readyz`, `check-restart` and `status` agreed with the sends |
+
+Not tried: partitions and snapshots of memory.
+
+### The oracle's exemptions
+
+The other rows with the verdict "No" had been narrowed before.
+
+| Exemption | Was | Now |
+|---|---|---|
+| A discarded majority | Unchecked on any node that was ever bootstrapped again, and in any range at risk, so during every fork | Excused only if old disks have restored a majority of another bootstrap |
+| An outdated quorum | The risk started with the disks | It starts when an outdated replica leads |
+| An outdated controller | The product's leader alone started it, and it also excused reused sequences and keys | A node of that controller must have had an old disk. Sequences and keys stay checked |
+| `has_unverifiable_cursor` | Every device of the account, after any login during a risk | One device, after a node outside the intact voters has advanced its cursor |
+
+Still wider than necessary: while a fork has a leader, the sends that the intact majority acknowledges are optional, and the
+deletion of its replicas is unchecked. That concerned 73 of 7,833 ranges in 1,275 seeds that damage several disks. The oracle also
+does not check that a rebooted quorum had a confirmation before it led.
