@@ -197,6 +197,7 @@ although it may hide that the account has left, after which no change of members
 | `silent_gap` after a relay restore and a re-add | The messages of the first membership left no hole | A removal from before the loss extends the gap to the group's members |
 | `silent_gap` for a former member's messages after a restore | A complete cutoff ended its time as a correspondent | Only once the device has the cutoff's last message |
 | `not_supplied` after a recovery | A group's author had left before the account's first sync, so the recovery record never listed it | The record includes former members that wrote to the account. Listing all would await accounts that left before it joined |
+| `stale_state` on a new member | Its adder recovered a removed account's state only after the add | A missing control operation in a complete cutoff is a hole |
 | `not_supplied` after pruning | A device displayed an edit, which a new device could not without the original's text | An edited message awaits no content |
 
 Wrong steps:

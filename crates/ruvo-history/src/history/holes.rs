@@ -7,7 +7,7 @@ use ruvo_protocol::AccountId;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{ConversationId, Header, HistoryError, Lane, MembershipId, Record, Status, VersionVector};
+use crate::{ConversationId, Dot, Header, HistoryError, Lane, MembershipId, Record, Status, VersionVector};
 
 /// What is missing of, or for, one account's operations in a conversation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +86,20 @@ impl History<'_> {
         id: MembershipId,
     ) -> Result<bool, HistoryError> {
         Ok(self.load_membership(conversation_id)?.contains(&id))
+    }
+
+    /// Records the missing control operations that the cutoff of the applied `confirmation` names as holes. A removed
+    /// account cannot reveal its state to a member whose adder lacked it.
+    pub fn report_cutoff_dots(&mut self, confirmation: &Header) -> Result<(), HistoryError> {
+        let (id, mut dots) = (confirmation.payload.conversation_id, VersionVector::default());
+        let membership = self.load_membership(id)?;
+        let is_reported = |dot: &&Dot| {
+            dot.stream.lane == Lane::Control
+                && dot.stream.device.account_id != self.local_account_id()
+                && membership.was_added(confirmation.payload.identity.author)
+        };
+        confirmation.placement.cutoff.iter().filter(is_reported).for_each(|&dot| dots.insert_dot(dot));
+        self.add_reported_dots(id, None, &dots)
     }
 
     /// Returns the groups in which a shared operation of the local account lacks its view, so that sync cannot serve it.

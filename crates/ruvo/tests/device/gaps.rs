@@ -500,6 +500,27 @@ fn recovered_account_shows_a_gap_in_a_late_group_although_no_own_operation_is_le
 }
 
 #[test]
+fn new_member_gets_the_state_of_a_removed_account_that_its_adder_recovers_later() {
+    let cluster = TestCluster::start();
+    let [admin, author, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let (id, scope) =
+        (admin.upload(admin.create_group(&[author.account_id()])).conversation_id, StateScope::Conversation);
+    admin.set_blocked(author.account_id(), true, TIMEOUT).unwrap();
+    author.sync_once();
+    author.publish(id, Change::SetState { scope, key: "title".to_owned(), value: "withheld".into() });
+    admin.publish(id, Change::RemoveMembers(vec![author.account_id()]));
+    admin.publish(id, Change::AddMembers(vec![added.account_id()]));
+    run_sync_rounds(&[&admin, &author, &added]);
+
+    admin.set_blocked(author.account_id(), false, TIMEOUT).unwrap();
+    // The new member's exchange with the admin ends before the admin has the state.
+    run_sync_rounds(&[&admin, &added]);
+    run_sync_rounds(&[&admin, &author, &added]);
+    assert_eq!(added.get_state(id, scope, "title").unwrap().unwrap(), "withheld");
+    assert!(!added.has_gap(id));
+}
+
+#[test]
 fn expiry_during_a_link_makes_the_device_read_the_correspondents_again() {
     let cluster = start_cluster_with_short_retention();
     let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));

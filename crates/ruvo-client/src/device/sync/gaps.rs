@@ -222,6 +222,7 @@ impl HistorySync {
             Some(_) => {}
         }
         context.report_gap_change();
+        self.changed_conversations.append(&mut self.postponed_groups);
         // The outbox may hold an operation for it.
         context.has_more_work = true;
         // An exchange after every gap would multiply the traffic by the number of accounts with a gap.

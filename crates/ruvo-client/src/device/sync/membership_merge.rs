@@ -18,8 +18,10 @@ impl HistorySync {
                 .run(&context.store, |history| history.plan_maintenance(conversation_id, relay_time_ms, has_gap))
         };
         // A gap only postpones a draft, and most changes need none.
-        if plan(context, false)?.is_some()
-            && let has_gap = self.may_lack_operations(context, conversation_id)?
+        let is_due = plan(context, false)?.is_some();
+        let has_gap = is_due && self.may_lack_operations(context, conversation_id)?;
+        self.postponed_groups.extend(has_gap.then_some(conversation_id));
+        if is_due
             && let Some(draft) = plan(context, has_gap)?
             && !(matches!(&draft, Draft::MergeMembership { removals, .. } if !removals.is_empty())
                 && self.must_postpone_confirmation(context, conversation_id)?)

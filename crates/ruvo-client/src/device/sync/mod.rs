@@ -66,6 +66,8 @@ pub struct HistorySync {
     next_review_at: Option<Instant>,
     /// The conversations that may have a new hole.
     changed_conversations: BTreeSet<ConversationId>,
+    /// The groups whose maintenance a gap may have postponed.
+    postponed_groups: BTreeSet<ConversationId>,
     /// False once the store is known to have no unsent request, except to blocked accounts.
     has_due_requests: bool,
     /// False once the store is known to have no transfer.
