@@ -458,3 +458,8 @@ removal, so no failure was ever reported, and the oracle required the message at
 In seed 4540792 of d914177, one device added an account 4 ms before another device of its account left. The leaving voided the add and
 omitted that account, whose next message reached the former member before it failed. If the adding device goes offline, nothing can tell
 that account. `leak` and `wrong_members` now accept this until all devices are online, only for an add that overlapped the leaving and failed.
+
+## A voided operation with a damaged header
+
+The oracle took the absence of a failure as proof that a possibly removed author's message had taken effect. A device that has lost the
+only copy of the header cannot report that. The message is still required if its author was certainly a member.

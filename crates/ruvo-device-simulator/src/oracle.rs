@@ -126,9 +126,11 @@ impl Oracle<'_> {
             && operations.all(|it| it.created_at > operation.discarded_at || is_erased(it))
     }
 
-    /// Whether the device that created `operation` has it at the end, and has synced then.
+    /// Whether the device that created `operation` has its intact header at the end, and has synced then.
     fn has_reachable_author(&self, operation: &Operation) -> bool {
-        operation.discarded_at == NEVER && self.final_observations.iter().any(|it| it.device == operation.device)
+        operation.discarded_at == NEVER
+            && !self.record.devices[operation.device].damaged_headers.contains(&operation.number)
+            && self.final_observations.iter().any(|it| it.device == operation.device)
     }
 
     /// Whether some device is certain to have `operation`, or to get it.
