@@ -394,9 +394,24 @@ lowered, so the oracle now treats it as a snapshot.
 A block does not hold leaving, because every member would go on sending to the account meanwhile. The leaving thus omits a member that the
 blocked admin has added. `leak` now accepts that this member sends to the account, and `wrong_members` that it lists it until the blocks have
 ended, but only if the account had blocked its adder before that add.
-## A lost delete, and damaged headers
 
-Not yet checked by a second reader.
+## Verdicts on the later device sections
+
+A model that wrote none of these changes read each. The [review](device-rules-review.md#later-changes) has the earlier verdicts and the injected faults.
+
+| Change | As strict |
+|---|---|
+| Leaving during a block | **No.** An ended block, or an add after the leaving, excused a leak for good. Now narrowed |
+| `deleted_text` for a lost delete | Yes. It needs a restored message whose delete was discarded before its first acknowledgement |
+| `has_gap` is read last | Yes. No step of the device runs between the reads |
+| A damaged header counts as a lost store | **No** for headers with a second copy, which now excuse nothing. `unknown_message` is still accepted in any conversation of that device |
+| The model's `has_private_gap`; a truncated payload file | Yes, for the changed rules. Both compare exact results |
+| Five damage tests delete the second copy first | Yes, their assertions are the same. Another test covers the repair from the copy |
+| Restored outboxes | Yes, stricter. The scripted device now asserts that its list of blocks was answered |
+| Notifications with preceding envelopes | Yes, for the changed limit, which has its own test |
+| An operation that a lost removal had voided | Yes. It needs an earlier removal of the author that was later discarded, and the final observations are checked as before |
+
+## A lost delete, and damaged headers
 
 | Check of the device simulator | Change | Reason |
 |---|---|---|

@@ -47,28 +47,48 @@ Not tried: forks of a process, Kotlin and Swift.
 Reading the code found most of the first review's faults. Random sequences found the restored sender, and the redundant add, which the
 simulator's users never made. In 10 sequences, an account outside the group showed a lasting gap after a relay restore, which is right: it cannot know.
 
+## Third review
+
+A third model narrowed the simulator's oracle, and ran 81 directed cases through the command line, last at 7c5f4e7. It wrote
+none of the code except the three fixes at the end of this section. It verified these fixes:
+
+| Fix | Cases |
+|---|---|
+| A [deleted admin](deleted-admins.md) has a successor | Two deleted admins; a deleted, removed or blocking successor; an unread promotion; a later link; relay restores |
+| A [lost removal](lost-removals.md) holds the group | After an expiry with a restored or recovered admin; after restores of all devices; behind a lost add in the backup's outbox |
+| A restored outbox keeps its order and its failures | Messages, edits, deletes, state and changes of members; two restores; a restore in place; a second device |
+| Damage is a gap that sync repairs | 24 histories with zeroed, truncated or flipped `headers`, and a device that was linked from each. An upgraded store [hid its damage](damaged-headers.md) at first; a read marker; a truncated `contents` |
+| No preview of a removed member's text | A sender of version 0.1.0 |
+
+It fixed three faults, each with a test that fails without the fix:
+
+- **A new device's hold ended without an answer, and an account that had left read its messages.** A postponed confirmation set
+  `confirmed_at` to 1, which was also the time of the enrollment gap. One of 21,600 seeds showed it, only as `wrong_members`.
+- **A cancelled message was delivered.** It had been uploaded before a relay restore, and `cancel` looked only for a stored copy.
+- **After any cancellation, a restored outbox ignored what the other copy had sent or cancelled.** `must_update_pending` was set after the last flush.
+
 ## Open
 
-Each directed case ran at 1b90b36.
+These break a rule:
 
 | Rule | Steps | Result |
 |---|---|---|
-| 2 | The relay and every store that had a removal are lost or restored, and all members answer | No device has [evidence](lost-removals.md). The hold ends by itself, and the removed member reads later messages |
-| 4 | M1 is in a backup's outbox, is sent, and expires or is withheld by a block. M2 is sent, and the backup is restored | All show M2 before M1, with a gap |
-| 5 | After a relay restore, one member of five stays offline | Each other member's operations are held until it returns, or until they release them |
-| 5 | One other member can answer, after a restore of the admin and the relay, a loss beside a deleted admin, or a blocked admin's change in any shared group | The hold ends only by a release, because no answer confirms its own author |
-| 6 | A message fails with `not_member`, its author is added again, and an earlier backup is restored | It is delivered, and `list-failed` is empty |
-| 3 | The header of a read marker is damaged on an account's only device | The conversation keeps `has_gap`, although it shows every message |
-| 3 | A 0.1.0 device is added after a title was overwritten | It shows a gap until it upgrades |
-| 5 | `headers` or `contents` is 5 bytes short | Every call fails with `corrupt_store`, whereas a changed byte is only a gap |
+| 2, 3 | An admin blocks a member, which overwrites the title. The admin adds an account | The add is not held. The new member gets the overwritten value, and keeps it in its files. It can show it [without a gap](device-simulator.md#open-failures) |
+| 2, 3 | The operator deletes the only admin of a group with a 0.1.0 device. The successor changes the members | That device sends to removed members, and added ones miss its messages without a gap. Only its upgrade can help |
+| 1, 2 | The relay and every store that had a removal are lost or restored, and all members answer | No device has [evidence](lost-removals.md). The hold ends, and the removed member reads later messages. All show a gap |
+| 5 | A relay restore reverts an admin's deletion, and the successor adds an account | That account and the former admin list the old members, with a gap, until the operator repeats the deletion |
+| 2 | One device adds an account while another device of its own account leaves | The add is voided. The added account's messages can reach the former member before they fail. Seen only in the simulator |
 
-Three random sequences leaked a message after a release, as documented.
+Rule 2 requires these holds, although they resemble a dead end. Each is visible, and a release ends it:
 
-Minor: a new read marker does not cover a silent message, which a 0.1.0 device of the account counts as unread.
+| Steps | Why |
+|---|---|
+| After a relay restore, one member stays offline | Only it can know whether it has left |
+| One other member can answer, after a restore of the admin and the relay, a loss beside a deleted admin, or a blocked admin's change in any shared group | No answer confirms its own author, and the relay does not know which group an envelope changes |
+| A lost operation of an admin has left evidence | It may have been a removal |
 
-Fixed since, each with a directed test: a [deleted admin](deleted-admins.md); a [lost removal](lost-removals.md) with evidence; the preview
-of a removed member's text, and none after 4 changes of state; a failure that only the sending device showed; and a link approval that left its
-device in the list, because the link record's shard was unavailable.
+Minor, on a 0.1.0 device: it shows a gap after joining a group whose title was overwritten, shows a restored message whose first copy
+was lost after later ones, and counts a silent message as unread. A restored backup reports `not_member` as `operation_cancelled`.
 
 ## Changed tests
 
@@ -89,10 +109,10 @@ All five are restored: format 6 has a fixture, and the three device tests assert
 ## The simulator's oracle
 
 At first it accepted every endless hold, excused a voided edit or add if the SDK reported it as failed, and no test asserted
-its result. All three are corrected. These exemptions remain at 26b057c:
+its result. All three are corrected. These exemptions remain:
 
 - A hold counts as endless only with two other members, and all blocks end before the final checks. That hides the holds above.
-- One block disables the check for overwritten values in its seed.
+- An overwritten value may reach a new member if its adder had blocked the later value's author. That **hides the first open fault**.
 - After a release, the membership of added accounts is uncertain for that operation.
 - A conversation with a gap is not checked for its members or an admin.
 - An operation that a restore of both its device and the relay made untraceable is not required.
@@ -116,6 +136,19 @@ These verdicts come from reading the changes from 4360997 to 60cd9f9.
 | `not_supplied` for held operations and unreadable edits | Yes, except that pruning or damage on any device counts, not only on the supplier |
 | `deleted_text` for a lost delete; a held reissue is not durable; `not_cancellable`; a second day of retries | Yes. Each needs its cause in the record |
 | The reference model for edited messages and former members; `damaged_header_is_an_error`; a superseded snapshot | Yes, for the changed rules |
+
+The exemptions that were too wide are now narrower:
+
+| Exemption | Now | Injected fault |
+|---|---|---|
+| `leak` and `wrong_members` after leaving | The block must overlap both the add and the leaving, and no admin or leaving device may have synced with both | Nobody reveals the leaving: 2 of 40 seeds. Only its author does not: 0 of 40, so a directed test covers that |
+| A cancelled operation after a restore | A message or an edit stays cancelled if its no-op was acknowledged and survives, unless the user releases it | The backup ignores the no-op: 4 of 40 seeds |
+| Any block or expiry excused every overwritten value | A block counts only for the blocked account's operations, and a loss only after a release | None |
+| Pruning on any device excused `not_supplied` | Not if the supplier's files have the text | None |
+| `display_order`; a damaged header | The first is removed. The second no longer covers a header with a second copy | None |
+
+Narrowing alone was not enough: the first injected fault passed 400 seeds with churn, because independent draws almost never
+produce its steps. Users now perform both sequences as one activity.
 
 ## Cost of a catch-up
 

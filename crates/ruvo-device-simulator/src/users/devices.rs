@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use ruvo_client::{Client, DeviceId, Error, Result};
+use ruvo_client::{Client, DeviceId, Error, Result, StateScope};
 
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor::{self, Monitor};
@@ -266,7 +266,19 @@ impl Users {
         self.log_action(device, format_args!("has a flipped bit in the header of #{number}"));
         bytes[offset] ^= 1;
         fs::write(path, bytes).expect("a store can be written");
-        self.record.borrow_mut().devices[device].damaged_headers.insert(number);
+        let record = &mut *self.record.borrow_mut();
+        let has_second_copy = matches!(
+            record.operations[number].action,
+            Action::CreateGroup(_)
+                | Action::Add(_)
+                | Action::Remove(_)
+                | Action::Promote(_)
+                | Action::Demote(_)
+                | Action::SetState(StateScope::Conversation)
+        );
+        if !has_second_copy {
+            record.devices[device].damaged_headers.insert(number);
+        }
     }
 
     pub(super) fn set_clock(&mut self, device: DeviceNumber) {
