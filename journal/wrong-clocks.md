@@ -52,6 +52,9 @@ nodes, was wrong for both.
 | Three late frames brought back readings from before a correction | A reading that contradicts the last one requests another. Sequence numbers would need an order between processes too |
 | A node with an old map dropped its peers' first frames, which named a recovery that it lacked | Readings count in every frame, and a node without a median asks every 200 ms |
 
+In one later seed, a node had heard two peers and still took the earlier of two clocks. It now keeps the readings of two
+forgotten peers, only to decide between its own clock and that of a single peer.
+
 ## Retention
 
 Each delta of the map carries the retention from feature version 2 on. Raising the version takes the longest that a node

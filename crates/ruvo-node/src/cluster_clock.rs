@@ -22,6 +22,8 @@ const MAX_UNANNOUNCED_STEP_MS: u64 = 250;
 pub struct ClusterClock {
     origin: Instant,
     peers: BTreeMap<NodeId, PeerOffsets>,
+    /// The offsets of up to two forgotten peers. They only decide between the own clock and that of a single peer.
+    former_peers: BTreeMap<NodeId, i64>,
     /// The median is the own offset, limited to this range.
     median_range_ms: (i64, i64),
     announced_offset_ms: i64,
@@ -39,6 +41,7 @@ impl ClusterClock {
         Self {
             origin: now.instant,
             peers: BTreeMap::new(),
+            former_peers: BTreeMap::new(),
             median_range_ms: (i64::MIN, i64::MAX),
             announced_offset_ms: 0_i64.saturating_add_unsigned(now.wall_time_ms),
             last_reading_at: now.instant,
@@ -67,14 +70,19 @@ impl ClusterClock {
     }
 
     pub fn forget_peer(&mut self, node_id: NodeId) {
-        self.peers.remove(&node_id);
+        self.former_peers.extend(self.peers.remove(&node_id).map(|peer| (node_id, peer.own_ms)));
+        if self.former_peers.len() > 2 {
+            self.former_peers.pop_first();
+        }
         self.update_median_range();
     }
 
     /// Forgets the nodes that `map` has removed. Their frames are ignored, so nothing would correct a wrong reading.
     pub fn forget_removed_peers(&mut self, map: &ClusterMap) {
-        self.peers.retain(|&node_id, _| map.has_member(node_id) || map.find_node(node_id).is_none());
-        self.update_median_range();
+        let is_removed = |&node_id: &NodeId| map.find_node(node_id).is_some() && !map.has_member(node_id);
+        for node_id in Vec::from_iter(self.peers.keys().copied().filter(is_removed)) {
+            self.forget_peer(node_id);
+        }
     }
 
     fn build_reading(&self, needs_answer: bool, now: Now) -> ClockReading {
@@ -89,8 +97,10 @@ impl ClusterClock {
     fn update_median_range(&mut self) {
         let mut offsets_ms: Vec<_> = self.peers.values().map(|peer| peer.own_ms).collect();
         if offsets_ms.len() == 1 {
-            // The peer's median decides between two clocks. Without it, an early time does less harm than a late one.
-            offsets_ms.extend(self.peers.values().map(|peer| peer.median_ms.unwrap_or(i64::MIN)));
+            // The peer's median or a third clock decides. Without either, an early time does less harm than a late one.
+            let third_ms =
+                self.former_peers.iter().find(|(node_id, _)| !self.peers.contains_key(node_id)).map(|it| *it.1);
+            offsets_ms.extend(self.peers.values().map(|peer| peer.median_ms.or(third_ms).unwrap_or(i64::MIN)));
         }
         offsets_ms.sort_unstable();
         self.median_range_ms = match offsets_ms.len() {
@@ -234,6 +244,17 @@ mod tests {
         let frame = PeerFrame { messages, recovery_id: 7, ..PeerFrame::default() };
         (1..3).for_each(|peer_id| node.handle_peer_frame(NodeId(peer_id), frame.encode_to_vec().into(), now));
         assert_eq!(node.estimate_cluster_time_ms(), TIME_MS);
+    }
+
+    #[test]
+    fn a_forgotten_peer_decides_between_two_clocks() {
+        let now = Now { instant: Instant::now(), wall_time_ms: TIME_MS - DAY_MS };
+        let mut clock = ClusterClock::new(now);
+        for peer_id in [1, 2].map(NodeId) {
+            clock.record_reading(peer_id, ClockReading { wall_time_ms: TIME_MS, ..ClockReading::default() }, now);
+        }
+        clock.forget_peer(NodeId(1));
+        assert_eq!(clock.estimate_time_ms(now), TIME_MS);
     }
 
     #[test]
