@@ -199,5 +199,8 @@ fn is_unsplit_ancestor(replica: &Replica, configuration: &Configuration) -> bool
 
 fn is_ancestor(ancestor: &Configuration, configuration: &Configuration) -> bool {
     ancestor.version() < configuration.version()
-        && ancestor.range().zip(configuration.range()).is_some_and(|(outer, inner)| outer.contains_range(inner))
+        && ancestor
+            .range()
+            .zip(configuration.range())
+            .is_some_and(|(outer, inner)| outer.first < inner.first && outer.contains_range(inner))
 }

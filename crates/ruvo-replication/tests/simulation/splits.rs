@@ -398,3 +398,20 @@ fn a_grandchild_stays_intact_if_a_map_arrives_between_the_removal_of_the_parent_
     cluster.step_until(3000, |cluster| cluster.get_status(2, grandchild).is_some());
     assert_eq!(cluster.get_status(2, grandchild).unwrap().condition, ReplicaCondition::Intact);
 }
+
+#[test]
+fn the_child_of_an_abandoned_history_does_not_delay_another_child_with_its_range() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    let child = split_shard(&mut cluster);
+    converge_with_maps(&mut cluster);
+
+    let mut other_cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut other_cluster, SHARD, &[3, 1, 2]);
+    converge_with_maps(&mut other_cluster);
+    let other_child = split_shard(&mut other_cluster);
+    let configuration = &other_cluster.map.shards[&other_child].configuration;
+    assert_eq!(configuration.range(), Some(cluster.map.shards[&child].range()));
+
+    cluster.update_node(1, |process, _| process.replication.create_replica(other_child, configuration));
+    assert_eq!(cluster.list_local_shards(1), [SHARD, child, other_child]);
+}
