@@ -478,3 +478,7 @@ that account. `leak` and `wrong_members` now accept this until all devices are o
 
 The oracle took the absence of a failure as proof that a possibly removed author's message had taken effect. A device that has lost the
 only copy of the header cannot report that. The message is still required if its author was certainly a member.
+## A recovered epoch that only a stop has shown
+
+A replaced clone may log in after a recovered epoch. The simulator learned of that epoch only from a login, but in seed 5,169,991 the
+clone's session had stopped with `EpochChanged`. That stop now counts too.

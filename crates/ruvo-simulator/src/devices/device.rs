@@ -309,7 +309,8 @@ impl Device {
         self.process = None;
         let own_incarnation = self.store.credentials.incarnation;
         let (counter_name, replaced_incarnation) = match reason {
-            StopReason::EpochChanged { .. } if context.may_change_epoch => {
+            StopReason::EpochChanged { epoch, .. } if context.may_change_epoch => {
+                context.ledger.accounts[self.mailbox.account_index].has_epoch_stop |= is_recovered_epoch(*epoch);
                 ("stops.EpochChanged", Some(own_incarnation))
             }
             StopReason::RolledBack { current_incarnation }

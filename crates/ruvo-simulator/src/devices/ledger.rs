@@ -56,6 +56,8 @@ pub struct AccountModel {
     pub epochs: Vec<(u64, Range<Time>)>,
     /// The epoch of the home shard at the end of the seed.
     pub final_epoch: u64,
+    /// Whether a session has stopped for a recovered epoch, which `epochs` lacks until the next login.
+    pub has_epoch_stop: bool,
     /// Whether the home shard has the account at the end of the seed.
     pub exists_at_end: bool,
     /// What the faults so far may have done to the home shard.
@@ -141,7 +143,7 @@ impl AccountModel {
     }
 
     pub fn has_recovered_epoch(&self) -> bool {
-        self.epochs.iter().any(|&(epoch, _)| is_recovered_epoch(epoch))
+        self.has_epoch_stop || self.epochs.iter().any(|&(epoch, _)| is_recovered_epoch(epoch))
     }
 
     pub fn record_epoch(&mut self, epoch: u64, login_times: Range<Time>) {
