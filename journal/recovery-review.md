@@ -170,7 +170,7 @@ the benchmark's runs had no rate limits. It wrote the fixes of 25 to 27 itself, 
 
 | Subject | Scenarios |
 |---|---|
-| Load | Three runs of 150 s on 6 nodes with 5 controller replicas, 2,000 devices and 400 operations/s, during splits. Syncs of each kind of file failed on up to 6 nodes, followed by a restart and a reboot. The failed pages were not dropped. Pairs of disks were swapped, and a zone got old or empty ones. No violation in 1,009,994 envelopes |
+| Load | Three runs of 150 s on 6 nodes with 5 controller replicas, 2,000 devices and 400 operations/s, during splits. Syncs of the WAL, value log, journal and manifest failed on up to 6 nodes, followed by a restart and a reboot. The failed pages were not dropped. Pairs of disks were swapped, and a zone got old or empty ones. No violation in 1,009,994 envelopes |
 | Lost majorities | 17 seeds of 4 rounds, with 8 writing devices, 3 or 5 controller replicas, drains and splits. In each round, 2 to 4 disks were empty, old, restored or bootstrapped, while the other nodes ran, were paused or rebooted. No device that could sync lacked a message without a gap. In two runs, the script did not follow the advice for empty shards |
 | `salvage --incomplete` | Two runs with 6 flipped bits in each value log. Recipients had gaps until the senders supplied every message |
 | Alerts | One and two stalled disks, a dead and a rebooted node, and a conflict. The alerts, `/readyz`, `check-restart` and `status` agreed with the sends |
