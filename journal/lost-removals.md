@@ -23,6 +23,13 @@ Both are in `crates/ruvo/tests/device/lost_removals.rs`, and leaked before the c
 | Any operation that names a missing change is evidence | A removed account could hold the group again and again with invented IDs. Only members' operations count, and an admin can release and remove one |
 | Report a flag for each group instead of IDs | The requester could not tell that it has the operation, and would wait for another answer |
 
-The relay's count covers all conversations, so a lost direct message of an admin holds a group in which no member can testify. I first
-computed that proof anew in each session, where it was false until the relay had answered, and the hold ended in that moment. I also tried
+I first
+computed the proof from the relay's count anew in each session, where it was false until the relay had answered, and the hold ended in that moment. I also tried
 to read the counts after a relay restore, but the relay withholds those of an earlier epoch.
+
+## A lost message is no evidence
+
+The first rule used the count of all shared operations, so an admin's lost direct message held each group in which no member could testify.
+I had judged that rare, and had not scanned for it: 31 of 25,200 seeds failed with `endless_hold`. Eight bits of the send ID now count
+changes of members, which ended the hold in 25. In the other 6, an admin's change was lost for good, in 4 of them in another group. A count
+for each group would tell the relay which sends share a group, so the oracle accepts a hold for that cause.

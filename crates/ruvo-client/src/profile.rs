@@ -9,8 +9,10 @@ use crate::crypto::inbound_megolm::PendingAdvances;
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
 
-/// The bits of a send ID that hold the operation count. The other 40 stay random, and reveal clones.
-pub const SEND_ID_COUNT_MASK: u64 = (1 << 24) - 1;
+/// The bits of a send ID that hold the operation count.
+pub const SEND_ID_COUNT_MASK: u64 = (1 << SEND_ID_CHANGE_COUNT_SHIFT) - 1;
+/// The offset of the 8 bits of a send ID that count changes of members. The upper 32 stay random, and reveal clones.
+pub const SEND_ID_CHANGE_COUNT_SHIFT: u32 = 24;
 
 /// More than many readings within one millisecond can add.
 const MAX_SYNC_CLOCK_LEAD_MS: u64 = 600_000;
@@ -121,6 +123,9 @@ pub struct Incarnation {
     pub confirmed_send_id: u64,
     /// The operations outside the private lane that this incarnation has encrypted.
     pub shared_operation_count: u64,
+    /// The changes of members among them, modulo 256.
+    #[serde(default)]
+    pub member_change_count: u8,
 }
 
 impl Incarnation {
@@ -130,8 +135,9 @@ impl Incarnation {
 
     /// Returns the ID of the next send, which is never 0.
     pub fn generate_send_id(&self) -> u64 {
-        let random_bits = rand::random_range(SEND_ID_COUNT_MASK + 1..=u64::MAX) & !SEND_ID_COUNT_MASK;
-        random_bits | (self.shared_operation_count & SEND_ID_COUNT_MASK)
+        let random_bits = rand::random_range(1 << 32..=u64::MAX) & (u64::MAX << 32);
+        let change_bits = u64::from(self.member_change_count) << SEND_ID_CHANGE_COUNT_SHIFT;
+        random_bits | change_bits | (self.shared_operation_count & SEND_ID_COUNT_MASK)
     }
 }
 
@@ -152,9 +158,9 @@ pub struct OwnGap {
     /// Only the private lane may still lack operations.
     #[serde(default)]
     pub has_shared_operations: bool,
-    /// The relay has counted shared operations that the device lacks.
+    /// The relay has counted changes of members that the device lacks.
     #[serde(default)]
-    pub lacks_counted_operations: bool,
+    pub lacks_counted_changes: bool,
 }
 
 /// What the relay's last accepted send revealed about another copy of the device.

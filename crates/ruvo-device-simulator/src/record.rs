@@ -77,6 +77,8 @@ pub struct Device {
     pub released_groups: BTreeSet<ConversationNumber>,
     /// The operations whose texts were in its files at its end.
     pub stored_texts: BTreeSet<OperationNumber>,
+    /// The operations whose IDs were in its headers at its end.
+    pub stored_headers: BTreeSet<OperationNumber>,
 }
 
 pub struct Conversation {
@@ -104,6 +106,12 @@ pub enum Action {
     Remove(AccountNumber),
     Promote(AccountNumber),
     Demote(AccountNumber),
+}
+
+impl Action {
+    pub fn changes_members(&self) -> bool {
+        matches!(self, Self::Add(_) | Self::Remove(_) | Self::Promote(_) | Self::Demote(_))
+    }
 }
 
 pub struct Operation {

@@ -442,6 +442,12 @@ impl Payload {
         self.lane == Lane::Control && self.conversation_id.is_group() && !matches!(self.action, Action::SetState { .. })
     }
 
+    /// Whether this is a change of members that grants or ends any role. A confirmation only repeats a removal.
+    pub fn changes_roles(&self) -> bool {
+        matches!(&self.action, Action::ChangeMembers { add_members, add_admins, removals, is_provisional }
+            if !add_members.is_empty() || !add_admins.is_empty() || *is_provisional && !removals.is_empty())
+    }
+
     /// Whether this is a *claim*, with which the successor in a group without an admin promotes itself.
     pub(crate) fn is_claim(&self) -> bool {
         matches!(&self.action, Action::ChangeMembers { add_members, add_admins, removals, .. }

@@ -48,9 +48,7 @@ impl Oracle<'_> {
                             && is_selected(&it.action)
                     })
                 };
-                let holds_change = is_held(|it| {
-                    matches!(it, Action::Add(_) | Action::Remove(_) | Action::Promote(_) | Action::Demote(_))
-                });
+                let holds_change = is_held(Action::changes_members);
                 let holds_state = is_held(|it| matches!(it, Action::SetState(_)));
                 let are_members =
                     view.members.contains_key(&account) && other_view.members.contains_key(&other_account);

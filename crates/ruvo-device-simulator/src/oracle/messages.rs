@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::membership::{Status, Window};
 use super::{Findings, Oracle, is_earlier_in_store};
 use crate::record::{
-    Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Stage,
-    View,
+    AccountNumber, Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation,
+    Operation, Stage, View,
 };
 
 impl Oracle<'_> {
@@ -127,7 +127,7 @@ impl Oracle<'_> {
     }
 
     /// Whether no account of the group has lost a store, or the device lists two other accounts that are certainly
-    /// members. One cannot confirm its own membership.
+    /// members. One cannot confirm its own membership. Nobody can if an admin has lost a change of members.
     fn can_confirm_members(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
         let is_intact = |account| {
             self.has_all_headers(account, conversation) || self.list_adds(conversation, account).next().is_none()
@@ -136,9 +136,23 @@ impl Oracle<'_> {
             return true;
         }
         let (account, window) = (self.get_account(observation), Window::cover_observation(observation));
-        let members = observation.views.get(&conversation).into_iter().flat_map(|view| view.members.keys());
-        members.filter(|&&it| it != account && self.find_status(conversation, it, &window) == Status::Member).count()
-            > 1
+        let Some(View { members, .. }) = observation.views.get(&conversation) else { return false };
+        let is_witness = |it| it != account && self.find_status(conversation, it, &window) == Status::Member;
+        members.keys().filter(|&&it| is_witness(it)).count() > 1
+            && !members.iter().any(|(&member, &is_admin)| is_admin && self.has_lost_member_change(member))
+    }
+
+    /// Whether `account` may have uploaded a change of members that none of its devices has got back. The relay's count
+    /// does not name the group.
+    fn has_lost_member_change(&self, account: AccountNumber) -> bool {
+        let devices = self.record.devices.iter().filter(|device| device.account == account && !device.is_lost);
+        self.record.operations.iter().any(|change| {
+            change.account == account
+                && change.action.changes_members()
+                && change.compute_earliest_upload_time() <= change.discarded_at
+                && !self.is_durable(change)
+                && devices.clone().all(|device| !device.stored_headers.contains(&change.number))
+        })
     }
 
     pub(super) fn check_reorderings(&self, device: DeviceNumber, findings: &mut Findings) {

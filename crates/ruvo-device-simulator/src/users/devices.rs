@@ -289,7 +289,11 @@ impl Users {
 
     pub(super) fn record_stored_texts(&self, device: DeviceNumber) {
         let texts = monitor::find_stored_texts(&self.get_directory(device)).expect("a store can be read");
-        self.record.borrow_mut().devices[device].stored_texts = texts;
+        let headers = fs::read(self.get_directory(device).join("headers")).unwrap_or_default();
+        let record = &mut *self.record.borrow_mut();
+        let operations = record.operations.iter().filter(|it| memchr::memmem::find(&headers, &it.id.0).is_some());
+        record.devices[device].stored_headers = operations.map(|operation| operation.number).collect();
+        record.devices[device].stored_texts = texts;
     }
 
     /// Records that `device` no longer has the operations that it created from `first_number` on.

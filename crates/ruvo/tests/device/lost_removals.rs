@@ -22,6 +22,16 @@ fn assert_held_until_release(sender: &SdkDevice, devices: &[&SdkDevice], group_i
     sender.send(group_id, "is not held");
 }
 
+/// Makes each of `devices` send, so that its backup detects the restore, and empties its mailbox.
+fn trim_mailboxes(cluster: &TestCluster, devices: &[SdkDevice], group_id: ConversationId) {
+    for device in devices {
+        device
+            .publish(group_id, Change::SetState { scope: StateScope::Account, key: "muted".into(), value: "1".into() });
+        device.sync_once();
+        wait_for_trim(cluster, device);
+    }
+}
+
 #[test]
 fn operation_that_the_relay_has_counted_and_nobody_stores_holds_the_group() {
     for restores_relay in [false, true] {
@@ -30,14 +40,7 @@ fn operation_that_the_relay_has_counted_and_nobody_stores_holds_the_group() {
         let (devices, group_id) = create_group(&cluster);
         let restored = devices.each_ref().map(|device| device.copy(&cluster));
         devices[0].publish(group_id, Change::RemoveMembers(vec![devices[2].account_id()]));
-        for device in &devices {
-            device.publish(
-                group_id,
-                Change::SetState { scope: StateScope::Account, key: "muted".into(), value: "1".into() },
-            );
-            device.sync_once();
-            wait_for_trim(&cluster, device);
-        }
+        trim_mailboxes(&cluster, &devices, group_id);
         if restores_relay {
             restored[0].sync_once();
             back_up_relay(&cluster);
@@ -47,6 +50,25 @@ fn operation_that_the_relay_has_counted_and_nobody_stores_holds_the_group() {
         run_sync_rounds(&restored.each_ref());
         restored[..2].iter().for_each(|sender| assert_held_until_release(sender, &restored.each_ref(), group_id));
     }
+}
+
+#[test]
+fn lost_message_of_an_admin_does_not_hold_the_group() {
+    let cluster = TestCluster::start();
+    let (devices, group_id) = create_group(&cluster);
+    devices[0].publish(group_id, Change::AddAdmins(vec![devices[1].account_id()]));
+    run_sync_rounds(&devices.each_ref());
+    let restored = devices.each_ref().map(|device| device.copy(&cluster));
+    devices[0].send(group_id, "lost");
+    trim_mailboxes(&cluster, &devices, group_id);
+
+    run_sync_rounds(&restored.each_ref());
+    for (sender, text) in restored.iter().zip(["first", "second"]) {
+        sender.send_text(group_id, text).unwrap();
+        run_sync_rounds(&restored.each_ref());
+    }
+    assert_eq!(restored[2].read_texts(group_id), ["first", "second"]);
+    assert!(restored[2].get_conversation(group_id).unwrap().has_gap);
 }
 
 #[test]

@@ -68,6 +68,8 @@ impl Sealer {
         let audience = self.select_audience(context, uplink, key_waits, &readers)?;
         let is_shared = operation.header.payload.lane != Lane::Private;
         context.progress.incarnation.shared_operation_count += u64::from(is_shared);
+        let change_count = &mut context.progress.incarnation.member_change_count;
+        *change_count = change_count.wrapping_add(operation.header.payload.changes_roles().into());
         let send_sequence = audience.send_operations(context, uplink, &[operation])?;
         context.store.outbox().mark_sent(entry.position, send_sequence, audience.find_deferred_session_id())
     }

@@ -69,6 +69,8 @@ impl HistorySync {
                 || !(is_witnessed(context, id, &all_members, &peers, suspect)?
                     || is_exhausted(context, id, &members, &peers, suspect)?)
             {
+                let lacks_counted_changes = lacks_counted_changes(context, &peers, suspect.gap);
+                tracing::debug!(%id, account_id = %suspect.gap.account_id, is_change_missing, lacks_counted_changes, "a gap holds the group");
                 return self.ask_witnesses(context, &mut peers, id, &all_members, opened_at).map(|()| true);
             }
         }
@@ -225,13 +227,13 @@ fn lacks_named_change(
     })
 }
 
-/// Whether the relay has counted an operation of the account of `gap` that its answering devices lack. It may be a
-/// removal in any group.
-fn lacks_counted_operations(context: &Context, peers: &Peers, gap: GapRow) -> bool {
+/// Whether the relay has counted a change of members by the account of `gap` that its answering devices lack. It may
+/// be in any group.
+fn lacks_counted_changes(context: &Context, peers: &Peers, gap: GapRow) -> bool {
     if gap.account_id == context.account_id() {
-        return context.progress.own_gap.lacks_counted_operations;
+        return context.progress.own_gap.lacks_counted_changes;
     }
-    gap.list_answers(peers, gap.account_id).any(|peer| peer.reported_gaps.lacks_counted_operations)
+    gap.list_answers(peers, gap.account_id).any(|peer| peer.reported_gaps.lacks_counted_changes)
 }
 
 /// Whether answers have supplied every change that `suspect` may hide, or have shown that no device can.
@@ -300,7 +302,7 @@ fn is_witness(id: ConversationId, peers: &Peers, gap: GapRow, account_id: Accoun
     })
 }
 
-/// Whether everybody has answered who could supply the change, and nothing shows that an operation is lost.
+/// Whether everybody has answered who could supply the change, and nothing shows that a change is lost.
 fn is_exhausted(
     context: &mut Context,
     id: ConversationId,
@@ -317,7 +319,7 @@ fn is_exhausted(
         && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?)
         && (members.len() == 1
             || witnesses.is_empty()
-            || !(suspect.may_concern_others && lacks_counted_operations(context, peers, gap))
+            || !(suspect.may_concern_others && lacks_counted_changes(context, peers, gap))
                 && confirms_members(context, id, &witnesses, suspect)?))
 }
 

@@ -127,8 +127,10 @@ impl HistorySync {
         let mut indexes =
             authors.iter().map(|author| author.device_index).chain(state.is_restored.then_some(own_index));
         // The proof outlasts the session, and a later loss of the relay's counts.
-        state.lacks_counted_operations |= indexes.any(|index| self.send_counts.is_incomplete(index));
-        state.lacks_counted_operations &= !state.has_shared_operations;
+        let has_all_changes = |index| self.send_counts.has_all_changes(index);
+        state.lacks_counted_changes |= indexes.clone().any(|index| has_all_changes(index) == Some(false));
+        state.lacks_counted_changes &=
+            !state.has_shared_operations && !indexes.all(|index| has_all_changes(index) == Some(true));
         if *state != old_state {
             context.report_gap_change();
             context.has_more_work = true;

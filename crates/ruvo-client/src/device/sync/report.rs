@@ -61,9 +61,9 @@ pub(super) fn report_gaps(
         report_to_correspondent(context, requester, known_ids, named_group_ids)?
     };
     let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
-    let lacks_counted_operations = context.progress.own_gap.lacks_counted_operations && report.includes(own_account_id);
+    let lacks_counted_changes = context.progress.own_gap.lacks_counted_changes && report.includes(own_account_id);
     let missing_memberships = list_missing_memberships(context, requester)?;
-    Ok(ReportedGaps { device_list_version, lacks_counted_operations, missing_memberships, ..report })
+    Ok(ReportedGaps { device_list_version, lacks_counted_changes, missing_memberships, ..report })
 }
 
 /// Returns the membership operations that this device is known to lack, in the groups of which `requester` is a member.

@@ -1,7 +1,8 @@
 //! Proves that the device has every operation that one of its account's devices sent to other accounts.
 //!
 //! Each send ID ends with the number of such operations that its incarnation had sent, and the relay keeps the last one.
-//! Without that number, nobody could rule out a last message from a device that was revoked, lost or restored.
+//! Without that number, nobody could rule out a last message from a device that was revoked, lost or restored. A second
+//! number counts the changes of members among them, so that a lost message holds no group.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,15 +13,37 @@ use super::HistorySync;
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::uplink::{Purpose, Uplink};
-use crate::profile::{ReplacedCopy, SEND_ID_COUNT_MASK};
+use crate::profile::{ReplacedCopy, SEND_ID_CHANGE_COUNT_SHIFT, SEND_ID_COUNT_MASK};
 
 /// How long after its detection the other copy must be replaced. It can send until then, which would outdate the count.
 const MAX_REPLACEMENT_DELAY_MS: u64 = 60_000;
 /// A greater difference of counts proves nothing: it comes from a random send ID of version 0.1.0.
 const MAX_MISSING_COUNT: u64 = 1 << 16;
 
-/// The numbers of shared operations, by device and incarnation.
-type OperationCounts = BTreeMap<(DeviceIndex, u64), u64>;
+/// The numbers of the account's stored operations, by device and incarnation.
+#[derive(PartialEq)]
+struct OperationCounts {
+    shared_operations: BTreeMap<(DeviceIndex, u64), u64>,
+    member_changes: BTreeMap<(DeviceIndex, u64), u64>,
+}
+
+impl OperationCounts {
+    /// Returns the relay's count minus the stored one, modulo the range of a send ID's count.
+    fn count_missing_operations(&self, device_index: DeviceIndex, end: IncarnationEnd) -> u64 {
+        let stored_count = self.shared_operations.get(&(device_index, end.incarnation)).copied().unwrap_or(0);
+        end.accepted_send_id.wrapping_sub(stored_count) & SEND_ID_COUNT_MASK
+    }
+
+    /// Whether a change of members is among the missing operations. Its count wraps, so 256 of those may all be changes.
+    fn lacks_changes(&self, device_index: DeviceIndex, end: IncarnationEnd) -> bool {
+        let stored_count = self.member_changes.get(&(device_index, end.incarnation)).copied().unwrap_or(0);
+        match self.count_missing_operations(device_index, end) {
+            1..256 => (end.accepted_send_id >> SEND_ID_CHANGE_COUNT_SHIFT) as u8 != stored_count as u8,
+            256..=MAX_MISSING_COUNT => true,
+            _ => false,
+        }
+    }
+}
 
 /// The comparison of the stored operations with the relay's send IDs.
 #[derive(Default)]
@@ -31,8 +54,8 @@ pub struct SendCounts {
     stored_counts: Option<OperationCounts>,
     is_awaited: bool,
     complete_devices: BTreeSet<DeviceIndex>,
-    /// The devices that have certainly sent more operations than were stored at some comparison.
-    incomplete_devices: BTreeSet<DeviceIndex>,
+    /// For each compared device, whether any comparison has found all of its changes of members.
+    has_all_changes: BTreeMap<DeviceIndex, bool>,
 }
 
 impl SendCounts {
@@ -40,9 +63,9 @@ impl SendCounts {
         self.is_awaited
     }
 
-    /// Whether a count has proved that an operation of the device is missing, and no later one that none is.
-    pub fn is_incomplete(&self, device_index: DeviceIndex) -> bool {
-        self.incomplete_devices.contains(&device_index) && !self.complete_devices.contains(&device_index)
+    /// Whether every change of members that the relay has counted for the device is stored, or `None` without a count.
+    pub fn has_all_changes(&self, device_index: DeviceIndex) -> Option<bool> {
+        self.has_all_changes.get(&device_index).copied()
     }
 
     /// Returns the devices of which nothing is missing for the own gap, and asks the relay about operations that have
@@ -59,12 +82,16 @@ impl SendCounts {
         if self.gap_opened_at != gap_opened_at {
             *self = Self { gap_opened_at, ..Self::default() };
         }
-        let counts = context.history.run(&context.store, |history| history.count_shared_operations())?;
+        let counts = context.history.run(&context.store, |history| {
+            Ok(OperationCounts {
+                shared_operations: history.count_shared_operations()?,
+                member_changes: history.count_member_changes()?,
+            })
+        })?;
         let own_index = context.address().device_index;
         if let Some(ReplacedCopy { incarnation, last_send_id, .. }) = context.progress.own_gap.replaced_copy {
             let end = IncarnationEnd { incarnation, accepted_send_id: last_send_id };
-            self.complete_devices.extend(has_all_operations(&counts, own_index, end).then_some(own_index));
-            self.incomplete_devices.extend(lacks_operations(&counts, own_index, end).then_some(own_index));
+            self.compare_counts(&counts, own_index, &[end]);
         }
         // A relay that has lost data may have lost sends too.
         if context.progress.unknown_senders_at == 0 && self.stored_counts.as_ref() != Some(&counts) {
@@ -73,22 +100,26 @@ impl SendCounts {
         }
         Ok(self.complete_devices.clone())
     }
+
+    fn compare_counts(&mut self, counts: &OperationCounts, index: DeviceIndex, ends: &[IncarnationEnd]) {
+        if ends.iter().all(|&end| counts.count_missing_operations(index, end) == 0) {
+            self.complete_devices.insert(index);
+        }
+        *self.has_all_changes.entry(index).or_default() |= !ends.iter().any(|&end| counts.lacks_changes(index, end));
+    }
 }
 
 impl HistorySync {
     pub(in crate::device) fn handle_incarnations(&mut self, context: &Context, incarnations: &Incarnations) {
         let state = &mut self.send_counts;
         (state.is_awaited, self.must_review) = (false, true);
-        let Some(counts) = &state.stored_counts else { return };
+        let Some(counts) = state.stored_counts.take() else { return };
         for device in &incarnations.devices {
-            let index = DeviceIndex(device.device_index);
-            let mut ends = device.incarnations.iter().filter(|end| end.incarnation != context.progress.incarnation.id);
-            if ends.clone().all(|&end| has_all_operations(counts, index, end)) {
-                state.complete_devices.insert(index);
-            } else if ends.any(|&end| lacks_operations(counts, index, end)) {
-                state.incomplete_devices.insert(index);
-            }
+            let mut ends = device.incarnations.clone();
+            ends.retain(|end| end.incarnation != context.progress.incarnation.id);
+            state.compare_counts(&counts, DeviceIndex(device.device_index), &ends);
         }
+        state.stored_counts = Some(counts);
     }
 }
 
@@ -106,18 +137,4 @@ pub(in crate::device) fn check_replacement_delay(context: &mut Context) {
         copy.incarnation == context.progress.incarnation.replaced_id
             && context.relay_time_ms > copy.detected_at_ms + MAX_REPLACEMENT_DELAY_MS
     });
-}
-
-fn has_all_operations(counts: &OperationCounts, device_index: DeviceIndex, end: IncarnationEnd) -> bool {
-    count_missing_operations(counts, device_index, end) == 0
-}
-
-fn lacks_operations(counts: &OperationCounts, device_index: DeviceIndex, end: IncarnationEnd) -> bool {
-    (1..=MAX_MISSING_COUNT).contains(&count_missing_operations(counts, device_index, end))
-}
-
-/// Returns the relay's count minus the stored one, modulo the range of a send ID's count.
-fn count_missing_operations(counts: &OperationCounts, device_index: DeviceIndex, end: IncarnationEnd) -> u64 {
-    let stored_count = counts.get(&(device_index, end.incarnation)).copied().unwrap_or(0);
-    end.accepted_send_id.wrapping_sub(stored_count) & SEND_ID_COUNT_MASK
 }
