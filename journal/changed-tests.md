@@ -482,3 +482,9 @@ only copy of the header cannot report that. The message is still required if its
 
 A replaced clone may log in after a recovered epoch. The simulator learned of that epoch only from a login, but in seed 5,169,991 the
 clone's session had stopped with `EpochChanged`. That stop now counts too.
+
+## A hold after an admin has lost a change of members
+
+`endless_hold` assumed that two answering members can always confirm the members. In 6 seeds of 39a9c53, such as 5019941, the relay had
+counted a change that its author could not get back. The oracle now accepts a hold if a listed admin may have uploaded a change of members
+that was discarded, is not certain to have been delivered, and is in no final store of its account.
