@@ -172,6 +172,7 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | A conflict lasts, and `status` names nothing | A node that the second bootstrap does not list ran alone, so no node stopped | Serving nodes get the advice too |
 | A stale controller's epoch supersedes an intact majority | The shard had moved to later nodes, but no map had the report yet | A target refutes a recovery too |
 | An intact child gets a conflict | A forced recovery of its parent recorded the lost split with the parent's version and voters, which replaced the child's row | That record has the lowest version |
+| The controller waits for a running voter | Its tombstone, from another fork, had the same version as the group, so each ignored the other | The configuration that names the node wins |
 | A drain never ends | A report of a node's previous process arrived last, and named the only receiver as silent | The receipt for another process causes a new report |
 | A move never starts, and the map changes forever | The shard had met a target of an abandoned controller, whose versions start at the wall time. Each new target was higher by 1 | The next target's version exceeds the met one, whatever the map's version is |
 | A split never happens | Two forks of the map gave one ID to children of different versions of the parent, and a replica of the abandoned child held it | The ID depends on that version too. Discarding the replica would leave a tombstone, which blocks the split as well |

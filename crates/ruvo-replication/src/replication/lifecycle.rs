@@ -65,7 +65,8 @@ impl Replication {
     fn create_empty_replica(&mut self, shard: ShardId, configuration: &Configuration) {
         let is_vacant = match self.context.claims.get(&shard) {
             None => true,
-            Some(ShardClaim::Removed(removal)) => removal.version() < configuration.version(),
+            // The replicas of a fork with an equal version ignore the removal, and would wait for this node forever.
+            Some(ShardClaim::Removed(removal)) => removal.version() <= configuration.version(),
             Some(ShardClaim::Present | ShardClaim::Pending(_)) => false,
         };
         if !is_vacant {

@@ -490,6 +490,21 @@ fn former_voters_can_be_forced_after_the_loss_of_the_nodes_that_replaced_them() 
 }
 
 #[test]
+fn a_fork_that_reuses_the_version_of_a_removal_gets_its_replica() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    set_target(&mut cluster, SHARD, &[3, 1, 2]);
+    cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.get_status(0, SHARD).is_none());
+    let removal = cluster.get_process(0).replication.find_removal(SHARD).unwrap().clone();
+    let mut fork = removal.clone();
+    // Field 3 has the voters, to which this adds node 0.
+    prost::Message::merge(&mut fork, &[24, 0][..]).unwrap();
+    for configuration in [removal, fork] {
+        cluster.update_node(0, |process, _| process.replication.create_replica(SHARD, &configuration));
+        assert_eq!(cluster.get_status(0, SHARD).is_some(), configuration.has_member(NodeId(0)));
+    }
+}
+
+#[test]
 fn a_reverted_voter_elects_no_log_that_lacks_the_entries_of_a_running_voter() {
     for seed in 0..20 {
         let mut cluster = start_cluster(seed, Options::default());
