@@ -1,6 +1,6 @@
 //! Which evidence starts an epoch or deletes a replica, and what happens when two histories meet.
 
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId};
 use ruvo_replication::{Configuration, Options, RecoveryPlan, RecoveryScope, RecoveryWaitReason};
 
 use crate::cluster::Cluster;
@@ -492,6 +492,7 @@ fn former_voters_can_be_forced_after_the_loss_of_the_nodes_that_replaced_them() 
 #[test]
 fn a_fork_that_reuses_the_version_of_a_removal_gets_its_replica() {
     let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
     set_target(&mut cluster, SHARD, &[3, 1, 2]);
     cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.get_status(0, SHARD).is_none());
     let removal = cluster.get_process(0).replication.find_removal(SHARD).unwrap().clone();
@@ -501,6 +502,22 @@ fn a_fork_that_reuses_the_version_of_a_removal_gets_its_replica() {
     for configuration in [removal, fork] {
         cluster.update_node(0, |process, _| process.replication.create_replica(SHARD, &configuration));
         assert_eq!(cluster.get_status(0, SHARD).is_some(), configuration.has_member(NodeId(0)));
+    }
+}
+
+#[test]
+fn a_replica_delays_only_the_shards_that_a_split_of_it_can_create() {
+    for (first_hash, is_replica_expected) in [(1, false), (0, true)] {
+        let mut cluster = start_cluster(1, Options::default());
+        let range = HashRange { first: first_hash, last: 1000 };
+        let mut configuration = Configuration::new(Some(range), &[0, 1, 2].map(NodeId));
+        // Field 1 is the version.
+        prost::Message::merge(&mut configuration, &[8, 9][..]).unwrap();
+        let has_replica = cluster.update_node(0, |process, _| {
+            process.replication.create_replica(ShardId(7), &configuration);
+            process.replication.list_shards().any(|shard| shard == ShardId(7))
+        });
+        assert_eq!(has_replica, Some(is_replica_expected));
     }
 }
 

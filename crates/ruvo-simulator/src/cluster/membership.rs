@@ -73,6 +73,23 @@ impl Cluster {
         }
     }
 
+    /// Restarts each member that has exited for a removal which a fork of the map has undone, since the status reports it
+    /// as down. Only a real process exits by itself.
+    pub fn restart_exited_members(&mut self, scheduler: &mut Scheduler) {
+        for node_id in self.scenario.list_node_ids() {
+            let host = &self.hosts[node_id.0 as usize];
+            if host.membership == Membership::Member
+                && host.process.as_ref().is_some_and(|process| process.node.is_removed())
+                && self.is_connected()
+                && self.find_newest_map().is_some_and(|map| map.has_member(node_id))
+            {
+                tracing::debug!(node = node_id.0, "following the status, which reports a member as down");
+                self.stop_node(node_id, false, scheduler);
+                scheduler.schedule_at(scheduler.now, ClusterTask::Start(node_id));
+            }
+        }
+    }
+
     /// Starts an empty machine for each node whose removal all members have lost, since the status reports it as down.
     pub fn replace_removed_nodes(&mut self, scheduler: &mut Scheduler) {
         for node_id in self.scenario.list_node_ids() {
