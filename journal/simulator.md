@@ -173,6 +173,9 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | A stale controller's epoch supersedes an intact majority | The shard had moved to later nodes, but no map had the report yet | A target refutes a recovery too |
 | An intact child gets a conflict | A forced recovery of its parent recorded the lost split with the parent's version and voters, which replaced the child's row | That record has the lowest version |
 | The controller waits for a running voter | Its tombstone, from another fork, had the same version as the group, so each ignored the other | The configuration that names the node wins |
+| A shard waits for a running voter | A replica of an abandoned child had the same range, and counted as its unsplit parent | A parent starts at a lower hash |
+| Replicas of one bootstrap join another, and `status` splits their majority | Nodes took entries while the `bootstrap_id` was only in memory, restarted, and adopted another | The ID is stored first |
+| A removed node stays stopped after a fork of the map undoes its removal | The simulator's processes do not exit, so its operator saw no node to start | It restarts that node |
 | A drain never ends | A report of a node's previous process arrived last, and named the only receiver as silent | The receipt for another process causes a new report |
 | A move never starts, and the map changes forever | The shard had met a target of an abandoned controller, whose versions start at the wall time. Each new target was higher by 1 | The next target's version exceeds the met one, whatever the map's version is |
 | A split never happens | Two forks of the map gave one ID to children of different versions of the parent, and a replica of the abandoned child held it | The ID depends on that version too. Discarding the replica would leave a tombstone, which blocks the split as well |

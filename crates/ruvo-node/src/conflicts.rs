@@ -136,7 +136,7 @@ impl Node {
     /// Returns whether the messages of `frame` may be handled. A node without a `bootstrap_id` adopts the frame's.
     pub(crate) fn check_bootstrap_id(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
         let own_id = self.output.bootstrap_id.or(frame.bootstrap_id);
-        self.output.bootstrap_id = own_id;
+        self.adopt_bootstrap_id(own_id);
         let (conflicts, now) = (&mut self.conflicts, self.now.instant);
         if frame.bootstrap_id.is_none() || frame.bootstrap_id == own_id {
             conflicts.foreign_nodes.remove(&source);

@@ -44,4 +44,5 @@ pub(crate) enum JobOutput {
     PeekPage { pending: Box<PendingPeek>, page: Page },
     MailboxSenders { source: QuerySource, senders: MailboxSenders },
     MapStored,
+    BootstrapIdStored(u64),
 }

@@ -165,11 +165,13 @@ impl Node {
         let replication = Replication::open(cluster_id, node_id, storage, replication_options, now, rng.random())?;
         let map_store = MapStore::open(store, &mut cluster_map, now.instant)?;
         check_cluster_map(&cluster_map, node_id)?;
+        let mut output = Output::new(node_id);
+        output.bootstrap_id = map_store.durable_bootstrap_id;
         let mut node = Self {
             node_id,
             now,
             cluster_clock: ClusterClock::new(now),
-            output: Output::new(node_id),
+            output,
             counters: Counters::default(),
             failure: None,
             is_shutting_down: false,
@@ -260,6 +262,7 @@ impl Node {
             }
             Ok(JobResult(JobOutput::MailboxSenders { source, senders })) => self.complete_sender_scan(source, senders),
             Ok(JobResult(JobOutput::MapStored)) => {}
+            Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.map_store.durable_bootstrap_id = Some(id),
             Err(error) => self.failure = self.failure.take().or(Some(error)),
         }
     }

@@ -70,6 +70,8 @@ impl Node {
 
     pub(crate) fn handle_peer_message(&mut self, source: NodeId, kind: Kind) {
         match kind {
+            // After a restart without the ID, the node could carry these entries into another bootstrap.
+            Kind::Replication(_) if self.map_store.durable_bootstrap_id != self.output.bootstrap_id => {}
             Kind::Replication(message) => {
                 if let Err(error) = self.replication.handle_peer_message(source, message, self.now) {
                     tracing::warn!(%source, %error, "ignoring an invalid replication message");

@@ -14,7 +14,7 @@ impl Node {
         if self.reconciled_version != Some(self.cluster_map.version) {
             self.reconciled_version = Some(self.cluster_map.version);
             self.needs_reconciliation = true;
-            self.output.bootstrap_id = self.cluster_map.find_bootstrap_id().or(self.output.bootstrap_id);
+            self.adopt_bootstrap_id(self.cluster_map.find_bootstrap_id());
             self.output.recovery_header.update(&self.cluster_map.recoveries);
             self.replication.set_feature_version(self.cluster_map.feature_version);
             self.cluster_clock.forget_removed_peers(&self.cluster_map);
