@@ -215,12 +215,14 @@ A third model read the relay's remaining and later sections, and wrote none of t
 | Child IDs and removals in forks of the map | Yes. `validate` checks that the new ID is unused, and the gossip test now asserts the removal |
 | A failed sync of each file | Stricter. It keeps the 200 indexes, and each kind of file gets the whole check. It was also run |
 | A discarded voter that has left its history | **No.** It also excused a voter whose complete log a stale recovery had replaced. Now the other voters with every committed entry must be a majority, and its seed passes |
+| A recovered epoch that only a stop has shown | Yes. The stop has the same evidence as a login |
 
 That model made these changes itself, and no second reader has checked them.
 
 | Check | Change | Reason |
 |---|---|---|
 | `RolledBack` without a loss | Accepted for a cloned device after a new epoch, if the shard has an incarnation that this store replaced | In seed 4184380 of d914177, the replaced clone logged in first |
+| An outdated controller | Weaker: it also starts a risk if its majority is from machine snapshots, and its row lacks a majority of the current voters | In seed 5066450 of 39a9c53, it confirmed an epoch while those voters were paused. It cannot know that it is outdated. Earlier sends must still survive |
 | The checker's gaps | Only a later operation of the same epoch bounds the gap of a missing one | A fork delivered it, and the earlier one then expired in the surviving history |
 | Three tests of an unfinalized upgrade | Stricter: they call `finalize_upgrade` once | The command waits for the nodes' reports |
 

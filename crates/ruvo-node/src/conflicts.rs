@@ -128,9 +128,22 @@ impl Node {
         let mut shard_ids = self.replication.discard_conflicting_replicas();
         if shard_ids.is_empty() {
             shard_ids.extend(self.replication.list_shards().filter(|&shard_id| self.is_replica_unlisted(shard_id)));
+            // The status names only replicas whose range another shard serves. Any other may be its range's only copy.
+            if shard_ids.iter().any(|&shard_id| self.may_other_shard_serve(shard_id)) {
+                shard_ids.retain(|&shard_id| self.may_other_shard_serve(shard_id));
+            }
             shard_ids.iter().for_each(|&shard_id| self.replication.discard_replica(shard_id));
         }
         if shard_ids.is_empty() { DiscardedHistory::Nothing } else { DiscardedHistory::Replicas(shard_ids) }
+    }
+
+    /// False if the map gives the range of `unlisted_id` to a shard on this node that has no leader.
+    fn may_other_shard_serve(&self, unlisted_id: ShardId) -> bool {
+        let range = self.replication.configuration(unlisted_id).range();
+        range.map(|range| self.cluster_map.find_shard(range.first)).is_none_or(|row| {
+            let has_leader = |id| id == row.shard_id && self.replication.replica_status(id).leader.is_some();
+            !row.has_node(self.node_id) || self.replication.list_shards().any(has_leader)
+        })
     }
 
     /// Returns whether the messages of `frame` may be handled. A node without a `bootstrap_id` adopts the frame's.

@@ -35,6 +35,8 @@ pub struct ReplicaView {
     pub bootstrap_id: Option<u64>,
     /// The last node in that map.
     pub last_node_id: NodeId,
+    /// The nodes of that map's row for the range.
+    pub mapped_ids: Vec<NodeId>,
     /// The controller's replicas in that map, if it is from the first bootstrap and has recorded a recovery.
     pub confirming_ids: Vec<NodeId>,
 }
@@ -440,8 +442,12 @@ impl RangeModel {
             return;
         }
         // A former controller runs on old disks, and knows nothing of the current voters.
-        let has_outdated_controller = view.confirming_ids.iter().any(|id| rolled_back_ids.contains(id))
-            && self.has_majority(|id| id > view.last_node_id)
+        let lacks_voters = view.confirming_ids.iter().any(|id| rolled_back_ids.contains(id))
+            && self.has_majority(|id| id > view.last_node_id);
+        // One whose majority is from machine snapshots asks no other node, so it need only lack their move.
+        let lacks_move = is_majority(&view.confirming_ids, |id| self.find_damage(id) == Some(Damage::OldSnapshot))
+            && self.has_majority(|id| !view.mapped_ids.contains(&id));
+        let has_outdated_controller = (lacks_voters || lacks_move)
             && extract_generation(view.status.replica.term) > extract_generation(self.term);
         self.risk.has_second_cluster |= has_outdated_controller;
         if has_outdated_controller {

@@ -147,6 +147,7 @@ impl Cluster {
                 range,
                 bootstrap_id,
                 last_node_id,
+                mapped_ids: map.find_shard(range.first).list_nodes().collect(),
                 confirming_ids,
             }));
         }
