@@ -172,6 +172,17 @@ The other five seeds had two causes. A former member of a group without members 
 because an empty list of members also stood for an unknown group. And a gap in the own account was ignored unless that was an admin,
 although it may hide that the account has left, after which no change of members reaches it.
 
+## A blocked member's write of state
+
+An admin that had blocked the author of the current title gave a new member the overwritten one, which it showed without a gap.
+
+| Option | Assessment |
+|---|---|
+| Count a write as a change of members | No change on the relay, but each new title would hold the blocker's messages |
+| Hold each add while a member is blocked | Each add waits for another member, or for a release if there is none |
+| Mark the add as incomplete | It reveals the block, and the new member needs an answer that perhaps nobody can give |
+| **A second count, which holds only adds** | Chosen. The relay learns which sends write state |
+
 ## Faults that scans of 10,000 and more seeds found
 
 | Symptom | Cause | Fix |

@@ -448,6 +448,11 @@ impl Payload {
             if !add_members.is_empty() || !add_admins.is_empty() || *is_provisional && !removals.is_empty())
     }
 
+    /// Whether this is a write of a group's conversation state.
+    pub fn writes_group_state(&self) -> bool {
+        self.lane == Lane::Control && self.conversation_id.is_group() && matches!(self.action, Action::SetState { .. })
+    }
+
     /// Whether this is a *claim*, with which the successor in a group without an admin promotes itself.
     pub(crate) fn is_claim(&self) -> bool {
         matches!(&self.action, Action::ChangeMembers { add_members, add_admins, removals, .. }

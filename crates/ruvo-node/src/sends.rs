@@ -111,8 +111,10 @@ impl Node {
         let unaccepted_count = tracker.unaccepted_sizes.len();
         let recipient_count = send.recipients.len();
         if self.cluster_map.feature_version < ruvo_shard::ACCOUNT_LOG_FEATURE_VERSION {
-            // A replica of version 0.1.0 would read the flag as an unknown push priority.
-            send.recipients.iter_mut().for_each(|recipient| recipient.keeps_members = false);
+            // A replica of version 0.1.0 would read the flags as an unknown push priority.
+            send.recipients
+                .iter_mut()
+                .for_each(|recipient| (recipient.keeps_members, recipient.writes_state) = (false, false));
         }
         let command = prepare_send(origin, send);
         let size = command.encoded_len();

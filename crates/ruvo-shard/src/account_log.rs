@@ -10,6 +10,7 @@ use crate::format::{AccountLogRecord, BlockRecord, IncarnationRecord, SendState}
 use crate::identity::RequestError::Storage;
 use crate::identity::RequestResult;
 use crate::keys::Table;
+use crate::recipients::RecipientView;
 
 /// The feature version from which the log is written, and its requests are served.
 pub const ACCOUNT_LOG_FEATURE_VERSION: u32 = 2;
@@ -29,13 +30,25 @@ impl Shard {
     }
 
     pub(crate) fn log_blocking(&mut self, account_id: AccountId, blocked_id: AccountId) -> Result<(), StorageError> {
-        self.edit_account_log(account_id, |log| log.set_withheld_count(&blocked_id.0, 0))
+        self.edit_account_log(account_id, |log| {
+            let block = log.edit_block(&blocked_id.0);
+            (block.withheld_count, block.withheld_write_count) = (0, 0);
+        })
     }
 
-    /// Counts a send of `blocked_id` that skipped the mailboxes of `account_id` and may change a group's members.
-    pub(crate) fn log_withheld_send(&mut self, account_id: AccountId, blocked_id: &[u8]) -> Result<(), StorageError> {
-        self.edit_account_log(account_id, |log| {
-            log.set_withheld_count(blocked_id, log.get_withheld_count(blocked_id) + 1)
+    /// Counts a send of `blocked_id` that skipped the mailboxes of `recipient`, if it may change a group's members or state.
+    pub(crate) fn log_withheld_send(
+        &mut self,
+        recipient: &RecipientView<'_>,
+        blocked_id: &[u8],
+    ) -> Result<(), StorageError> {
+        if !recipient.may_change_members() && !recipient.writes_state {
+            return Ok(());
+        }
+        self.edit_account_log(recipient.account_id, |log| {
+            let block = log.edit_block(blocked_id);
+            block.withheld_count += u64::from(recipient.may_change_members());
+            block.withheld_write_count += u64::from(recipient.writes_state);
         })
     }
 
@@ -103,13 +116,17 @@ impl AccountLogRecord {
         self.find_block(blocked_id).map_or(1, |index| self.blocks[index].withheld_count)
     }
 
-    fn set_withheld_count(&mut self, blocked_id: &[u8], withheld_count: u64) {
-        match self.find_block(blocked_id) {
-            Ok(index) => self.blocks[index].withheld_count = withheld_count,
-            Err(index) => {
-                self.blocks.insert(index, BlockRecord { account_id: blocked_id.to_vec().into(), withheld_count })
-            }
-        }
+    pub(crate) fn get_withheld_write_count(&self, blocked_id: &[u8]) -> u64 {
+        self.find_block(blocked_id).map_or(0, |index| self.blocks[index].withheld_write_count)
+    }
+
+    fn edit_block(&mut self, blocked_id: &[u8]) -> &mut BlockRecord {
+        let index = self.find_block(blocked_id).unwrap_or_else(|index| {
+            let (account_id, withheld_count) = (blocked_id.to_vec().into(), self.get_withheld_count(blocked_id));
+            self.blocks.insert(index, BlockRecord { account_id, withheld_count, withheld_write_count: 0 });
+            index
+        });
+        &mut self.blocks[index]
     }
 
     fn find_block(&self, blocked_id: &[u8]) -> Result<usize, usize> {

@@ -72,9 +72,16 @@ impl Shard {
         let account_ids: Vec<_> = blocked_ids.iter().map(|account_id| account_id.to_bytes()).collect();
         let log = self.read_account_log(origin.account_id).map_err(Storage)?;
         let counted_ids = account_ids.iter().filter(|_| self.history_position().is_some());
+        let withheld_write_counts = counted_ids.clone().map(|id| log.get_withheld_write_count(id)).collect();
         let withheld_counts = counted_ids.map(|account_id| log.get_withheld_count(account_id)).collect();
         let AccountLogRecord { unblock_count, unblocked_account_ids, .. } = log;
-        let list = BlockedAccounts { account_ids, unblock_count, unblocked_account_ids, withheld_counts };
+        let list = BlockedAccounts {
+            account_ids,
+            unblock_count,
+            unblocked_account_ids,
+            withheld_counts,
+            withheld_write_counts,
+        };
         Ok(Some(response::Kind::BlockedAccounts(list)))
     }
 

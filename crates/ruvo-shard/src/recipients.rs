@@ -16,6 +16,8 @@ const EXPLICIT_DEVICES_FLAG: u8 = 1;
 const COLLAPSE_ID_FLAG: u8 = 2;
 /// Only in entries of feature version 2 or later.
 const KEEPS_MEMBERS_FLAG: u8 = 0x80;
+/// Only in entries of feature version 2 or later.
+const WRITES_STATE_FLAG: u8 = 0x40;
 /// The flags' remaining bits are the push priority.
 const PUSH_PRIORITY_SHIFT: u8 = 2;
 
@@ -35,6 +37,7 @@ pub struct RecipientView<'a> {
     pub(crate) push_priority: PushPriority,
     pub(crate) push_collapse_id: u64,
     keeps_members: bool,
+    pub(crate) writes_state: bool,
     /// Where the recipient is in the encoded list.
     pub(crate) span: Range<usize>,
     headers: &'a [u8],
@@ -55,6 +58,7 @@ pub fn encode_recipients(recipients: &[Recipient]) -> Bytes {
             (u8::from(recipient.explicit_devices) * EXPLICIT_DEVICES_FLAG)
                 | (u8::from(recipient.push_collapse_id != 0) * COLLAPSE_ID_FLAG)
                 | (u8::from(recipient.keeps_members) * KEEPS_MEMBERS_FLAG)
+                | (u8::from(recipient.writes_state) * WRITES_STATE_FLAG)
                 | ((recipient.push_priority() as u8) << PUSH_PRIORITY_SHIFT),
         );
         encoded.put_u32_le(count_header_bytes(recipient) as u32);
@@ -108,7 +112,7 @@ impl<'a> Iterator for Recipients<'a> {
         let headers = remainder.get(..fields.get_u32_le() as usize)?;
         let span = self.offset..self.encoded.len() - remainder.len() + headers.len();
         self.offset = span.end;
-        let priority_bits = (flags & !KEEPS_MEMBERS_FLAG) >> PUSH_PRIORITY_SHIFT;
+        let priority_bits = (flags & !(KEEPS_MEMBERS_FLAG | WRITES_STATE_FLAG)) >> PUSH_PRIORITY_SHIFT;
         Some(RecipientView {
             account_id: AccountId(*account_id),
             device_list_version,
@@ -116,6 +120,7 @@ impl<'a> Iterator for Recipients<'a> {
             push_priority: PushPriority::try_from(i32::from(priority_bits)).unwrap_or_default(),
             push_collapse_id,
             keeps_members: flags & KEEPS_MEMBERS_FLAG != 0,
+            writes_state: flags & WRITES_STATE_FLAG != 0,
             span,
             headers,
         })
@@ -156,6 +161,7 @@ mod tests {
             push_priority: byte.into(),
             push_collapse_id: u64::from(byte) % 4,
             keeps_members: byte == 2,
+            writes_state: byte == 1,
         };
         encode_recipients(&first_bytes.iter().map(build_recipient).collect::<Vec<_>>())
     }

@@ -188,8 +188,8 @@ impl Shard {
             let skipped_step = match account.filter(|account| !account.is_deleted()) {
                 None => TraceStep::Undeliverable { account_id },
                 Some(account) if account.blocks(operation.sender_account_id) => {
-                    if has_branch && recipient.may_change_members() {
-                        self.log_withheld_send(account_id, operation.sender_account_id)?;
+                    if has_branch {
+                        self.log_withheld_send(&recipient, operation.sender_account_id)?;
                     }
                     TraceStep::Blocked { account_id }
                 }

@@ -51,6 +51,12 @@ impl Oracle<'_> {
         })
     }
 
+    /// Whether a block may have withheld `write` from the author of `add`, who has released a hold of the group.
+    fn is_released_without(&self, add: &Operation, write: &Operation) -> bool {
+        self.record.devices[add.device].released_groups.contains(&add.conversation)
+            && self.record.list_withholding_blocks(write, add.account).next().is_some()
+    }
+
     /// An account that a write did not address may have its value only if that was current when the account joined.
     pub(super) fn check_stored_state(&self, write: &Operation, account: AccountNumber, findings: &mut Findings) {
         if self.find_addressee_status(write, account) != Status::NonMember {
@@ -62,7 +68,7 @@ impl Oracle<'_> {
                     && is_overwritten(write, later)
                     && self.is_binding(later, add.created_at.min(add.membership_time))
                     && (self.record.last_loss_at < write.created_at || !add.is_released)
-                    && self.record.list_withholding_blocks(later, add.account).next().is_none()
+                    && !self.is_released_without(add, later)
                     && self.is_durable(later)
             };
             add.settled_at >= write.created_at && !self.record.list_operations(write.conversation).any(hides_value)

@@ -159,6 +159,7 @@ fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger
         push_priority: (operation_id % 3) as i32,
         push_collapse_id: (operation_id % 2).into(),
         keeps_members: operation_id.is_multiple_of(5),
+        writes_state: operation_id.is_multiple_of(7),
     };
     let mut recipients: Vec<_> = models.iter().map(build_recipient).collect();
     if let Some(first_id) = recipients.first().filter(|_| random.draw_bool(0.02)).map(|first| first.account_id.clone())

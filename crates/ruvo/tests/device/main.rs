@@ -40,4 +40,5 @@ mod sync;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/two_devices.rs"]
 mod two_devices;
+mod withheld_state;
 mod write_failures;

@@ -110,11 +110,13 @@ impl PreparedAudience {
         let has_notification = operations.iter().filter(is_message).any(|message| !message.header.payload.is_silent);
         let is_shared = operations.iter().any(|operation| operation.header.payload.lane != Lane::Private);
         let keeps_members = !operations.iter().any(|operation| operation.header.payload.is_membership_operation());
+        let writes_state = operations.iter().any(|operation| operation.header.payload.writes_group_state());
         // Only another account's message notifies the user. Read markers and account state wake nobody.
         for recipient in recipients.iter_mut().filter(|_| is_shared) {
             let notifies = has_notification && recipient.account_id != context.account_id().0[..];
             recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
             recipient.keeps_members = keeps_members && !notifies;
+            recipient.writes_state = writes_state;
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
         let plaintext = OperationBatch::from_operations(operations);

@@ -19,7 +19,7 @@ use crate::{GapCause, Result};
 #[derive(Clone, Copy)]
 struct Suspect {
     gap: GapRow,
-    /// Otherwise it can hide only that its account has left.
+    /// Otherwise it can hide only that its account has left or written state.
     may_concern_others: bool,
     /// Its account's admin role has ended provisionally. The answer that allows the confirmation resolves it.
     is_unconfirmed_admin: bool,
@@ -42,10 +42,9 @@ impl HistorySync {
         // A later removal in the outbox does not undo what its account has changed before.
         let all_members = context.history.run(&context.store, |history| history.list_published_members(id))?;
         let mut members = all_members.clone();
-        if let Some(handle) = handle
-            && let Action::ChangeMembers { removals, is_provisional: true, .. } =
-                &load_header(context, handle)?.payload.action
-        {
+        let header = handle.map(|handle| load_header(context, handle)).transpose()?;
+        let action = header.as_ref().map(|header| &header.payload.action);
+        if let Some(Action::ChangeMembers { removals, is_provisional: true, .. }) = action {
             let own_account_id = context.account_id();
             let removed_ids: BTreeSet<_> =
                 removals.iter().map(|it| it.account_id).filter(|&it| it != own_account_id).collect();
@@ -54,6 +53,9 @@ impl HistorySync {
         }
         let check = context.store.group_checks().load(id)?;
         let mut suspects = list_suspects(context, id, &members, &gaps, check)?;
+        if matches!(action, Some(Action::ChangeMembers { add_members, .. }) if !add_members.is_empty()) {
+            suspects.extend(list_state_suspects(context, id, &gaps, check)?);
+        }
         suspects.retain(|suspect| suspect.gap.opened_at > check.confirmed_at);
         let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
 
@@ -199,6 +201,31 @@ fn list_suspects(
     for row in update_holes(context, id)?.into_iter().filter(|row| row.hole.is_control) {
         let gap = GapRow::new(row.hole.account_id, GapCause::Expiry, row.opened_at);
         suspects.push(Suspect { gap, may_concern_others: true, is_unconfirmed_admin: false });
+    }
+    Ok(suspects)
+}
+
+/// Returns the blocks that may hide a write of the state of the group `id`, also by a former member. An add would give the
+/// new member the overwritten value.
+fn list_state_suspects(
+    context: &mut Context,
+    id: ConversationId,
+    gaps: &[GapRow],
+    check: GroupCheck,
+) -> Result<Vec<Suspect>> {
+    let mut suspects = Vec::new();
+    for &gap in gaps {
+        let opened_at = match gap.cause {
+            GapCause::Block => context.store.gaps().find_withheld_write(gap.account_id)?,
+            GapCause::EndedBlock => Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at),
+            _ => None,
+        };
+        if let Some(opened_at) = opened_at
+            && context.history.run(&context.store, |history| history.is_shared(id, gap.account_id))?
+        {
+            let gap = GapRow { opened_at, ..gap };
+            suspects.push(Suspect { gap, may_concern_others: false, is_unconfirmed_admin: false });
+        }
     }
     Ok(suspects)
 }

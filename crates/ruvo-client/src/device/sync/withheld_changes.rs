@@ -1,4 +1,4 @@
-//! Asks the relay whether a block has withheld a change of members, before a group's operation is sealed.
+//! Asks the relay whether a block has withheld a change of members or of state, before a group's operation is sealed.
 //!
 //! The relay does not announce such a send, because the blocked account could then keep the device busy.
 
@@ -77,6 +77,10 @@ pub(super) fn record_withheld_changes(context: &mut Context, list: &BlockedAccou
         if send_count != Some(0) {
             let seen_at = advance_sync_clock(context);
             context.store.gaps().record_withheld_changes(account_id, send_count, seen_at)?;
+        }
+        if let Some(write_count @ 1..) = list.withheld_write_counts.get(index).copied() {
+            let seen_at = advance_sync_clock(context);
+            context.store.gaps().record_withheld_writes(account_id, write_count, seen_at)?;
         }
     }
     Ok(())

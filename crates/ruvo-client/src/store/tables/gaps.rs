@@ -9,6 +9,16 @@ use ruvo_protocol::{AccountId, DeviceIndex};
 use crate::store::{Store, read_account_id};
 use crate::{GapCause, Result};
 
+const WITHHELD_WRITES_KEY: &str = "withheld_writes";
+
+/// The relay's count of the writes of group state that a block has withheld, and when the device saw that value.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct WithheldWrites {
+    account_id: AccountId,
+    send_count: u64,
+    seen_at: u64,
+}
+
 /// The `device_index` of a gap in the operations of all of an account's devices.
 const ALL_DEVICES: i64 = -1;
 
@@ -117,7 +127,28 @@ impl GapTable<'_> {
         self.0.query_optional(sql, [account_id.0], |row| row.get(0))
     }
 
+    /// Records the relay's `send_count` of the writes of group state that the block of `account_id` has withheld.
+    pub fn record_withheld_writes(&self, account_id: AccountId, send_count: u64, seen_at: u64) -> Result<()> {
+        let mut writes = self.load_withheld_writes()?;
+        if writes.iter().find(|it| it.account_id == account_id).map_or(0, |it| it.send_count) == send_count {
+            return Ok(());
+        }
+        writes.retain(|it| it.account_id != account_id);
+        writes.extend((send_count > 0).then_some(WithheldWrites { account_id, send_count, seen_at }));
+        self.0.save_state(WITHHELD_WRITES_KEY, &writes)
+    }
+
+    /// Returns when the device last learned that the block of `account_id` has withheld a write of a group's state.
+    pub fn find_withheld_write(&self, account_id: AccountId) -> Result<Option<u64>> {
+        Ok(self.load_withheld_writes()?.iter().find(|it| it.account_id == account_id).map(|it| it.seen_at))
+    }
+
+    fn load_withheld_writes(&self) -> Result<Vec<WithheldWrites>> {
+        Ok(self.0.load_state(WITHHELD_WRITES_KEY)?.unwrap_or_default())
+    }
+
     pub fn delete_withheld_changes(&self, account_id: AccountId) -> Result<()> {
+        self.record_withheld_writes(account_id, 0, 0)?;
         self.0.execute("DELETE FROM withheld_changes WHERE account_id = ?", [account_id.0]).map(drop)
     }
 
