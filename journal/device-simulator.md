@@ -67,4 +67,5 @@ These failed when this was written, and a seed replays only with the same build:
 
 | Seeds | Violation | What is known |
 |---|---|---|
+| 5013713 at 39a9c53 | `silent_gap` | A message is held because a gap hides an add, and is then backed up. The restored device sends it while the group still has a gap, so it keeps its view and omits that member. Including the adds that precede the backup needs the backup's time by the relay's clock |
 | 1013581 at 1b90b36 | `stale_state` | An admin lacks a title because it blocks its author, and adds a member. That add is now [held](sync-gaps.md#a-blocked-members-write-of-state), so it takes a release. That member shows the admin's value without a gap until the author reveals the title or the block ends. Naming the author in the add would reveal the block. A flag in the add would need an answer that ends the gap, which nobody can give once the admin has left a group of two |
