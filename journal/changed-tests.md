@@ -412,6 +412,8 @@ A model that wrote none of these changes read each. The [review](device-rules-re
 | Restored outboxes | Yes, stricter. The scripted device now asserts that its list of blocks was answered |
 | Notifications with preceding envelopes | Yes, for the changed limit, which has its own test |
 | An operation that a lost removal had voided | Yes. It needs an earlier removal of the author that was later discarded, and the final observations are checked as before |
+| A voided operation with a damaged header | Yes. It needs that header on the sending device, and an author whose membership is uncertain |
+| A hold after an admin has lost a change of members | Yes, for the changed rule. It also applies if a relay restore lost the count |
 
 ## A lost delete, and damaged headers
 

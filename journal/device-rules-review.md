@@ -49,7 +49,7 @@ simulator's users never made. In 10 sequences, an account outside the group show
 
 ## Third review
 
-A third model narrowed the simulator's oracle, and ran 81 directed cases through the command line, last at 7c5f4e7. It wrote
+A third model narrowed the simulator's oracle, and ran 94 directed cases through the command line, at 7c5f4e7 or later. It wrote
 none of the code except the three fixes at the end of this section. It verified these fixes:
 
 | Fix | Cases |
@@ -58,6 +58,7 @@ none of the code except the three fixes at the end of this section. It verified 
 | A [lost removal](lost-removals.md) holds the group | After an expiry with a restored or recovered admin; after restores of all devices; behind a lost add in the backup's outbox |
 | A restored outbox keeps its order and its failures | Messages, edits, deletes, state and changes of members; two restores; a restore in place; a second device |
 | Damage is a gap that sync repairs | 24 histories with zeroed, truncated or flipped `headers`, and a device that was linked from each. An upgraded store [hid its damage](damaged-headers.md) at first; a read marker; a truncated `contents` |
+| A new member gets no title that a blocked account has overwritten | This review found that leak. The writer is removed, leaves or is unblocked; the witness blocks it too; another device or admin adds |
 | No preview of a removed member's text | A sender of version 0.1.0 |
 
 It fixed three faults, each with a test that fails without the fix:
@@ -73,7 +74,7 @@ These break a rule:
 
 | Rule | Steps | Result |
 |---|---|---|
-| 2, 3 | An admin blocks a member, which overwrites the title. The admin adds an account | The add is not held. The new member gets the overwritten value, and keeps it in its files. It can show it [without a gap](device-simulator.md#open-failures) |
+| 3 | A message is held because a gap hides an add, and is backed up. The restored device sends it while the group has a gap | The added member [misses it without a gap](device-simulator.md#open-failures). Seen only in the simulator |
 | 2, 3 | The operator deletes the only admin of a group with a 0.1.0 device. The successor changes the members | That device sends to removed members, and added ones miss its messages without a gap. Only its upgrade can help |
 | 1, 2 | The relay and every store that had a removal are lost or restored, and all members answer | No device has [evidence](lost-removals.md). The hold ends, and the removed member reads later messages. All show a gap |
 | 5 | A relay restore reverts an admin's deletion, and the successor adds an account | That account and the former admin list the old members, with a gap, until the operator repeats the deletion |
@@ -85,7 +86,8 @@ Rule 2 requires these holds, although they resemble a dead end. Each is visible,
 |---|---|
 | After a relay restore, one member stays offline | Only it can know whether it has left |
 | One other member can answer, after a restore of the admin and the relay, a loss beside a deleted admin, or a blocked admin's change in any shared group | No answer confirms its own author, and the relay does not know which group an envelope changes |
-| A lost operation of an admin has left evidence | It may have been a removal |
+| An admin's lost change of members has left evidence | It may have been a removal |
+| An admin adds an account after a blocked member wrote state, and no other member can supply that | The new member would get the overwritten value |
 
 Minor, on a 0.1.0 device: it shows a gap after joining a group whose title was overwritten, shows a restored message whose first copy
 was lost after later ones, and counts a silent message as unread. A restored backup reports `not_member` as `operation_cancelled`.
@@ -112,7 +114,7 @@ At first it accepted every endless hold, excused a voided edit or add if the SDK
 its result. All three are corrected. These exemptions remain:
 
 - A hold counts as endless only with two other members, and all blocks end before the final checks. That hides the holds above.
-- An overwritten value may reach a new member if its adder had blocked the later value's author. That **hides the first open fault**.
+- An overwritten value may reach a new member if its adder had blocked the later value's author, and has released a hold.
 - After a release, the membership of added accounts is uncertain for that operation.
 - A conversation with a gap is not checked for its members or an admin.
 - An operation that a restore of both its device and the relay made untraceable is not required.
