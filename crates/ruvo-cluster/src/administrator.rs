@@ -174,9 +174,11 @@ impl Administrator {
         Ok(plans)
     }
 
-    /// Makes each of `node_ids` give up the data that conflicts with that of other nodes, and rejoin them.
-    pub fn discard_history(&self, node_ids: &[NodeId]) -> Result<NodeResults<DiscardedHistory>> {
-        Ok(query_nodes(&self.select_members(node_ids)?, |node| (node.node_id, self.client.discard_history(node))))
+    /// Makes each of `node_ids` give up its conflicting replicas of `shard_ids`, or without any its conflicting disk.
+    pub fn discard_history(&self, node_ids: &[NodeId], shard_ids: &[ShardId]) -> Result<NodeResults<DiscardedHistory>> {
+        Ok(query_nodes(&self.select_members(node_ids)?, |node| {
+            (node.node_id, self.client.discard_history(node, shard_ids))
+        }))
     }
 
     /// Returns the claims of a sign-up token that nodes would accept now, unless it has been used.

@@ -20,6 +20,8 @@ pub struct RecoveryAdvisor<'a> {
     former_ranges: Vec<(ShardId, HashRange)>,
     /// A shard whose entries exist only in replicas with a conflict.
     only_copy_id: Option<ShardId>,
+    /// The nodes whose replica of each shard has a conflict.
+    conflicting_nodes: BTreeMap<ShardId, Vec<NodeId>>,
 }
 
 /// Two histories. `discard-history` on `node_ids` gives up the one that is likely to be wrong.
@@ -79,7 +81,14 @@ impl<'a> RecoveryAdvisor<'a> {
         let replicas = statuses.values().flat_map(|status| &status.shards);
         let leaders = replicas.filter(|it| it.replica.is_leader && it.replica.is_current && !it.is_unlisted);
         let served_ranges = leaders.map(|leader| (leader.range.map(|range| range.first), leader.range)).collect();
-        let mut advisor = Self { map, statuses, served_ranges, former_ranges: Vec::new(), only_copy_id: None };
+        let mut conflicting_nodes = BTreeMap::<_, Vec<_>>::new();
+        for status in statuses.values() {
+            for shard in status.shards.iter().filter(|it| it.has_conflict()) {
+                conflicting_nodes.entry(shard.shard_id).or_default().push(status.node_id);
+            }
+        }
+        let mut advisor =
+            Self { map, statuses, served_ranges, former_ranges: Vec::new(), only_copy_id: None, conflicting_nodes };
         let find_range = |row: &ShardInfo| Some((row.shard_id, advisor.find_former_range(row)?));
         advisor.former_ranges = map.shards.iter().filter_map(find_range).collect();
         advisor.only_copy_id = advisor.find_only_copy();
@@ -92,14 +101,27 @@ impl<'a> RecoveryAdvisor<'a> {
             return self.find_cluster_conflict(status.history_id, conflict);
         }
         if let Some(shard) = status.shards.iter().find(|shard| shard.has_conflict()) {
-            // `discard-history` removes every conflicting replica of a node, so the only copies come first.
+            // The advice for other shards discards all conflicting replicas of their nodes, so the only copies come first.
             let shard_id = self.only_copy_id.unwrap_or(shard.shard_id);
-            let node_ids = self.list_replica_nodes(shard_id, |_, shard| shard.has_conflict());
+            let node_ids = self.conflicting_nodes.get(&shard_id)?.clone();
             return Some(HistoryConflict::Shard { shard_id, node_ids, is_only_copy: self.only_copy_id.is_some() });
         }
         let shard_id = status.shards.iter().find(|shard| self.is_replica_obsolete(status, shard))?.shard_id;
         let node_ids = self.list_replica_nodes(shard_id, |node, shard| self.is_replica_obsolete(node, shard));
         Some(HistoryConflict::UnlistedReplicas { shard_id, node_ids })
+    }
+
+    /// Lists the shards that `discard-history` should name to end `conflict`. Without any, it discards whole disks.
+    pub fn list_discarded_shards(&self, conflict: &HistoryConflict) -> Vec<ShardId> {
+        match conflict {
+            HistoryConflict::Cluster { .. } | HistoryConflict::SilentNodes { .. } => Vec::new(),
+            HistoryConflict::Shard { node_ids, is_only_copy: false, .. } => {
+                self.conflicting_nodes.iter().filter(|&(_, ids)| ids == node_ids).map(|(&id, _)| id).collect()
+            }
+            HistoryConflict::Shard { shard_id, .. } | HistoryConflict::UnlistedReplicas { shard_id, .. } => {
+                vec![*shard_id]
+            }
+        }
     }
 
     /// Returns what the recovery of `group` waits for, if it does.
@@ -177,15 +199,13 @@ impl<'a> RecoveryAdvisor<'a> {
 
     /// Returns a shard whose other nodes have all answered that they have no entries. Every node has the controller's state.
     fn find_only_copy(&self) -> Option<ShardId> {
-        let replicas = self.statuses.values().flat_map(|status| &status.shards);
-        let shard_ids = BTreeSet::from_iter(replicas.filter(|it| it.has_conflict()).map(|it| it.shard_id));
         let has_no_other_copy = |row: &&ShardInfo| {
             self.map.list_members().all(|node| {
                 self.has_no_entry_after(0, row, node.node_id)
                     || self.find_replica(row.shard_id, node.node_id).is_some_and(ShardStatus::has_conflict)
             })
         };
-        let mut rows = self.map.shards.iter().filter(|row| shard_ids.contains(&row.shard_id));
+        let mut rows = self.map.shards.iter().filter(|row| self.conflicting_nodes.contains_key(&row.shard_id));
         rows.find(has_no_other_copy).map(|row| row.shard_id)
     }
 

@@ -40,7 +40,7 @@ pub struct BootstrapConflict {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DiscardedHistory {
-    /// The node has no conflict.
+    /// The named replicas, or the disk, have no conflict.
     Nothing,
     /// The replicas of these shards.
     Replicas(Vec<ShardId>),
@@ -113,8 +113,12 @@ impl Conflicts {
 }
 
 impl Node {
-    /// Gives up the data that conflicts with that of other nodes, so that this node can rejoin them.
-    pub fn discard_conflicting_history(&mut self) -> DiscardedHistory {
+    /// Gives up those replicas of `shard_ids` that have a conflict or that the map does not list. Without `shard_ids`,
+    /// gives up the whole disk if it conflicts with another bootstrap. The node can then rejoin the others.
+    pub fn discard_conflicting_history(&mut self, shard_ids: &[ShardId]) -> DiscardedHistory {
+        if !shard_ids.is_empty() {
+            return self.discard_replicas(shard_ids);
+        }
         if let Some(conflict) = self.conflicts.describe(&self.cluster_map) {
             // A node that has stopped for this one may not know its address, and could then never ask again.
             for node_id in self.cluster_map.list_members().map(|node| node.node_id).chain(conflict.nodes) {
@@ -125,25 +129,22 @@ impl Node {
             self.conflicts.discard_at.get_or_insert(self.now.instant + DISCARD_DELAY);
             return DiscardedHistory::Disk;
         }
-        let mut shard_ids = self.replication.discard_conflicting_replicas();
-        if shard_ids.is_empty() {
-            shard_ids.extend(self.replication.list_shards().filter(|&shard_id| self.is_replica_unlisted(shard_id)));
-            // The status names only replicas whose range another shard serves. Any other may be its range's only copy.
-            if shard_ids.iter().any(|&shard_id| self.may_other_shard_serve(shard_id)) {
-                shard_ids.retain(|&shard_id| self.may_other_shard_serve(shard_id));
-            }
-            shard_ids.iter().for_each(|&shard_id| self.replication.discard_replica(shard_id));
-        }
-        if shard_ids.is_empty() { DiscardedHistory::Nothing } else { DiscardedHistory::Replicas(shard_ids) }
+        DiscardedHistory::Nothing
     }
 
-    /// False if the map gives the range of `unlisted_id` to a shard on this node that has no leader.
-    fn may_other_shard_serve(&self, unlisted_id: ShardId) -> bool {
-        let range = self.replication.configuration(unlisted_id).range();
-        range.map(|range| self.cluster_map.find_shard(range.first)).is_none_or(|row| {
-            let has_leader = |id| id == row.shard_id && self.replication.replica_status(id).leader.is_some();
-            !row.has_node(self.node_id) || self.replication.list_shards().any(has_leader)
-        })
+    fn discard_replicas(&mut self, shard_ids: &[ShardId]) -> DiscardedHistory {
+        let mut discarded_ids = Vec::from_iter(self.replication.list_shards().filter(|id| shard_ids.contains(id)));
+        discarded_ids.retain(|&shard_id| {
+            if self.replication.discard_conflicting_replica(shard_id) {
+                return true;
+            }
+            let is_unlisted = self.is_replica_unlisted(shard_id);
+            if is_unlisted {
+                self.replication.discard_replica(shard_id);
+            }
+            is_unlisted
+        });
+        if discarded_ids.is_empty() { DiscardedHistory::Nothing } else { DiscardedHistory::Replicas(discarded_ids) }
     }
 
     /// Returns whether the messages of `frame` may be handled. A node without a `bootstrap_id` adopts the frame's.

@@ -186,7 +186,9 @@ impl EventLoop {
                     .force_recovery(shard_id, scope.unwrap_or_default(), dry_run, now)
                     .map_err(|error| error.to_string())?,
             ),
-            AdminRequest::DiscardHistory => serde_json::to_value(self.node.discard_conflicting_history()),
+            AdminRequest::DiscardHistory { ref shard_ids } => {
+                serde_json::to_value(self.node.discard_conflicting_history(shard_ids))
+            }
             AdminRequest::RequestCheckpoint { shard_id } => {
                 self.find_shard_status(shard_id)?;
                 self.node.request_checkpoint(shard_id);

@@ -130,6 +130,10 @@ enum AdminCommand {
         /// The nodes whose history is given up.
         #[arg(required = true, value_name = "NODE_ID")]
         nodes: Vec<u32>,
+        /// The shards whose replicas they give up: IDs, or `controller`. Without it, only a node that conflicts with another
+        /// bootstrap gives up data, and all of it.
+        #[arg(long, num_args = 1.., value_name = "SHARD", value_parser = parse_shard_id)]
+        shards: Vec<ShardId>,
     },
     #[command(flatten)]
     Credentials(credentials::CredentialCommand),
@@ -169,7 +173,9 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
         AdminCommand::RecoverShard { shard, nodes, dry_run } => {
             recovery::recover_shard(&open_administrator()?, shard, &nodes, dry_run, output)
         }
-        AdminCommand::DiscardHistory { nodes } => recovery::discard_history(&open_administrator()?, &nodes, output),
+        AdminCommand::DiscardHistory { nodes, shards } => {
+            recovery::discard_history(&open_administrator()?, &nodes, &shards, output)
+        }
         AdminCommand::Credentials(command) => {
             credentials::run_command(command, &arguments.config, arguments.timeout, output)
         }

@@ -81,7 +81,9 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
         let node_ids = status.bootstrap_conflict.iter().flat_map(|conflict| &conflict.nodes).sorted().dedup().join(" ");
         format!("conflict with nodes {node_ids}, which are from another bootstrap or recovery of the controller")
     };
-    Some(match advisor.find_conflict(status)? {
+    let conflict = advisor.find_conflict(status)?;
+    let discarded_shards = advisor.list_discarded_shards(&conflict).into_iter().map(format_shard_argument).join(" ");
+    Some(match conflict {
         HistoryConflict::Cluster { unreachable_ids, .. } if !unreachable_ids.is_empty() => format!(
             "{}. Start nodes {} first, with empty disks if theirs are lost: their data decides which side to keep",
             format_conflict(),
@@ -107,7 +109,7 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
         HistoryConflict::Shard { shard_id, node_ids, is_only_copy } => {
             let (shard, node_ids) = (format_shard_argument(shard_id), node_ids.iter().join(" "));
             let cause = format!("conflict: other nodes have continued shard {shard} without this replica's entries");
-            let discard = format!("`ruvo admin discard-history {node_ids}`");
+            let discard = format!("`ruvo admin discard-history {node_ids} --shards {discarded_shards}`");
             let recover = format!("`ruvo admin recover-shard {shard} --nodes {node_ids}`");
             match is_only_copy {
                 true => format!(
@@ -121,7 +123,7 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
         }
         HistoryConflict::UnlistedReplicas { shard_id, node_ids } => format!(
             "its replica of shard {} is from a history that the map does not list, and other nodes serve that range. If \
-             that lasts, `ruvo admin discard-history {}` moves it aside",
+             that lasts, `ruvo admin discard-history {} --shards {discarded_shards}` moves it aside",
             format_shard_argument(shard_id),
             node_ids.iter().join(" ")
         ),

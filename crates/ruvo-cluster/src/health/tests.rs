@@ -335,7 +335,7 @@ fn an_unlisted_replica_is_discarded_only_if_its_range_is_served_and_its_node_has
         let leader = get_status(&mut survey, row.replicas[0].0).node.shards.last_mut().unwrap();
         leader.replica.is_leader = is_served;
         let problems = survey.assess_health().node_problems;
-        let command = format!("discard-history {node_id}`");
+        let command = format!("discard-history {node_id} --shards controller`");
         assert_eq!(
             problems.iter().any(|problem| problem.description.contains(&command)),
             is_served && row_version == 0

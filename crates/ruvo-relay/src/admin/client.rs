@@ -154,9 +154,13 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::RecoverShard { shard_id, scope, dry_run })
     }
 
-    /// Makes `node` give up the data that conflicts with that of other nodes.
-    pub fn discard_history(&self, node: &AdminNode) -> Result<super::DiscardedHistory, AdminError> {
-        self.send_request(node, &AdminRequest::DiscardHistory)
+    /// Makes `node` give up its conflicting replicas of `shard_ids`, or without any its conflicting disk.
+    pub fn discard_history(
+        &self,
+        node: &AdminNode,
+        shard_ids: &[ShardId],
+    ) -> Result<super::DiscardedHistory, AdminError> {
+        self.send_request(node, &AdminRequest::DiscardHistory { shard_ids: shard_ids.to_vec() })
     }
 
     /// Asks `node` to write a checkpoint of `shard_id` soon.

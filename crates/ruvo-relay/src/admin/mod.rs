@@ -51,7 +51,7 @@ pub enum AdminRequest {
         dry_run: bool,
     },
     /// Answered with a [`DiscardedHistory`].
-    DiscardHistory,
+    DiscardHistory { shard_ids: Vec<ShardId> },
     /// Answered with null, before the checkpoint is written.
     RequestCheckpoint { shard_id: ShardId },
     /// Answered with null, and then with the shard's last checkpoint as a backup stream.

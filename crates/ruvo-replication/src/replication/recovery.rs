@@ -52,10 +52,10 @@ impl Replication {
         }
     }
 
-    /// Removes each replica with a [`crate::RecoveryWaitReason::Conflict`], once a file has its state. Returns their shards.
-    pub fn discard_conflicting_replicas(&mut self) -> Vec<ShardId> {
-        let replicas = self.replicas.iter_mut();
-        replicas.filter_map(|(&shard, replica)| replica.discard_conflicting_history().then_some(shard)).collect()
+    /// Returns whether the replica of `shard` has a [`crate::RecoveryWaitReason::Conflict`], and if so removes it, once a
+    /// file has its state.
+    pub fn discard_conflicting_replica(&mut self, shard: ShardId) -> bool {
+        self.replicas.get_mut(&shard).is_some_and(Replica::discard_conflicting_history)
     }
 
     /// Removes the replica of `shard`, once a file has its state. Any configuration may add this node again.

@@ -134,8 +134,10 @@ fn a_group_that_outlives_its_removal_stops_until_an_operator_discards_it() {
     assert_eq!(cluster.list_leaders(SHARD), [3]);
 
     for node in 0..6 {
-        let shards = cluster.update_node(node, |process, _| process.replication.discard_conflicting_replicas());
-        assert_eq!(shards.unwrap().len(), usize::from(node < 3));
+        assert_eq!(
+            cluster.update_node(node, |process, _| process.replication.discard_conflicting_replica(SHARD)),
+            Some(node < 3)
+        );
     }
     cluster.run_until(1000, |cluster| (0..3).all(|node| cluster.get_status(node, SHARD).is_none()));
     assert_eq!([0, 1, 2].map(|node| count_superseded_files(&cluster, node)), [1; 3]);
@@ -151,7 +153,7 @@ fn a_conflict_is_discarded_although_no_node_remembers_its_configuration() {
     assert_eq!(list_wait_reasons(&cluster)[0], Some(RecoveryWaitReason::Conflict));
     assert!(!cluster.get_process(0).replication.is_removal_pending(SHARD));
 
-    cluster.update_node(0, |process, _| process.replication.discard_conflicting_replicas());
+    cluster.update_node(0, |process, _| process.replication.discard_conflicting_replica(SHARD));
     cluster.run_until(1000, |cluster| cluster.get_status(0, SHARD).is_none());
     assert_eq!(count_superseded_files(&cluster, 0), 1);
 }

@@ -34,7 +34,7 @@ pub enum Input {
     JobResult(Box<Result<JobResult, StorageError>>),
     Command(Box<Command>),
     ForceRecovery(ShardId, RecoveryScope),
-    DiscardHistory,
+    DiscardHistory(Vec<ShardId>),
     InvalidPushToken(DeviceAddress, String),
     Shutdown,
 }
@@ -254,8 +254,8 @@ impl Host {
                     tracing::debug!(?result, "forced a recovery");
                     scheduler.add_count("forced_recoveries", u64::from(result.is_ok()));
                 }
-                Input::DiscardHistory => {
-                    let discarded = node.discard_conflicting_history();
+                Input::DiscardHistory(shard_ids) => {
+                    let discarded = node.discard_conflicting_history(&shard_ids);
                     tracing::debug!(?discarded, "discarded a history");
                     scheduler.add_count("discarded_histories", u64::from(discarded != DiscardedHistory::Nothing));
                 }

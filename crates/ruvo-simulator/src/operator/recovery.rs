@@ -19,7 +19,7 @@ const REACTION_DELAY: Duration = Duration::from_secs(3);
 /// A command, with the nodes that get it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Remedy {
-    ResolveConflict(HistoryConflict),
+    ResolveConflict(HistoryConflict, Vec<ShardId>),
     RecoverShard { shard_id: ShardId, scope: RecoveryScope, node_ids: BTreeSet<NodeId> },
 }
 
@@ -72,14 +72,14 @@ fn is_remedy_justified(remedy: &Remedy, cluster: &Cluster) -> bool {
 }
 
 fn follow_remedy(remedy: Remedy, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
-    let (node_ids, kept_map) = match remedy {
+    let (node_ids, shard_ids, kept_map) = match remedy {
         Remedy::RecoverShard { shard_id, scope, node_ids } => {
             for node_id in node_ids {
                 cluster.get_host(node_id).push_input(Input::ForceRecovery(shard_id, scope), scheduler);
             }
             return Ok(());
         }
-        Remedy::ResolveConflict(HistoryConflict::SilentNodes { silent_ids, stopped_ids }) => {
+        Remedy::ResolveConflict(HistoryConflict::SilentNodes { silent_ids, stopped_ids }, _) => {
             // Every member has answered without that history.
             for node_id in silent_ids {
                 if cluster.get_host(node_id).membership != Membership::Member {
@@ -92,17 +92,18 @@ fn follow_remedy(remedy: Remedy, cluster: &mut Cluster, scheduler: &mut Schedule
             }
             return Ok(());
         }
-        Remedy::ResolveConflict(HistoryConflict::Cluster { node_ids, .. }) => {
+        Remedy::ResolveConflict(HistoryConflict::Cluster { node_ids, .. }, shard_ids) => {
             let kept_map = find_other_history(node_ids[0], cluster).cloned();
-            (node_ids, kept_map)
+            (node_ids, shard_ids, kept_map)
         }
         Remedy::ResolveConflict(
             HistoryConflict::Shard { node_ids, .. } | HistoryConflict::UnlistedReplicas { node_ids, .. },
-        ) => (node_ids, None),
+            shard_ids,
+        ) => (node_ids, shard_ids, None),
     };
     for node_id in node_ids {
         kept_map.iter().try_for_each(|map| cluster.replace_map_file(node_id, map, scheduler))?;
-        cluster.get_host(node_id).push_input(Input::DiscardHistory, scheduler);
+        cluster.get_host(node_id).push_input(Input::DiscardHistory(shard_ids.clone()), scheduler);
     }
     Ok(())
 }
@@ -120,7 +121,8 @@ fn find_other_history(node_id: NodeId, cluster: &Cluster) -> Option<&ClusterMap>
 fn list_remedies(map: &ClusterMap, statuses: &[NodeStatus]) -> Vec<Remedy> {
     let advisor = RecoveryAdvisor::new(map, statuses);
     if let Some(conflict) = statuses.iter().filter_map(|status| advisor.find_conflict(status)).min() {
-        return vec![Remedy::ResolveConflict(conflict)];
+        let shard_ids = advisor.list_discarded_shards(&conflict);
+        return vec![Remedy::ResolveConflict(conflict, shard_ids)];
     }
     let find_recovery = |group: &ShardInfo| {
         advisor.find_recovery_wait(group).filter(|wait| wait.needs_forced_recovery())?;

@@ -28,15 +28,23 @@ pub fn recover_shard(
     })
 }
 
-pub fn discard_history(administrator: &Administrator, nodes: &[u32], output: Output) -> Result<(), Failure> {
+pub fn discard_history(
+    administrator: &Administrator,
+    nodes: &[u32],
+    shard_ids: &[ShardId],
+    output: Output,
+) -> Result<(), Failure> {
     let (mut results, mut lines, mut has_failed) = (Vec::new(), Vec::new(), false);
-    for (node_id, result) in administrator.discard_history(&to_node_ids(nodes))? {
+    for (node_id, result) in administrator.discard_history(&to_node_ids(nodes), shard_ids)? {
         let description = match &result {
             Ok(DiscardedHistory::Disk) => "moves its data to a quarantine directory, and restarts".to_owned(),
             Ok(DiscardedHistory::Replicas(shard_ids)) => {
                 format!("moves shards {} to files in its data directory", shard_ids.iter().join(", "))
             }
-            Ok(DiscardedHistory::Nothing) => "has no conflict, and keeps its data".to_owned(),
+            Ok(DiscardedHistory::Nothing) if shard_ids.is_empty() => {
+                "has no conflict with another bootstrap, and keeps its data. `--shards` discards replicas".to_owned()
+            }
+            Ok(DiscardedHistory::Nothing) => "has no conflict in those shards, and keeps its data".to_owned(),
             Err(error) => format!("did not answer: {}", ruvo_relay::format_error_chain(error)),
         };
         lines.push(format!("Node {node_id} {description}."));

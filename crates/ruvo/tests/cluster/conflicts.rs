@@ -4,6 +4,7 @@ use ruvo_cluster::{Administrator, LocalNode};
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::NodeId;
 use ruvo_replication::RecoveryWaitReason;
+use serde_json::json;
 
 use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, wait_until};
 use crate::restarts::Conversation;
@@ -255,8 +256,8 @@ async fn conflicting_replicas_that_are_the_only_copies_resume() {
         cluster.wait_for_advice(&format!("these copies with `ruvo admin recover-shard {shard} --nodes 0 1 2`"));
         cluster.run_admin(&["recover-shard", shard, "--nodes", "0", "1", "2"]);
     }
-    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2` keeps their history\"");
-    cluster.run_admin(&["discard-history", "0", "1", "2"]);
+    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2 --shards controller` keeps their history\"");
+    cluster.run_admin(&["discard-history", "0", "1", "2", "--shards", "controller"]);
     cluster.wait_for_advice("run `ruvo admin recover-shard controller`");
     cluster.run_admin(&["recover-shard", "controller"]);
     cluster.run_admin(&["status", "--wait", "2m"]);
@@ -270,8 +271,18 @@ async fn former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas(
     let first_nodes = &cluster.nodes()[..3];
     kill_nodes(first_nodes);
     start_nodes(first_nodes);
-    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2`");
-    cluster.run_admin(&["discard-history", "0", "1", "2"]);
+    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2 --shards 0 1 2 3 4 5 controller`");
+    // The command takes only the named replicas, and of those only the ones with a conflict.
+    for (arguments, expected) in [
+        ("discard-history 0 1 2", json!("nothing")),
+        ("discard-history 3 4 5 --shards 4", json!("nothing")),
+        ("discard-history 0 1 2 --shards 4 99", json!({ "replicas": [4] })),
+    ] {
+        let result = cluster.run_admin(&Vec::from_iter(arguments.split(' ')));
+        assert!((0..3).all(|index| result["nodes"][index]["discarded"] == expected), "{arguments}: {result}");
+    }
+    cluster.wait_for_advice("`ruvo admin discard-history 0 1 2 --shards 0 1 2 3 5 controller`");
+    cluster.run_admin(&["discard-history", "0", "1", "2", "--shards", "0", "1", "2", "3", "5", "controller"]);
     assert_rejoined(&cluster, conversation).await;
     assert!(first_nodes.iter().all(|node| has_file(node, "superseded-shard-0-")));
 }
