@@ -3,14 +3,14 @@
 //!
 //! | Group | Authority |
 //! |---|---|
-//! | A shard | A linearizable read of the controller, which starts after the replica has asked |
+//! | A shard | A linearizable read of the controller, which starts after the replica has asked. For an epoch, the leader first asks every node for a newer map |
 //! | The controller | A majority of its disks, `--bootstrap` or `restore`, once every node has answered without a newer map |
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, Message, ShardInfo};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, Message, Outbox, REPLICA_COUNT, ShardInfo};
 use ruvo_protocol::{NodeId, ShardId, extract_generation};
 use ruvo_replication::{Confirmation, ConfirmationRequest, RecoveryWaitReason, ReplicaCondition};
 
@@ -30,6 +30,8 @@ pub struct Confirmations {
     read: Option<MapQuery>,
     /// For the controller's group, to every node.
     poll: Option<MapQuery>,
+    /// For the epochs of shards, from the controller's leader to every node.
+    leader_poll: Option<MapQuery>,
 }
 
 struct MapQuery {
@@ -46,15 +48,17 @@ struct MapQuery {
 
 impl Confirmations {
     pub fn handle_answer(&mut self, source: NodeId, nonce: u64, version: u64) {
-        for query in self.read.iter_mut().chain(&mut self.poll).filter(|query| query.nonce == nonce) {
+        let queries = [&mut self.read, &mut self.poll, &mut self.leader_poll];
+        for query in queries.into_iter().flatten().filter(|query| query.nonce == nonce) {
             query.answered_nodes.insert(source);
             query.version = query.version.max(version);
         }
     }
 
-    /// Returns a node without whose answer the controller's group does not start.
-    pub fn find_awaited_node(&self, map: &ClusterMap) -> Option<NodeId> {
-        self.poll.as_ref()?.list_silent_nodes(map).next()
+    /// Returns a node without whose answer the controller's group does not start, or its leader confirms no epoch.
+    pub fn find_awaited_node(&self, map: &ClusterMap, now: Instant) -> Option<NodeId> {
+        let leader_poll = self.leader_poll.as_ref().filter(|it| !it.is_expired(map, now) && it.may_miss_majority(map));
+        self.poll.as_ref().or(leader_poll)?.list_silent_nodes(map).next()
     }
 }
 
@@ -68,14 +72,38 @@ impl MapQuery {
         map.list_members().map(|node| node.node_id).filter(|node_id| !self.answered_nodes.contains(node_id))
     }
 
+    /// Whether the silent nodes could be a shard's majority. With enough zones, no zone has two of its replicas.
+    fn may_miss_majority(&self, map: &ClusterMap) -> bool {
+        let active_zones = BTreeSet::from_iter(map.nodes.iter().filter(|it| it.is_active()).map(|it| &it.zone));
+        let mut silent_zones = self.list_silent_nodes(map).filter_map(|id| Some(&map.find_node(id)?.zone));
+        let first_zone = silent_zones.next();
+        silent_zones.any(|zone| Some(zone) != first_zone || active_zones.len() < REPLICA_COUNT)
+    }
+
+    /// Whether the answers are too old for the repetition of the request that has started the query.
+    fn is_expired(&self, map: &ClusterMap, now: Instant) -> bool {
+        now >= self.started_at + compute_retry_interval(map) + READ_TIMEOUT
+    }
+
     /// Returns whether the question is due, and then schedules its repetition.
     fn start_attempt(&mut self, map: &ClusterMap, now: Instant) -> bool {
         let is_due = self.retry_at <= now;
         if is_due {
-            self.retry_at = now + RETRY_INTERVAL + RETRY_INTERVAL_PER_NODE * map.nodes.len() as u32;
+            self.retry_at = now + compute_retry_interval(map);
         }
         is_due
     }
+
+    fn query_silent_nodes(&mut self, map: &ClusterMap, now: Instant, outbox: &mut Outbox) {
+        if self.start_attempt(map, now) {
+            let message = Message::QueryVersion { nonce: self.nonce };
+            outbox.extend(self.list_silent_nodes(map).map(|node_id| (node_id, message.clone())));
+        }
+    }
+}
+
+fn compute_retry_interval(map: &ClusterMap) -> Duration {
+    RETRY_INTERVAL + RETRY_INTERVAL_PER_NODE * map.nodes.len() as u32
 }
 
 impl Node {
@@ -127,10 +155,23 @@ impl Node {
             let confirmation =
                 Confirmation { nodes: map.controller.list_nodes().collect(), has_started, ..Confirmation::default() };
             self.replication.confirm_recovery(request, confirmation);
-        } else if poll.start_attempt(map, now) {
-            let message = Message::QueryVersion { nonce: poll.nonce };
-            self.control.outbox.extend(poll.list_silent_nodes(map).map(|node_id| (node_id, message.clone())));
+        } else {
+            poll.query_silent_nodes(map, now, &mut self.control.outbox);
         }
+    }
+
+    /// Returns whether the controller's leader may confirm a shard's epoch, and otherwise asks the silent nodes.
+    ///
+    /// A quorum on machine snapshots passes every read, and only the nodes to which the shard has moved since can tell.
+    pub(crate) fn advance_leader_poll(&mut self) -> bool {
+        let (map, now, poll) = (&self.cluster_map, self.now.instant, &mut self.confirmations.leader_poll);
+        poll.take_if(|poll| poll.is_expired(map, now));
+        let poll = poll.get_or_insert_with(|| MapQuery::new(Vec::new(), self.rng.random(), now));
+        let is_complete = !poll.may_miss_majority(map) && poll.version <= map.version;
+        if !is_complete {
+            poll.query_silent_nodes(map, now, &mut self.control.outbox);
+        }
+        is_complete
     }
 }
 

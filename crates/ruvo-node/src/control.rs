@@ -162,8 +162,12 @@ impl Node {
         }
     }
 
-    /// Starts a linearizable read. Until the map has the record of a recovery, the source has to repeat its request.
+    /// Starts a linearizable read. The source of a recovery repeats its request until the nodes have answered the
+    /// leader's poll, and the map has the recovery's record.
     fn handle_map_read(&mut self, source: NodeId, nonce: u64, is_recovery: bool) {
+        if is_recovery && self.control.get_controller().is_some() && !self.advance_leader_poll() {
+            return;
+        }
         let Some(replica) = &mut self.control.replica else { return };
         let Some(controller) = replica.get_controller() else { return };
         if is_recovery {

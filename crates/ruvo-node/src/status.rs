@@ -26,7 +26,7 @@ pub struct NodeStatus {
     pub history_id: Option<u64>,
     /// The nodes from another history of the cluster that it has met.
     pub bootstrap_conflict: Option<BootstrapConflict>,
-    /// A node without whose answer its bootstrapped or restored replica of the controller does not start.
+    /// A node without whose answer its replica of the controller does not start, or confirms no shard's epoch.
     pub awaited_node: Option<NodeId>,
     /// The shards that the node leads, without the controller.
     pub leader_count: usize,
@@ -203,7 +203,7 @@ impl Node {
             is_map_unconfirmed: !self.map_store.is_confirmed,
             history_id: self.cluster_map.find_history_id().or(self.output.bootstrap_id),
             bootstrap_conflict: self.conflicts.describe(&self.cluster_map),
-            awaited_node: self.confirmations.find_awaited_node(&self.cluster_map),
+            awaited_node: self.confirmations.find_awaited_node(&self.cluster_map, self.now.instant),
             leader_count: self.replicas.values().filter(|replica| replica.is_leader).count(),
             connection_count: self.connections.by_id.len(),
             is_disk_low: self.get_node_disk_level(self.node_id) != DiskLevel::Normal,

@@ -218,7 +218,7 @@ impl FaultInjector {
         self.targeted_fault = (fault, point);
     }
 
-    fn inject_fault(&mut self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {
+    pub fn inject_fault(&mut self, fault: Fault, node_id: NodeId, cluster: &mut Cluster, scheduler: &mut Scheduler) {
         if cluster.get_host(node_id).membership != Membership::Member || cluster.get_host(node_id).is_absent {
             return cluster.stop_node(node_id, false, scheduler);
         }

@@ -1,5 +1,8 @@
 //! One seed: a phase with faults, a phase in which everything must complete, and the final check.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -67,11 +70,7 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Returns the seed's result, trace hash and counters. `draw_scenario` is [`Scenario::generate`], or restricts it.
-    pub fn run(
-        seed: u64,
-        draw_scenario: impl FnOnce(&mut Random) -> Scenario,
-    ) -> (CheckResult, u64, BTreeMap<String, u64>) {
+    fn new(seed: u64, draw_scenario: impl FnOnce(&mut Random) -> Scenario) -> Self {
         let mut random = Random::new(seed);
         let scenario = Rc::new(draw_scenario(&mut random));
         tracing::debug!("{scenario:#?}");
@@ -80,8 +79,15 @@ impl Simulation {
         let devices = Devices::start(Rc::clone(&scenario), &mut scheduler);
         let faults = FaultInjector::new(Rc::clone(&scenario));
         let operator = Operator::new(Rc::clone(&scenario));
-        let mut simulation = Self { scenario, scheduler, cluster, devices, faults, operator };
+        Self { scenario, scheduler, cluster, devices, faults, operator }
+    }
 
+    /// Returns the seed's result, trace hash and counters. `draw_scenario` is [`Scenario::generate`], or restricts it.
+    pub fn run(
+        seed: u64,
+        draw_scenario: impl FnOnce(&mut Random) -> Scenario,
+    ) -> (CheckResult, u64, BTreeMap<String, u64>) {
+        let mut simulation = Self::new(seed, draw_scenario);
         let result = simulation.run_phases();
         let Self { scenario, mut scheduler, mut cluster, .. } = simulation;
         if result.is_err() {

@@ -23,7 +23,7 @@ pub struct SavedState {
 }
 
 impl FaultInjector {
-    pub(super) fn save_state(&mut self, node_id: NodeId, cluster: &Cluster) {
+    pub fn save_state(&mut self, node_id: NodeId, cluster: &Cluster) {
         let host = &cluster.hosts[node_id.0 as usize];
         if !host.has_hidden_damage && !host.has_foreign_disk {
             self.saved_states[node_id.0 as usize].push(SavedState {

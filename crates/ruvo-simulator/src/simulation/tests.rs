@@ -1,0 +1,107 @@
+//! Scripted sequences of faults that random seeds rarely draw.
+
+use ruvo_controller::CONTROLLER_SHARD_ID;
+use ruvo_node::{Node, RecoveryAdvisor, RecoveryWait, ShardStatus};
+use ruvo_protocol::{FEATURE_VERSION, NodeId};
+use ruvo_replication::{ReplicaCondition, is_recovered_epoch};
+
+use super::*;
+use crate::faults::Fault;
+use crate::scenario::Severity;
+
+const STEP_INTERVAL: Duration = Duration::from_millis(1);
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Draws a scenario whose operator replaces the nodes 0 to 2 by 3 to 5.
+fn draw_replacement(random: &mut Random) -> Scenario {
+    let mut scenario = std::iter::repeat_with(|| Scenario::generate_with_severity(Severity::DataLoss, random))
+        .find(|it| it.replaces_nodes && it.nodes.len() == 6 && it.cluster_map.feature_version == FEATURE_VERSION)
+        .expect("the iterator is infinite");
+    scenario.change_weights.clear();
+    (scenario.has_default_limits, scenario.keeps_old_maps, scenario.total_store_bytes) = (true, true, 0);
+    (scenario.peer_latency, scenario.disk_latency) = (Duration::from_millis(5), Duration::from_millis(1));
+    scenario
+}
+
+impl Simulation {
+    fn list_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.cluster.hosts.iter().flat_map(|host| &host.process).map(|process| &process.node)
+    }
+
+    fn count_replicas(&self, is_counted: impl Fn(&ShardStatus) -> bool) -> usize {
+        self.list_nodes().flat_map(|node| node.status().shards).filter(is_counted).count()
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, is_reached: impl Fn(&Self) -> bool) {
+        let deadline = self.scheduler.now + STEP_TIMEOUT;
+        while !is_reached(self) {
+            assert!(self.scheduler.now < deadline, "the condition is false after {STEP_TIMEOUT:?}");
+            self.run_for(STEP_INTERVAL);
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        self.run_until(self.scheduler.now + duration).unwrap();
+    }
+
+    fn restart_nodes(&mut self, node_ids: &[u32], fault: Fault) {
+        for &id in node_ids {
+            self.faults.inject_fault(fault, NodeId(id), &mut self.cluster, &mut self.scheduler);
+            self.scheduler.schedule_after(Duration::ZERO, ClusterTask::Start(NodeId(id)));
+        }
+    }
+
+    fn stop_nodes(&mut self, node_ids: &[u32]) {
+        node_ids.iter().for_each(|&id| self.cluster.stop_node(NodeId(id), false, &mut self.scheduler));
+    }
+}
+
+#[test]
+fn snapshot_beside_a_second_bootstrap_starts_no_epoch_while_the_later_nodes_are_down() {
+    // With an empty disk among the bootstrapped ones, the controller starts an epoch too.
+    for (seed, wiped_ids) in [(0, &[0][..]), (1, &[0]), (2, &[]), (3, &[])] {
+        let mut simulation = Simulation::new(seed, draw_replacement);
+        simulation.run_for(Duration::from_secs(3));
+        simulation.operator.start(&mut simulation.scheduler);
+        simulation.wait_until(|it| it.count_replicas(|_| true) > 12);
+        simulation.faults.save_state(NodeId(0), &simulation.cluster);
+        simulation.wait_until(|it| it.list_nodes().take(3).all(|node| node.status().shards.is_empty()));
+        simulation.stop_nodes(&[3, 4, 5]);
+
+        simulation.restart_nodes(&[0, 1, 2], Fault::BootstrapAgain);
+        simulation.restart_nodes(wiped_ids, Fault::WipeDisk);
+        simulation.wait_until(|it| {
+            let is_intact = |it: &ShardStatus| it.replica.condition == ReplicaCondition::Intact;
+            it.list_nodes().skip(1).filter(|node| node.status().shards.iter().any(is_intact)).count() == 2
+        });
+        simulation.restart_nodes(&[0], Fault::RevertMachine);
+        simulation.run_for(Duration::from_secs(30));
+
+        assert_eq!(simulation.count_replicas(|it| it.replica.is_leader && it.shard_id == CONTROLLER_SHARD_ID), 1);
+        assert_eq!(simulation.count_replicas(|it| it.replica.is_leader), 1, "seed {seed} has a shard's leader");
+        let map = simulation.cluster.find_newest_map().unwrap();
+        let statuses = Vec::from_iter(simulation.list_nodes().map(Node::status));
+        let recovery_wait = RecoveryAdvisor::new(map, &statuses).find_recovery_wait(&map.shards[0]);
+        assert_eq!(recovery_wait, Some(RecoveryWait::NewerMap { awaited_id: NodeId(3) }));
+    }
+}
+
+#[test]
+fn shard_starts_an_epoch_while_the_other_nodes_of_one_zone_are_down() {
+    let mut simulation = Simulation::new(0, |random| {
+        let mut scenarios = std::iter::repeat_with(|| Scenario::generate_with_severity(Severity::DataLoss, random));
+        let is_static = |it: &Scenario| it.change_weights.is_empty() && !it.cluster_map.policy.is_balancing_enabled;
+        let mut scenario = scenarios.find(|it| it.cluster_map.nodes.len() == 9 && is_static(it)).unwrap();
+        scenario.total_store_bytes = 0;
+        scenario
+    });
+    simulation.run_for(Duration::from_secs(3));
+    let shards = &simulation.scenario.cluster_map.shards;
+    let shard = shards.iter().find(|it| [6, 7, 8].iter().all(|&id| it.has_node(NodeId(id)))).unwrap().clone();
+    simulation.stop_nodes(&[0, 3]);
+    simulation.restart_nodes(&[7, 8], Fault::WipeDisk);
+    simulation.wait_until(|simulation| {
+        simulation.count_replicas(|it| it.shard_id == shard.shard_id && is_recovered_epoch(it.epoch)) == 3
+    });
+}
