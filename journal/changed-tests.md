@@ -217,7 +217,7 @@ A third model read the relay's remaining and later sections, and wrote none of t
 | A discarded voter that has left its history | **No.** It also excused a voter whose complete log a stale recovery had replaced. Now the other voters with every committed entry must be a majority, and its seed passes |
 | A recovered epoch that only a stop has shown | Yes. The stop has the same evidence as a login |
 
-That model made these changes itself, and no second reader has checked them.
+That model made these changes itself.
 
 | Check | Change | Reason |
 |---|---|---|
@@ -225,6 +225,16 @@ That model made these changes itself, and no second reader has checked them.
 | An outdated controller | Weaker: it also starts a risk if its majority is from machine snapshots, and its row lacks a majority of the current voters | In seed 5066450 of 39a9c53, it confirmed an epoch while those voters were paused. It cannot know that it is outdated. Earlier sends must still survive |
 | The checker's gaps | Only a later operation of the same epoch bounds the gap of a missing one | A fork delivered it, and the earlier one then expired in the surviving history |
 | Three tests of an unfinalized upgrade | Stricter: they call `finalize_upgrade` once | The command waits for the nodes' reports |
+
+A fourth model read those and the relay's later changes, and wrote none of them. Its own changes only remove exemptions.
+
+| Change | As strict as a design permits |
+|---|---|
+| `RolledBack` without a loss | **No.** One epoch excused it for the rest of the seed, although only an epoch's first login may have any incarnation. Now the store must have had no `Welcome` in the latest epoch. Both seeds reach that stop and pass |
+| An outdated controller on machine snapshots | **No.** Its map listed the paused voters, and it never asked them. That is fault 30, now [fixed](recovery-authority.md#a-controller-on-machine-snapshots). The exemption remains only if the map's nodes include no majority of intact voters |
+| The checker's gaps | **No.** It excused a skipped operation after any epoch, also where no fork was possible, and if the new epoch delivered the successor again. Both are losses now, and its test has them |
+| Three tests of an unfinalized upgrade | Not read |
+| The operator restarts a member that has exited for a removal (8441ecf) | **No.** It also hid a false removal with one damaged disk, where no map forks. It now needs a seed that damages several disks |
 
 ## Recovery without a timeout
 

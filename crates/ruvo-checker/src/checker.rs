@@ -193,28 +193,30 @@ impl<F: Fn(DeviceNumber) -> AccountId> Checker<F> {
             .map(|gap| gap.received_ms)
             .max()
             .filter(|_| !record.keeps_envelopes_across_epochs);
-        let epoch_starts = Vec::from_iter(list_epoch_changes(record).map(|gap| gap.envelope_index));
+        let fork_ends = list_epoch_changes(record).filter(|_| record.may_roll_back).map(|gap| gap.envelope_index);
+        let fork_ends = Vec::from_iter(fork_ends);
 
         let describe = |entry: &Addressed| {
             let operation_id = entry.operation_id();
             let operation = self.operations[&operation_id];
             let (sender, key) = (operation.sender, get_key(operation_id));
             let previous_index = receipts.range((sender, 0)..key).next_back().map(|(_, &index)| index);
-            let list_later_indexes = || receipts.range(key..=(sender, OperationId::MAX)).map(|(_, &index)| index);
+            let next_index = receipts.range(key..=(sender, OperationId::MAX)).next().map(|(_, &index)| index);
             let is_excused = last_epoch_change_ms.is_some_and(|change_ms| operation.sent_ms <= change_ms);
+            // A fork delivers later operations without this one. The history of `gap` must not have.
+            let has_only_forked_successors = |gap: &Gap| {
+                let is_successor = |&id: &OperationId| id > operation_id && receipts.contains_key(&(sender, id));
+                let fork_end = fork_ends.iter().rfind(|&&index| index <= gap.envelope_index);
+                fork_end.is_some_and(|&index| !record.operation_ids[index..gap.envelope_index].iter().any(is_successor))
+            };
             let is_between = |gap: &Gap| {
-                // An earlier epoch may be a fork, which delivered later operations without this one.
-                let epoch_start = epoch_starts.iter().copied().rfind(|&index| index <= gap.envelope_index).unwrap_or(0);
-                let next_index = list_later_indexes().find(|&index| index >= epoch_start);
                 previous_index.is_none_or(|index| index < gap.envelope_index)
-                    && next_index.is_none_or(|index| gap.envelope_index <= index)
+                    && next_index.is_none_or(|index| gap.envelope_index <= index || has_only_forked_successors(gap))
             };
             let is_eligible = |gap: &Gap| is_between(gap) && self.may_cover(gap, &operation);
             Missing {
                 operation_id,
-                is_due: entry.is_required()
-                    && !is_excused
-                    && (record.is_drained || list_later_indexes().next().is_some()),
+                is_due: entry.is_required() && !is_excused && (record.is_drained || next_index.is_some()),
                 eligible_gaps: (0..record.gaps.len()).filter(|&index| is_eligible(&record.gaps[index])).collect(),
             }
         };

@@ -183,14 +183,17 @@ fn epoch_change_excuses_repeats_and_only_earlier_losses() {
 }
 
 #[test]
-fn expiry_covers_an_operation_whose_successor_arrived_only_in_an_earlier_epoch() {
+fn expiry_covers_an_operation_whose_successor_arrived_only_from_a_fork() {
     let change = Step::Resync { reason: ResyncReason::EpochChanged, count: 0, senders: &[], received_ms: 4_000 };
-    let count_losses = |steps: &[Step]| {
+    let count_losses = |may_roll_back, steps: &[Step]| {
         let mut record = build_record(&[&receive(&[0, 1, 3, 5]), steps].concat());
         (record.may_change_epoch, record.keeps_envelopes_across_epochs) = (true, true);
+        record.may_roll_back = may_roll_back;
         check_partition(RECIPIENT, &record).conclude().counts.lost
     };
-    assert_eq!(count_losses(&[Envelope(4), change, expire(1, &[0])]), 0);
-    assert_eq!(count_losses(&[change, Envelope(4), expire(1, &[0])]), 1);
-    assert_eq!(count_losses(&[Envelope(4), change]), 1);
+    assert_eq!(count_losses(true, &[Envelope(4), change, expire(1, &[0])]), 0);
+    assert_eq!(count_losses(true, &[change, Envelope(4), expire(1, &[0])]), 1);
+    assert_eq!(count_losses(true, &[Envelope(4), change]), 1);
+    assert_eq!(count_losses(true, &[Envelope(4), change, Envelope(4), expire(1, &[0])]), 1);
+    assert_eq!(count_losses(false, &[Envelope(4), change, expire(1, &[0])]), 1);
 }

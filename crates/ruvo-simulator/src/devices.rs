@@ -267,7 +267,7 @@ impl Devices {
             pending_change: None,
             epochs: Vec::new(),
             final_epoch: 0,
-            has_epoch_stop: false,
+            recovered_epochs: Vec::new(),
             exists_at_end: false,
             risk: Risk::default(),
             has_devices: token_expiry_ms.is_some(),

@@ -444,9 +444,10 @@ impl RangeModel {
         // A former controller runs on old disks, and knows nothing of the current voters.
         let lacks_voters = view.confirming_ids.iter().any(|id| rolled_back_ids.contains(id))
             && self.has_majority(|id| id > view.last_node_id);
-        // One whose majority is from machine snapshots asks no other node, so it need only lack their move.
+        // One whose majority is from machine snapshots waits for no single node, so it may know one intact voter.
         let lacks_move = is_majority(&view.confirming_ids, |id| self.find_damage(id) == Some(Damage::OldSnapshot))
-            && self.has_majority(|id| !view.mapped_ids.contains(&id));
+            && self.has_majority(|id| !view.mapped_ids.contains(&id))
+            && !self.has_majority(|id| id <= view.last_node_id && self.has_intact_voter(id));
         let has_outdated_controller = (lacks_voters || lacks_move)
             && extract_generation(view.status.replica.term) > extract_generation(self.term);
         self.risk.has_second_cluster |= has_outdated_controller;

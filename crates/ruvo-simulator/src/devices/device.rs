@@ -310,7 +310,7 @@ impl Device {
         let own_incarnation = self.store.credentials.incarnation;
         let (counter_name, replaced_incarnation) = match reason {
             StopReason::EpochChanged { epoch, .. } if context.may_change_epoch => {
-                context.ledger.accounts[self.mailbox.account_index].has_epoch_stop |= is_recovered_epoch(*epoch);
+                context.ledger.accounts[self.mailbox.account_index].record_recovery(*epoch);
                 ("stops.EpochChanged", Some(own_incarnation))
             }
             StopReason::RolledBack { current_incarnation }
@@ -322,10 +322,11 @@ impl Device {
                 }
                 ("stops.RolledBack", Some(*current_incarnation))
             }
-            // A new epoch accepts any incarnation, also that of a clone which this store has replaced.
+            // The first login of a new epoch may have any incarnation, also that of a clone which this store has replaced.
             StopReason::RolledBack { current_incarnation }
                 if context.ledger.get_mailbox(self.mailbox).is_cloned
-                    && context.ledger.accounts[self.mailbox.account_index].has_recovered_epoch()
+                    && context.ledger.accounts[self.mailbox.account_index]
+                        .has_recovered_since(self.store.credentials.epoch)
                     && self.store.credentials.former_incarnations.contains(current_incarnation) =>
             {
                 ("stops.RolledBack", Some(*current_incarnation))

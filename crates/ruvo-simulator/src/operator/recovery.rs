@@ -33,7 +33,9 @@ pub struct RecoveryOperator {
 impl RecoveryOperator {
     /// The status first tells the operator to start every node, so nothing happens until all are connected.
     pub fn check_status(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
-        cluster.restart_exited_members(scheduler);
+        if cluster.get_severity().may_lose_data() {
+            cluster.restart_exited_members(scheduler);
+        }
         cluster.replace_removed_nodes(scheduler);
         let remedies = match cluster.find_newest_map() {
             Some(map) if cluster.is_connected() => {
