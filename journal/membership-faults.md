@@ -29,6 +29,7 @@ and blocks its thread. A limit of 30 s was too low: two large groups with a rela
 | `leak` to a former member | Only an admin told an account that its add was voided, and the group had none | The add's author does too |
 | `display_order` | A reissue dated a sealed message again, after later ones that were acknowledged | It gets the next timestamp. An equal one could replace the representing dot, and make a read message unread |
 | A new member kept a former one | A leaving that omitted it was revealed only by an admin | Its author reveals it too |
+| `leak` to a member that had left during a block | Its leaving omitted a new member, which had no gap and answered as a witness | A witness must be known to the gap's account. Gaps of a restore, a new device or a relay's loss are exempt, because each silent member would hold the group |
 | A reviewer's `add-member` was acknowledged without an effect | The stale device listed the account, and dropped the add. The simulator's users never added a listed member | It gives another grant. Deciding at the seal would still fail if the first grant is voided later |
 
 I first read the reused dot as a fault of the removal in the same trace. The `conflict` event at the time of sealing showed the cause.

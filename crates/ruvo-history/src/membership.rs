@@ -191,6 +191,12 @@ impl Membership {
             && self.list_grants(other_id, Role::Member).all(is_member_at)
     }
 
+    /// Whether `view` or its ancestors include an operation through which `account_id` is currently a member.
+    pub fn includes_current_add(&self, view: &View, account_id: AccountId) -> bool {
+        let mut adds = self.list_live_grants(account_id, Role::Member, &self.current);
+        self.expand_view(view).is_some_and(|indexes| adds.any(|add| indexes.contains(add.node_index)))
+    }
+
     /// Whether `account_id` may currently manage the members, if necessary after a claim.
     pub fn is_admin(&self, account_id: AccountId) -> bool {
         self.is_successor(account_id)

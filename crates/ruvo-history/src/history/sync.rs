@@ -181,6 +181,39 @@ impl History<'_> {
         Ok(membership.was_added(account_id) && membership.is_in_all_audiences_of(recipient, account_id))
     }
 
+    /// Whether `author` addresses `member` whenever it addresses the local account in the group `id`: the add of `member`
+    /// precedes that of either account, or a stored operation of `author`.
+    pub fn knows_member(
+        &mut self,
+        id: ConversationId,
+        author: AccountId,
+        member: AccountId,
+    ) -> Result<bool, HistoryError> {
+        let membership = self.load_membership(id)?;
+        let mut adds = [author, self.local_account_id()].into_iter().filter_map(|it| membership.find_last_add(it));
+        if adds.any(|add| membership.includes_current_add(&vec![add], member)) {
+            return Ok(true);
+        }
+        for (stream, state) in self.list_streams(id, Some(author))? {
+            let counter = state.last_known_counter();
+            for Record { header, .. } in
+                self.store.list_by_dot(id, stream, counter..=counter, OperationHandle::default(), 1)?
+            {
+                let own_view = header.payload.is_membership_operation().then(|| vec![header.compute_membership_id()]);
+                if header
+                    .payload
+                    .audience
+                    .iter()
+                    .chain(&own_view)
+                    .any(|view| membership.includes_current_add(view, member))
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the number of stored dots outside the private lane, for each incarnation of the local account's devices.
     pub fn count_shared_operations(&mut self) -> Result<BTreeMap<(DeviceIndex, u64), u64>, HistoryError> {
         let mut counts = BTreeMap::new();

@@ -274,6 +274,30 @@ fn without_the_relays_counts_each_message_waits_for_one_answer_across_sessions()
 }
 
 #[test]
+fn member_that_a_leaving_omitted_does_not_end_the_hold() {
+    let cluster = TestCluster::start();
+    let [admin, leaver, new_member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let id = admin.upload(admin.create_group(&[leaver.account_id()])).conversation_id;
+    leaver.sync_once();
+    for (blocker, blocked) in [(&admin, &leaver), (&leaver, &admin)] {
+        blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+        blocker.disconnect();
+    }
+    admin.publish(id, Change::AddMembers(vec![new_member.account_id()]));
+    leaver.publish(id, Change::RemoveMembers(vec![leaver.account_id()]));
+    admin.send_text(id, "secret").unwrap();
+    run_sync_rounds(&[&admin, &new_member]);
+    assert_eq!(admin.sync_once().held_count, 1);
+
+    for (blocker, blocked) in [(&leaver, &admin), (&admin, &leaver)] {
+        blocker.set_blocked(blocked.account_id(), false, TIMEOUT).unwrap();
+    }
+    run_sync_rounds(&[&admin, &leaver, &new_member]);
+    assert_eq!(new_member.read_texts(id), ["secret"]);
+    assert!(leaver.read_texts(id).is_empty());
+}
+
+#[test]
 fn blocked_admin_holds_nothing_until_it_changes_the_members() {
     let cluster = TestCluster::start();
     let ([admin, blocker, member], id) = create_group(&cluster);

@@ -25,6 +25,13 @@ struct Suspect {
     is_unconfirmed_admin: bool,
 }
 
+impl Suspect {
+    /// Whether the gap's cause shows that its account has sent something.
+    fn has_sent(self) -> bool {
+        !matches!(self.gap.cause, GapCause::RelayLoss | GapCause::Restore | GapCause::NewDevice)
+    }
+}
+
 impl HistorySync {
     /// Whether the own operation `handle` must wait for an answer about the members of the group `id`. It then asks the
     /// devices that can know. A block does not hold leaving, and no gap of an account holds its removal by another.
@@ -154,9 +161,8 @@ pub(super) fn has_current_members(
     }
     for suspect in suspects {
         // One unused device of any member would otherwise hold the group for everybody after a loss on the relay.
-        // Other causes show that the member has sent something.
         let has_not_left = !suspect.may_concern_others
-            && matches!(suspect.gap.cause, GapCause::RelayLoss | GapCause::Restore | GapCause::NewDevice)
+            && !suspect.has_sent()
             && (suspect.gap.account_id == context.account_id()
                 || suspect.gap.list_answers(peers, suspect.gap.account_id).next().is_some());
         if !has_not_left && !is_resolved(context, id, &members, peers, suspect)? {
@@ -315,8 +321,15 @@ fn is_witnessed(
             .gap
             .list_answers(peers, context.account_id())
             .any(|peer| peer.reported_gaps.complete_group_ids.iter().any(|reported_id| *reported_id == id.0[..]));
-    let account_ids = members.iter().map(|member| member.account_id);
-    let witnesses = account_ids.filter(|&account_id| is_witness(id, peers, suspect.gap, account_id)).collect();
+    let mut witnesses = BTreeSet::new();
+    for &Member { account_id, .. } in members.iter().filter(|it| is_witness(id, peers, suspect.gap, it.account_id)) {
+        // A change omits a member that its author does not know, and leaves no gap there.
+        let is_addressed = !suspect.has_sent()
+            || context
+                .history
+                .run(&context.store, |history| history.knows_member(id, suspect.gap.account_id, account_id))?;
+        witnesses.extend(is_addressed.then_some(account_id));
+    }
     Ok(context.store.unverified().is_empty()?
         && (is_confirmed_by_own_device || confirms_members(context, id, &witnesses, suspect)?))
 }
