@@ -502,3 +502,8 @@ clone's session had stopped with `EpochChanged`. That stop now counts too.
 `endless_hold` assumed that two answering members can always confirm the members. In 6 seeds of 39a9c53, such as 5019941, the relay had
 counted a change that its author could not get back. The oracle now accepts a hold if a listed admin may have uploaded a change of members
 that was discarded, is not certain to have been delivered, and is in no final store of its account.
+
+## An add after a withheld write
+
+`new_member_gets_the_state_of_a_removed_account_that_its_adder_recovers_later` expected an add to be sent although a block had withheld
+the title. That add is now held, so the test asserts the hold and releases it. Its other assertions are unchanged.

@@ -533,7 +533,9 @@ fn new_member_gets_the_state_of_a_removed_account_that_its_adder_recovers_later(
     author.sync_once();
     author.publish(id, Change::SetState { scope, key: "title".to_owned(), value: "withheld".into() });
     admin.publish(id, Change::RemoveMembers(vec![author.account_id()]));
-    admin.publish(id, Change::AddMembers(vec![added.account_id()]));
+    admin.submit(id, Change::AddMembers(vec![added.account_id()])).unwrap();
+    assert_eq!(admin.sync_once().held_count, 1);
+    admin.upload(admin.release_held_operations(id));
     run_sync_rounds(&[&admin, &author, &added]);
 
     admin.set_blocked(author.account_id(), false, TIMEOUT).unwrap();
