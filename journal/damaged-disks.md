@@ -28,3 +28,18 @@ A review then flipped a bit in each metadata file. Without the manifest's salt, 
 empty shards as loaded. A header's CRC is affine in the salt, so the first header now yields an equivalent one. Damage to fjall's own
 keyspace made the whole store unreadable, although that keyspace has only a name and options, so a new store now gets the old tables
 and journals. A damaged list of tables is not rebuilt: only the journals are read then.
+
+## Copies from before a split
+
+A forced recovery gave such a copy either its whole former range or only its present one. With one serving child, the empty
+children then started without accounts that the copy had.
+
+| Option | Result |
+|---|---|
+| The recovery takes back the hashes up to the first serving child | Not built. A range is contiguous, so an empty child after that one still gets nothing |
+| The recovery's entry creates the empty children | Not built. An entry creates one child, never an existing ID, and it would need a new feature version |
+| The salvage applies the copy's log offline, and splits it with the shard's own code | Chosen. No online path changes |
+
+The child's state gets the bootstrap's term, like an incomplete one, so every real log of the child wins. Its index orders the
+copies by the parent's index, and then by node ID. It has no epoch, so its first leader draws one. The parent's term is not kept,
+since that of a fork would depose a serving child's leader.

@@ -89,7 +89,7 @@ impl Node {
 
 /// Whether a recovery seems to have undone the split that created `child`, whose row an older map has brought back. The
 /// parent's row may itself be from a lost history, so only the controller retires the child, after the parent's report.
-fn is_orphan(cluster_map: &ClusterMap, child: &Configuration) -> bool {
+pub(crate) fn is_orphan(cluster_map: &ClusterMap, child: &Configuration) -> bool {
     let Some(range) = child.range() else { return false };
     let is_recovered = |row: &&ShardInfo| {
         row.first_hash < range.first

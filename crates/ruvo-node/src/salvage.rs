@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 
 use ruvo_controller::CONTROLLER_SHARD_ID;
-use ruvo_protocol::ShardId;
-use ruvo_replication::{SalvageOutcome, SalvagedReplica, salvage_replicas};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
+use ruvo_replication::{SalvageOutcome, SalvageRequest, SalvagedReplica, salvage_replicas};
 use ruvo_storage::{DamagedDisk, Storage};
 
 use crate::config::NodeConfig;
 use crate::map_store::{MAP_KEY, decode_stored_delta, is_other_history, set_map_confirmed, write_restored_map};
 use crate::node::NodeError;
+use crate::reconciliation::{build_configuration, is_orphan};
 
-/// Loads each replica of `source` whose shard has no data in `storage`. One that is not completely readable is loaded
-/// only if it is among `incomplete_shards`. The replicas start as lost, like those of a restored backup.
+/// Gives each shard without data in `storage` what `source` has for its range. A state that is not completely readable
+/// is loaded only for `incomplete_shards`. The replicas start as lost, like those of a restored backup.
 pub fn salvage_disk(
     config: NodeConfig,
     storage: &Storage,
@@ -40,9 +41,20 @@ pub fn salvage_disk(
     };
     let is_excluded = |shard_id| is_discarded && (shard_id == CONTROLLER_SHARD_ID || is_on_other_nodes(shard_id));
     set_map_confirmed(&*storage.store, false)?;
-    let repair = ruvo_shard::repair_state;
-    let replicas =
-        salvage_replicas(storage, cluster_map.cluster_id, node_id, source, is_excluded, incomplete_shards, repair)?;
+    // Before that version, a parent's recovery always takes its children's hashes back.
+    let groups = cluster_map.list_groups().filter(|_| cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
+    let configurations = groups.filter_map(|group| Some((group.shard_id, build_configuration(&cluster_map, group)?)));
+    let request = SalvageRequest {
+        node_id,
+        configurations: configurations
+            .filter(|(_, it)| it.has_member(node_id) && !is_orphan(&cluster_map, it))
+            .collect(),
+        is_excluded: &is_excluded,
+        incomplete_shards,
+        repair: ruvo_shard::repair_state,
+        split: ruvo_shard::split_state,
+    };
+    let replicas = salvage_replicas(storage, cluster_map.cluster_id, source, &request)?;
     if replicas.iter().any(|replica| replica.outcome != SalvageOutcome::Unneeded) {
         write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
     }

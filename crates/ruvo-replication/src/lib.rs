@@ -36,7 +36,7 @@ pub use options::{MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES, Options};
 pub use position::{LogPosition, is_recovered_epoch};
 pub use record::CheckpointPosition;
 pub use replication::Replication;
-pub use salvage::{SalvageOutcome, SalvagedReplica, StateRepair, salvage_replicas};
+pub use salvage::{SalvageOutcome, SalvageRequest, SalvagedReplica, StateRepair, StateSplit, salvage_replicas};
 pub use state::{CheckpointBuilder, StateReader, StateWriter};
 pub use status::{
     Confirmation, ConfirmationRequest, Counters, RecoveryPlan, RecoveryScope, RecoveryWaitReason, ReplicaCondition,

@@ -24,6 +24,9 @@ const MAX_INDEX: u64 = 1 << 62;
 /// Separates the indexes of different nodes' incomplete states. A shard takes decades to commit this many entries.
 const INCOMPLETE_INDEX_STEP: u64 = 1 << 42;
 
+/// The low bits of a derived state's index, which hold its node's ID.
+const DERIVED_NODE_BITS: u32 = 19;
+
 /// Terms, versions and the indexes in messages stay far from overflowing.
 pub(crate) const MAX_NUMBER: u64 = u64::MAX - (1 << 40);
 
@@ -58,6 +61,15 @@ impl LogPosition {
     pub(crate) fn to_incomplete(self, node_id: NodeId) -> Self {
         let offset = (u64::from(node_id.0) % (MAX_INDEX / INCOMPLETE_INDEX_STEP - 1) + 1) * INCOMPLETE_INDEX_STEP;
         Self { term: BOOTSTRAP_POSITION.term, index: offset + self.index % INCOMPLETE_INDEX_STEP }
+    }
+
+    /// Returns the position for a state that `node_id` has split from an ancestor's copy at `ancestor_index`.
+    ///
+    /// As for an incomplete state, every real log exceeds it and no other node has it. The later copy ranks higher.
+    pub(crate) fn new_derived(ancestor_index: u64, node_id: NodeId) -> Self {
+        let (rank, node_bits) =
+            (ancestor_index % INCOMPLETE_INDEX_STEP + 1, u64::from(node_id.0) % (1 << DERIVED_NODE_BITS));
+        Self { term: BOOTSTRAP_POSITION.term, index: rank << DERIVED_NODE_BITS | node_bits }
     }
 
     /// Whether a log that ends here has reached the committed entry at `position`.

@@ -43,6 +43,19 @@ pub(crate) struct Checkpoint {
     pub generation: u64,
 }
 
+impl Checkpoint {
+    /// Returns whether the entry at `position`, which proposes `epoch`, starts it.
+    pub fn adopt_epoch(&mut self, epoch: u64, lacks_first_epoch: bool) -> bool {
+        let generation = ruvo_protocol::extract_generation(self.position.term);
+        // Several leaders of one generation may propose an epoch. The first one counts.
+        let is_adopted = epoch != 0 && (generation > self.generation || lacks_first_epoch);
+        if is_adopted {
+            (self.epoch, self.generation) = (epoch, generation);
+        }
+        is_adopted
+    }
+}
+
 /// The durable description of one replica, or the tombstone of a removed one.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct ReplicaRecord {

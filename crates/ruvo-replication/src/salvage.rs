@@ -3,6 +3,8 @@
 //! A complete state is an old replica like any other, and keeps its log positions. An incomplete one differs from every
 //! other replica's state at its position, so it gets positions that no other log has, and that every real log exceeds.
 
+mod children;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -16,12 +18,44 @@ use crate::record::{self, Checkpoint, ReplicaRecord};
 use crate::startup::{self, StoredReplica};
 use crate::state::{StateId, StateRegion};
 use crate::wal_record::{EntryHeader, RecordHeader, ReplicaUpdate};
-use crate::{LogPosition, OpenError, StateReader, StateWriter};
+use crate::{Configuration, LogPosition, OpenError, StateReader, StateWriter};
 
 /// Makes an incomplete state with the given range consistent.
 pub type StateRepair = fn(HashRange, &StateReader, &mut StateWriter) -> Result<(), StorageError>;
 
-/// What became of one replica of the damaged disk.
+/// Applies entries, each in its epoch, to the state with the first range. Then splits off the second, its upper part.
+pub type StateSplit =
+    fn(HashRange, Vec<(u64, Bytes)>, HashRange, &StateReader, &mut StateWriter) -> Result<(), StorageError>;
+
+/// What the node and its state machine contribute to [`salvage_replicas`].
+pub struct SalvageRequest<'a> {
+    /// The node that gets the replicas.
+    pub node_id: NodeId,
+    /// The latest known configuration of each group in which that node is a member.
+    pub configurations: BTreeMap<ShardId, Configuration>,
+    /// Whether the damaged disk's replica of a shard must not be loaded.
+    pub is_excluded: &'a dyn Fn(ShardId) -> bool,
+    /// The shards that may get an incomplete state.
+    pub incomplete_shards: &'a BTreeSet<ShardId>,
+    /// Runs on each incomplete state.
+    pub repair: StateRepair,
+    /// Runs on each state that has the hashes of a later child.
+    pub split: StateSplit,
+}
+
+impl SalvageRequest<'_> {
+    fn build_repair_batch(
+        &self,
+        range: HashRange,
+        state_id: StateId,
+        storage: &Storage,
+    ) -> Result<WriteBatch, StorageError> {
+        let (reader, repair) = (StateReader::new(storage.store.clone(), StateRegion::new_full(state_id)), self.repair);
+        reader.build_batch(Box::new(move |reader, writer| repair(range, reader, writer)))
+    }
+}
+
+/// What became of one replica of the damaged disk, or of its part that belongs to a later child.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct SalvagedReplica {
     /// Its shard.
@@ -53,17 +87,13 @@ struct SalvagedLog {
     term: u64,
 }
 
-/// Loads each replica of `source` whose shard has no data in `storage`, the disk of `node_id`, unless it `is_excluded`.
-/// An incomplete state is loaded only for `incomplete_shards`, and is then changed by `repair`. After an error, the call
-/// may be repeated.
+/// Gives each shard without data in `storage` its replica in `source`, or else its part of the nearest ancestor's.
+/// After an error, the call may be repeated.
 pub fn salvage_replicas(
     storage: &Storage,
     cluster_id: ruvo_protocol::ClusterId,
-    node_id: NodeId,
     source: &DamagedDisk,
-    is_excluded: impl Fn(ShardId) -> bool,
-    incomplete_shards: &BTreeSet<ShardId>,
-    repair: StateRepair,
+    request: &SalvageRequest<'_>,
 ) -> Result<Vec<SalvagedReplica>, OpenError> {
     if let Some(disk_cluster_id) = record::read_cluster_id(source.store()).ok().flatten().filter(|&id| id != cluster_id)
     {
@@ -71,20 +101,37 @@ pub fn salvage_replicas(
     }
     startup::claim_disk(storage, cluster_id)?;
     let stored = startup::load_node(storage)?;
-    let mut replicas = Vec::new();
-    for (state_id, (shard, log)) in (stored.last_state_id + 1..).zip(read_logs(source)?) {
+    let needs_data = |shard| {
+        stored.replicas.get(&shard).is_none_or(|replica| replica.log.last_index() == 0)
+            && !stored.tombstones.contains_key(&shard)
+    };
+    let logs = read_logs(source)?;
+    let mut children_by_parent = BTreeMap::<_, Vec<_>>::new();
+    for (&shard, configuration) in &request.configurations {
+        if let Some(range) = configuration.range().filter(|_| needs_data(shard) && !logs.contains_key(&shard))
+            && let Some(parent) = find_nearest_ancestor(&logs, range)
+        {
+            children_by_parent.entry(parent).or_default().push((shard, range));
+        }
+    }
+    let (mut replicas, mut state_ids) = (Vec::new(), stored.last_state_id + 1..);
+    for ((parent, children), state_id) in children_by_parent.into_iter().zip(&mut state_ids) {
+        replicas.extend(logs[&parent].salvage_children(children, state_id, storage, source, request)?);
+    }
+    for (state_id, (shard, log)) in state_ids.zip(logs) {
         let last_index = log.record.checkpoint.position.index + log.entries.len() as u64;
-        let has_data = stored.replicas.get(&shard).is_some_and(|replica| replica.log.last_index() > 0);
-        let range = log.record.configuration.range().filter(|_| incomplete_shards.contains(&shard));
-        let outcome = if has_data || is_excluded(shard) || stored.tombstones.contains_key(&shard) {
+        let range = log.record.configuration.range().filter(|_| request.incomplete_shards.contains(&shard));
+        // `source` may be another node's disk.
+        let is_member = request.configurations.contains_key(&shard) || log.has_member(request.node_id);
+        let region = StateRegion::new_full(state_id);
+        let outcome = if !needs_data(shard) || !is_member || (request.is_excluded)(shard) {
             SalvageOutcome::Unneeded
         } else if log.record.region().copy_readable(source, &*storage.store, state_id)? {
-            log.write(shard, state_id, storage, WriteBatch::new())?;
+            log.write(shard, region, storage, WriteBatch::new())?;
             SalvageOutcome::Complete
         } else if let Some(range) = range {
-            let reader = StateReader::new(storage.store.clone(), StateRegion::new_full(state_id));
-            let batch = reader.build_batch(Box::new(move |reader, writer| repair(range, reader, writer)))?;
-            log.renumber(node_id).write(shard, state_id, storage, batch)?;
+            let batch = request.build_repair_batch(range, state_id, storage)?;
+            log.renumber(request.node_id).write(shard, region, storage, batch)?;
             SalvageOutcome::Incomplete
         } else {
             // The next start deletes the keys, which no record owns.
@@ -92,7 +139,15 @@ pub fn salvage_replicas(
         };
         replicas.push(SalvagedReplica { shard, outcome, last_index });
     }
+    replicas.sort_by_key(|replica| replica.shard);
     Ok(replicas)
+}
+
+/// Returns the shard in `logs` with the narrowest range that contains `child_range` and starts before it.
+fn find_nearest_ancestor(logs: &BTreeMap<ShardId, SalvagedLog>, child_range: HashRange) -> Option<ShardId> {
+    let ranges = logs.iter().filter_map(|(&shard, log)| Some((shard, log.record.configuration.range()?)));
+    let ancestors = ranges.filter(|(_, range)| range.first < child_range.first && range.contains_range(child_range));
+    ancestors.max_by_key(|(_, range)| range.first).map(|(shard, _)| shard)
 }
 
 fn read_logs(source: &DamagedDisk) -> Result<BTreeMap<ShardId, SalvagedLog>, StorageError> {
@@ -120,6 +175,15 @@ fn read_logs(source: &DamagedDisk) -> Result<BTreeMap<ShardId, SalvagedLog>, Sto
 }
 
 impl SalvagedLog {
+    /// Whether any configuration that the replica knows has `node_id`.
+    fn has_member(&self, node_id: NodeId) -> bool {
+        let logged = self.entries.iter().flat_map(|entry| &entry.control).map(|control| &control.configuration);
+        logged
+            .chain([&self.record.configuration])
+            .chain(&self.record.observed_configuration)
+            .any(|it| it.has_member(node_id))
+    }
+
     /// Ignores an update that does not continue the log, as after a damaged record.
     fn apply_update(&mut self, update: &ReplicaUpdate, mut entries: Vec<LogEntry>) {
         let Checkpoint { state_id, position: base, .. } = self.record.checkpoint;
@@ -154,7 +218,7 @@ impl SalvagedLog {
     fn write(
         self,
         shard: ShardId,
-        state_id: StateId,
+        StateRegion { state_id, range }: StateRegion,
         storage: &Storage,
         mut batch: WriteBatch,
     ) -> Result<(), StorageError> {
@@ -166,6 +230,7 @@ impl SalvagedLog {
         let logged = entries.iter().flat_map(|entry| &entry.control).map(|control| control.configuration.clone());
         let recovered = logged.filter(|it| extract_generation(it.version()) > generation);
         let record = ReplicaRecord {
+            key_range: Some(range.into()),
             observed_configuration: recovered.chain(source_record.observed_configuration).max_by_key(|it| it.version()),
             ..ReplicaRecord::new(rand::random(), checkpoint, source_record.configuration)
         };

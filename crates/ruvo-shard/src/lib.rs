@@ -57,6 +57,7 @@ pub use repair::repair_state;
 pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
 pub use sends::{check_limit, prepare_send};
 pub use shard::{Shard, ShardEvent, ShardOptions, TraceStep, WakeUp};
+pub use split::split_state;
 
 /// The messages of the log and store formats.
 #[allow(missing_docs, clippy::large_enum_variant)]

@@ -3,12 +3,33 @@
 //! Most keys start with an account's hash, so they belong to the right half without being touched. Only the shard-wide
 //! records are copied: the child continues the positions and inherits the watermarks, the epoch and the time.
 
+use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::HashRange;
+use ruvo_replication::{StateReader, StateWriter};
+use ruvo_storage::StorageError;
 
 use crate::keys::Table;
 use crate::record_expiry::build_reindex_record;
-use crate::shard::Shard;
+use crate::shard::{Shard, ShardOptions};
+
+/// Applies `entries`, each in its epoch, to the stored state of the shard with `range`, and splits off `child_range`.
+pub fn split_state(
+    range: HashRange,
+    entries: Vec<(u64, Bytes)>,
+    child_range: HashRange,
+    state: &StateReader,
+    writer: &mut StateWriter,
+) -> Result<(), StorageError> {
+    let mut shard = Shard::load(range, state.clone(), ShardOptions { account_cache_capacity: 0 })?;
+    for (epoch, entry) in entries {
+        shard.apply_epoch(epoch);
+        shard.apply_entry(entry)?;
+        shard.events.clear();
+    }
+    shard.begin_split_checkpoint(child_range);
+    shard.prepare_checkpoint_write(usize::MAX).expect("the write has every account").write(state, writer)
+}
 
 impl Shard {
     /// Like [`Self::begin_checkpoint`], for a checkpoint that also gives `child_range`, the upper part of the shard's

@@ -9,7 +9,8 @@ use ruvo_replication::RecoveryScope;
 use super::ClusterSurvey;
 
 const EMPTY_REPLICAS_ADVICE: &str = "every replica is empty. Mount the disks, run `ruvo admin salvage --from data/quarantine-N` on \
-    nodes whose data was damaged or discarded, or restore a backup; if the cluster is new, its nodes were started before `ruvo relay --bootstrap`";
+    its nodes, with the directory of any node that had its range or its parent's, or restore a backup; \
+    if the cluster is new, its nodes were started before `ruvo relay --bootstrap`";
 
 impl ClusterSurvey {
     pub(crate) fn create_advisor(&self) -> RecoveryAdvisor<'_> {

@@ -150,12 +150,10 @@ impl Replica {
         self.applied.position = LogPosition { term: entry.term, index };
         let event = match entry.control {
             Some(control) => {
-                // Several leaders of one generation may propose an epoch. The first one counts.
-                if control.epoch != 0 && (generation > self.applied.generation || self.lacks_first_epoch()) {
+                if self.applied.adopt_epoch(control.epoch, self.lacks_first_epoch()) {
                     if generation > 0 {
                         tracing::warn!(%shard, index, control.epoch, "a new epoch starts: committed entries may have been lost");
                     }
-                    (self.applied.epoch, self.applied.generation) = (control.epoch, generation);
                     let event = Event::EpochChanged { shard, epoch: control.epoch };
                     context.outputs.push_back(Output::Applied(shard, self.applied, Some(event)));
                 }

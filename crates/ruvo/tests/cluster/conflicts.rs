@@ -45,7 +45,7 @@ fn restore_disk_copies(nodes: &[LocalNode]) {
     }
 }
 
-fn restore_backup(cluster: &TestCluster, nodes: &[LocalNode], backup_path: &str) {
+pub fn restore_backup(cluster: &TestCluster, nodes: &[LocalNode], backup_path: &str) {
     for node in nodes {
         node.wipe_disk().unwrap();
         cluster.run_admin(&[

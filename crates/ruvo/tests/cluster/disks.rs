@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use ruvo_cluster::LocalNode;
+use ruvo_cluster::{BackupManifest, LocalNode};
+use ruvo_controller::ShardInfo;
 use ruvo_protocol::ShardId;
 use ruvo_protocol::wire::ResyncReason;
 use ruvo_relay::admin::{AdminClient, AdminConfig, AdminNode};
 use ruvo_session::test_identity::TestAccount;
 use serde_json::Value;
 
+use crate::conflicts::restore_backup;
 use crate::device::Device;
 use crate::fixture::{TIMEOUT, TestCluster, run_command, run_successfully, wait_until};
 
@@ -128,13 +130,18 @@ fn wait_for_quarantines(cluster: &TestCluster) {
 
 /// Returns the outcome for shard 0.
 fn salvage_node(node: &LocalNode, arguments: &[&str]) -> Value {
-    let (config_path, source_path) = (node.config_path(), node.data_directory().join("quarantine-1"));
-    let original_files = read_files(&source_path);
+    salvage_directory(node, &node.data_directory().join("quarantine-1"), arguments)[&ShardId(0)].clone()
+}
+
+/// Returns the outcome for each shard.
+fn salvage_directory(node: &LocalNode, source_path: &Path, arguments: &[&str]) -> BTreeMap<ShardId, Value> {
+    let (config_path, original_files) = (node.config_path(), read_files(source_path));
     let command =
         ["admin", "salvage", "--relay-config", config_path.to_str().unwrap(), "--from", source_path.to_str().unwrap()];
-    let mut result = run_successfully(&[&command, arguments].concat());
-    assert!(read_files(&source_path) == original_files, "the salvage changed its source");
-    result["replicas"][0]["outcome"].take()
+    let result = run_successfully(&[&command, arguments].concat());
+    assert!(read_files(source_path) == original_files, "the salvage changed its source");
+    let replicas = result["replicas"].as_array().unwrap().iter();
+    replicas.map(|it| (ShardId(it["shard"].as_u64().unwrap() as u32), it["outcome"].clone())).collect()
 }
 
 fn flip_bit(path: &Path, offset: usize) {
@@ -185,4 +192,107 @@ async fn salvage_of_damaged_envelopes_reports_exactly_those() {
     assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(expected_numbers));
     let count_snapshots = |index| cluster.get_node_state(index).unwrap().replication.installed_snapshot_count;
     assert!((0..3).map(count_snapshots).sum::<u64>() >= 2, "two replicas must have taken the state of the third");
+}
+
+/// Copies the data directory of `node` to `output_directory`, while the node is killed.
+fn copy_data_directory(cluster: &TestCluster, node: &LocalNode, output_directory: &Path) {
+    node.kill().unwrap();
+    assert!(Command::new("cp").arg("-a").args([node.data_directory(), output_directory]).status().unwrap().success());
+    cluster.start_stopped_nodes();
+}
+
+/// Gives `node` the backup without the shards in `omitted_ids`, which stay omitted from it.
+fn restore_without_shards(cluster: &TestCluster, node: &LocalNode, backup_path: &Path, omitted_ids: &[ShardId]) {
+    let manifest_path = backup_path.join("backup.toml");
+    let mut manifest: BackupManifest = toml::from_str(&fs::read_to_string(&manifest_path).unwrap()).unwrap();
+    manifest.shards.retain(|shard| !omitted_ids.contains(&shard.shard));
+    manifest.leaderless_shards.extend(omitted_ids);
+    fs::write(manifest_path, toml::to_string(&manifest).unwrap()).unwrap();
+    restore_backup(cluster, std::slice::from_ref(node), backup_path.to_str().unwrap());
+}
+
+#[tokio::test]
+async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serving_one() {
+    let cluster =
+        TestCluster::start_with(|options| options.spec.node.max_checkpoint_interval = Duration::from_secs(3600));
+    let directory = tempfile::tempdir().unwrap();
+    let [older_path, newer_path, backup_path] = ["older", "newer", "backup"].map(|name| directory.path().join(name));
+    let quarter_width = cluster.cluster_map().shards[1].first_hash / 4;
+    let mut recipients = Vec::new();
+    for quarter in 0..4 {
+        let seed = (1_000..).find(|&seed| TestAccount::derive_account_id(seed).shard_hash() / quarter_width == quarter);
+        let mut recipient = Device::sign_up(cluster.client_config(), TestAccount::new(seed.unwrap())).await;
+        recipient.disconnect().await;
+        recipient.allows_epoch_change = true;
+        recipients.push(recipient);
+    }
+    let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
+    let mut sender = cluster.create_device(ShardId(1)).await;
+    for (numbers, path) in [(0..5, &older_path), (5..10, &newer_path)] {
+        sender.send_messages(&account_ids, numbers).await;
+        // A node that is ready after a restart has every committed entry on its disk.
+        cluster.nodes()[0].kill().unwrap();
+        cluster.start_stopped_nodes();
+        copy_data_directory(&cluster, &cluster.nodes()[0], path);
+    }
+    let child_id = cluster.run_admin(&["split-shard", "0"])["child_shard_id"].to_string();
+    cluster.run_admin(&["split-shard", "0"]);
+    cluster.run_admin(&["split-shard", &child_id]);
+    wait_until("the splits", || cluster.administrator().fetch_cluster_map().list_groups().all(ShardInfo::is_settled));
+    let shard_ids = Vec::from_iter(cluster.administrator().fetch_cluster_map().shards.iter().map(|it| it.shard_id));
+    sender.send_messages(&account_ids, 10..15).await;
+    sender.disconnect().await;
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+
+    // Only the third quarter keeps its data, so one empty child precedes it and one follows it.
+    let nodes = cluster.nodes();
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    for node in nodes {
+        restore_without_shards(&cluster, node, &backup_path, &[0, 1, 3].map(|index| shard_ids[index]));
+    }
+    cluster.apply_to_nodes(LocalNode::start).unwrap();
+    cluster.wait_for_advice("ruvo admin salvage");
+    recipients[2].catch_up().await;
+    recipients[2].disconnect().await;
+    wait_until("three current replicas of each group with data", || {
+        let shards = (0..3).filter_map(|index| cluster.get_node_state(index)).flat_map(|node| node.shards);
+        shards.filter(|it| it.replica.is_current).count() == 3 * 7
+    });
+
+    // Node 2 also lacks the serving child, and gets the older copy, which is from another node.
+    nodes[0].stop().unwrap();
+    restore_without_shards(&cluster, &nodes[2], &backup_path, &[shard_ids[2]]);
+    for (index, path, expected) in
+        [(0, &newer_path, [true, true, false, true]), (0, &older_path, [false; 4]), (2, &older_path, [true; 4])]
+    {
+        let outcomes = salvage_directory(&nodes[index], path, &[]);
+        let is_loaded = |index: usize| outcomes.get(&shard_ids[index]).is_some_and(|outcome| outcome == "complete");
+        assert_eq!([0, 1, 2, 3].map(is_loaded), expected, "{outcomes:?}");
+    }
+    [0, 2].into_iter().for_each(|index| nodes[index].start().unwrap());
+    cluster.wait_for_advice("`ruvo admin recover-shard 0`, which resumes only this shard");
+    wait_until("the answers of all replicas", || {
+        let plans = cluster.administrator().recover_shard(ShardId(0), &[], true);
+        plans.is_ok_and(|plans| plans.iter().all(|(_, plan)| plan.abandoned_nodes.is_empty()))
+    });
+    cluster.run_admin(&["recover-shard", "0"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+
+    sender.allows_epoch_change = true;
+    sender.send_messages(&account_ids, 15..16).await;
+    for (quarter, recipient) in recipients.iter_mut().enumerate() {
+        recipient.catch_up().await;
+        let kept_count = if quarter == 2 { 15 } else { 10 };
+        assert_eq!(
+            recipient.received[&sender.account_id()],
+            Vec::from_iter((0..kept_count).chain([15])),
+            "quarter {quarter}"
+        );
+        // That of the serving child is from the restore.
+        assert_eq!(Vec::from_iter(recipient.resyncs.iter().map(|it| it.reason())), [ResyncReason::EpochChanged]);
+    }
+    assert_eq!(
+        Vec::from_iter(cluster.administrator().fetch_cluster_map().shards.iter().map(|it| it.shard_id)),
+        shard_ids
+    );
 }
