@@ -107,3 +107,52 @@ impl ParentState<'_> {
         (entry.control.is_none() && !entry.data.is_empty()).then(|| (self.applied.epoch, entry.data.clone()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use ruvo_protocol::{GENERATION_SHIFT, NodeId};
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+    use crate::Configuration;
+    use crate::message::Control;
+
+    fn build_key(hash: u64) -> Vec<u8> {
+        [&[0][..], &hash.to_be_bytes()].concat()
+    }
+
+    #[test]
+    fn each_entry_is_applied_in_its_logged_range_and_epoch() {
+        let term = 1 << GENERATION_SHIFT;
+        let build_command = |data: &'static str| LogEntry { term, data: data.into(), control: None };
+        let build_control = |epoch, last| {
+            let configuration = Configuration::new(Some(HashRange { first: 0, last }), &[NodeId(0)]);
+            LogEntry { term, data: Bytes::new(), control: Some(Control { epoch, configuration }.into()) }
+        };
+        let entries =
+            [build_command("a"), build_control(8, 99), build_command("b"), build_control(0, 49), build_command("c")];
+        let request = SalvageRequest {
+            node_id: NodeId(0),
+            configurations: BTreeMap::new(),
+            is_excluded: &|_| false,
+            incomplete_shards: &BTreeSet::new(),
+            repair: |_, _, _| Ok(()),
+            split: |range, entries, child_range, _, writer| {
+                writer.put(&build_key(child_range.first), format!("{} {entries:?}", range.last).into_bytes());
+                Ok(())
+            },
+        };
+        let (storage, range) = (SimulatedDisk::new(0).open().unwrap(), HashRange { first: 0, last: 99 });
+        let applied = Checkpoint { epoch: 7, ..Checkpoint::default() };
+        let mut state =
+            ParentState { storage: &storage, request: &request, state_id: 1, range, entries: &entries, applied };
+        [75, 25].into_iter().for_each(|first_hash| state.split_off(first_hash).unwrap());
+
+        let reader = StateReader::new(storage.store.clone(), StateRegion::new_full(1));
+        let calls = [75, 50, 25].map(|hash| reader.get(&build_key(hash)).unwrap().unwrap());
+        assert_eq!(calls, [r#"99 [(7, b"a"), (8, b"b")]"#, "74 []", r#"49 [(8, b"c")]"#]);
+        assert_eq!(state.applied.position.index, 5);
+    }
+}

@@ -416,3 +416,32 @@ fn salvaged_fork_from_before_a_split_waits_for_the_operator() {
         matches!(reasons.next(), Some(RecoveryWaitReason::LostSplit { .. }))
     });
 }
+
+#[test]
+fn discard_of_one_unlisted_replica_keeps_the_other() {
+    let cluster = TestCluster::start();
+    let directory = tempfile::tempdir().unwrap();
+    let [older_path, newer_path] = ["older", "newer"].map(|name| directory.path().join(name));
+    cluster.run_admin(&["backup", "--output", older_path.to_str().unwrap()]);
+    save_disk_copies(&cluster);
+    let child_ids = ["0", "1"].map(|id| cluster.run_admin(&["split-shard", id])["child_shard_id"].as_u64().unwrap());
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    cluster.run_admin(&["backup", "--output", newer_path.to_str().unwrap()]);
+    restore_disk_copies(cluster.nodes());
+    cluster.start_stopped_nodes();
+
+    // Node 0 gets the two forgotten children instead of shards 2 and 3.
+    let format_file_name = |shard_id: u64| format!("shard-{shard_id}");
+    for (child_id, shard_id) in child_ids.into_iter().zip(2..) {
+        std::fs::copy(newer_path.join(format_file_name(child_id)), older_path.join(format_file_name(shard_id)))
+            .unwrap();
+    }
+    restore_backup(&cluster, &cluster.nodes()[..1], older_path.to_str().unwrap());
+    start_nodes(&cluster.nodes()[..1]);
+    for child_id in std::collections::BTreeSet::from(child_ids) {
+        cluster.wait_for_advice(&format!("`ruvo admin discard-history 0 --shards {child_id}` moves it aside"));
+        let result = cluster.run_admin(&["discard-history", "0", "--shards", &child_id.to_string()]);
+        assert_eq!(result["nodes"][0]["discarded"], json!({ "replicas": [child_id] }));
+    }
+    cluster.run_admin(&["status", "--wait", "2m"]);
+}
