@@ -507,3 +507,8 @@ that was discarded, is not certain to have been delivered, and is in no final st
 
 `new_member_gets_the_state_of_a_removed_account_that_its_adder_recovers_later` expected an add to be sent although a block had withheld
 the title. That add is now held, so the test asserts the hold and releases it. Its other assertions are unchanged.
+
+## An edit of a message that had failed
+
+An edit rightly failed with its cancelled target. A later restore sent the target, so `wrong_failure` took the edit for authorized.
+It now accepts the failure if a restored target had failed by then.

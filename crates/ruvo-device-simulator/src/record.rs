@@ -130,6 +130,8 @@ pub struct Operation {
     pub acknowledged_at: Time,
     /// When its user was told that it has failed, or cancelled it.
     pub failed_at: Time,
+    /// The first such time, which neither a restore nor a withdrawal resets.
+    pub first_failed_at: Time,
     /// The devices that have reported its failure, and have not withdrawn that.
     pub failing_devices: BTreeSet<DeviceNumber>,
     /// No copy of it reaches the relay after this time. A restored outbox can postpone it beyond `acknowledged_at`.
@@ -307,6 +309,7 @@ impl Operation {
         self.failing_devices.insert(device);
         tracing::info!("#{} has failed", self.number);
         self.failed_at = system::get_time();
+        self.first_failed_at = self.first_failed_at.min(self.failed_at);
         self.settled_at = self.settled_at.min(self.failed_at);
     }
 

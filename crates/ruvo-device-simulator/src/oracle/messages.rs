@@ -92,7 +92,11 @@ impl Oracle<'_> {
         self.find_author_status(operation) == Status::Member
             && !self.is_reissued_too_late(operation)
             && match operation.action {
-                Action::Edit { message, .. } => self.record.operations[message].failed_at == NEVER,
+                Action::Edit { message, .. } => {
+                    let target = &self.record.operations[message];
+                    // A later restore may have sent the target after all.
+                    target.failed_at == NEVER && !(target.is_restored && target.first_failed_at <= operation.failed_at)
+                }
                 // Before its upload, another change can make it invalid.
                 Action::Add(_) | Action::Promote(_) => {
                     operation.acknowledged_at != NEVER && self.has_admin_author(operation)

@@ -320,6 +320,7 @@ impl Users {
             membership_time: connected_at.map_or(NEVER, |connected_at| connected_at.max(known_time)),
             acknowledged_at: NEVER,
             failed_at: NEVER,
+            first_failed_at: NEVER,
             failing_devices: Default::default(),
             settled_at: NEVER,
             discarded_at: NEVER,
