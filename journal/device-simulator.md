@@ -43,6 +43,8 @@ simulator's own fault with late links, which [changed-tests.md](changed-tests.md
 | `delayed_by_outage` behind a removal | Its confirmation waited for the removal's acceptance, but only a completion caused a `SendAck`. An existing test passed through the reconnect after 20 s | A node reports unreported acceptances when the device pings |
 | `delivery_order` at a new member | A direct message overtook a group message that waited for the mailbox, which then added its recipient | Such an operation blocks all later shared ones |
 | `delivery_order` after a block by another own device | The mailbox was applied before the list of blocks arrived | It waits for the list. The login discarded the first request's answer, so that took two round trips, and now takes one |
+| `silent_gap` for a backup's held message | It kept a view that lacked an add from before the backup | The view gains the changes that precede the backup's last sync |
+| `lost_read_marker` | The marker covered a reissue, and the first copy arrived later | Reading one copy reads all |
 | `not_held` for a listed operation | A held delete cannot be undone | `not_cancellable` |
 
 Options for the inbox, none of which was timed:
@@ -67,5 +69,4 @@ These failed when this was written, and a seed replays only with the same build:
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 5013713 at 39a9c53 | `silent_gap` | A message is held because a gap hides an add, and is then backed up. The restored device sends it while the group still has a gap, so it keeps its view and omits that member. Including the adds that precede the backup needs the backup's time by the relay's clock |
 | 1013581 at 1b90b36 | `stale_state` | An admin lacks a title because it blocks its author, and adds a member. That add is now [held](sync-gaps.md#a-blocked-members-write-of-state), so it takes a release. That member shows the admin's value without a gap until the author reveals the title or the block ends. Naming the author in the add would reveal the block. A flag in the add would need an answer that ends the gap, which nobody can give once the admin has left a group of two |

@@ -83,6 +83,9 @@ pub struct Progress {
     /// The sync clock when the own gap of a link, a restore or a loss on the relay last closed, or 0.
     #[serde(default)]
     pub recovered_at: u64,
+    /// The relay's time when a session that had caught up last saved this. A backup of it is no older.
+    #[serde(default)]
+    pub caught_up_at_ms: u64,
     /// The relay's count of ended blocks, through which they have a gap.
     #[serde(default)]
     pub unblock_count: u64,

@@ -332,6 +332,20 @@ impl Membership {
     /// Returns the maximal operations among those that affect the members. Leaving out the others keeps a removed
     /// member's operations, which few devices store, and actions of later versions from becoming dependencies.
     fn find_heads(&self) -> View {
+        self.find_heads_among(|_| true)
+    }
+
+    /// Returns `view` together with the operations that were uploaded before `timestamp`.
+    pub fn extend_view(&self, mut view: View, timestamp: u64) -> View {
+        let Some(known_indexes) = self.expand_view(&view) else { return view };
+        let is_earlier = |node: &Node| node.copies.iter().any(|copy| copy.position().timestamp < timestamp);
+        let heads = self.find_heads_among(is_earlier).into_iter();
+        view.extend(heads.filter(|id| !known_indexes.contains(self.node_indexes[id])));
+        view.sort();
+        view
+    }
+
+    fn find_heads_among(&self, is_selected: impl Fn(&Node) -> bool) -> View {
         let mut is_ancestor = vec![false; self.nodes.len()];
         let mut heads = View::new();
         let witness_indexes: FixedBitSet =
@@ -341,6 +355,7 @@ impl Membership {
             // These count without being in force.
             let is_evidence = witness_indexes.contains(index) || self.may_refute_claim(node);
             let is_head = !is_ancestor[index]
+                && is_selected(node)
                 && (self.current.is_effective[index] || (self.current.is_in_force[index] && is_removal) || is_evidence)
                 && !node.copies[0].has_unknown_action();
             if is_head {

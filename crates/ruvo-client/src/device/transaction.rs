@@ -138,6 +138,9 @@ impl Device {
             if self.context.relay_time_ms > 0 {
                 self.context.progress.relay_time_ms = self.context.relay_time_ms;
             }
+            if self.inbox.has_caught_up() {
+                self.context.progress.caught_up_at_ms = self.context.relay_time_ms;
+            }
             self.context.progress.save(&self.context.store)
         };
         let result = saved.and_then(|()| self.context.store.commit());

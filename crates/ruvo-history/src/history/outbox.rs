@@ -111,9 +111,9 @@ impl History<'_> {
         self.reissue_since(handle, 0)
     }
 
-    /// Like [`Self::reissue`], for an operation that was created at the relay's time `created_at_ms` or later.
-    pub fn reissue_since(&mut self, handle: OperationHandle, created_at_ms: u64) -> Result<(), HistoryError> {
-        self.move_to_incarnation(handle, true, created_at_ms)
+    /// Like [`Self::reissue`], for an operation that no store has sealed before the relay's time `min_time_ms`.
+    pub fn reissue_since(&mut self, handle: OperationHandle, min_time_ms: u64) -> Result<(), HistoryError> {
+        self.move_to_incarnation(handle, true, min_time_ms)
     }
 
     /// Like [`Self::reissue`], for an operation that no other copy of the store has. Unless it was sealed, it still goes
@@ -126,7 +126,7 @@ impl History<'_> {
         &mut self,
         handle: OperationHandle,
         may_have_copy: bool,
-        created_at_ms: u64,
+        min_time_ms: u64,
     ) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
         let payload = record.header.payload.clone();
@@ -155,8 +155,8 @@ impl History<'_> {
         let state = self.edit_conversation(payload.conversation_id)?;
         state.must_update_pending = true;
         if may_have_copy && placement.reserved_timestamp == 0 && placement.min_timestamp == 0 {
-            let creation_timestamp = created_at_ms.saturating_mul(1 << Position::LOGICAL_BITS);
-            placement.min_timestamp = state.last_timestamp.max(creation_timestamp).saturating_add(placement.counter);
+            let min_timestamp = min_time_ms.saturating_mul(1 << Position::LOGICAL_BITS);
+            placement.min_timestamp = state.last_timestamp.max(min_timestamp).saturating_add(placement.counter);
         }
         Ok(self.replace_header(&record, Header::new(payload, placement))?)
     }

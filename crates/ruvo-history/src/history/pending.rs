@@ -299,10 +299,16 @@ impl Pass {
             _ => None,
         };
         payload.authorization = self.build_author().list_authorization(&payload)?;
-        if !keeps_views {
-            payload.audience = target_view.into_iter().chain([self.membership.heads().clone()]).collect();
-            payload.audience.dedup();
-        }
+        let view = if !keeps_views {
+            self.membership.heads().clone()
+        } else if header.is_restored() && header.placement.reserved_timestamp == 0 && payload.can_be_withheld() {
+            // A first copy would have been sealed after these changes of members.
+            self.membership.extend_view(payload.audience.pop().unwrap_or_default(), header.placement.min_timestamp)
+        } else {
+            return Ok(Some(payload));
+        };
+        payload.audience = target_view.into_iter().chain([view]).collect();
+        payload.audience.dedup();
         Ok(Some(payload))
     }
 

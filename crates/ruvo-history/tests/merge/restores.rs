@@ -114,3 +114,17 @@ fn message_that_was_sealed_before_its_reissue_cannot_be_cancelled() {
     assert_eq!(author.open_history().cancel(handle).unwrap(), []);
     assert_texts(&mut author, id, &["uploaded"]);
 }
+
+#[test]
+fn restored_message_goes_only_to_the_members_that_were_added_before_the_backup() {
+    let ([mut admin, mut author], id) = create_group(2);
+    let mut adds = admin.publish(id, Change::AddMembers(derive_account_ids([2])), 10);
+    let [handle] = create_messages(&mut author, id, ["text"]);
+    adds.extend(admin.publish(id, Change::AddMembers(derive_account_ids([3])), 30));
+    author.local_device.incarnation += 1;
+    author.open_history().reissue_since(handle, 20).unwrap();
+    author.receive(&adds);
+    assert!(author.open_history().update_pending_operations(id).unwrap().is_empty());
+    let readers = author.seal(handle, 40).recipients.readers;
+    assert_eq!([2, 3].map(|number| readers.contains(&TestDevice::derive_account_id(number))), [true, false]);
+}

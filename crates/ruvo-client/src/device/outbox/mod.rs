@@ -177,6 +177,8 @@ fn remove_deleted_members(
 /// Moves every unacknowledged operation to the current incarnation. Recipients deduplicate by operation ID.
 pub fn reissue_operations(context: &mut Context, is_restored: bool, wall_time_ms: u64) -> Result<()> {
     let is_in_place = !context.is_copied_store()?;
+    // A time in the future came from a wrong clock of the relay.
+    let backup_time_ms = Some(context.progress.caught_up_at_ms).filter(|&it| it <= context.relay_time_ms).unwrap_or(0);
     let first_created_handle = find_first_handle_of_copy(context)?.or(context.first_created_handle);
     for handle in context.store.outbox().list_handles()? {
         let is_only_copy = !is_restored || first_created_handle.is_some_and(|first_handle| first_handle <= handle);
@@ -185,7 +187,11 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, wall_time_ms
         let created_at_ms =
             age_ms.filter(|_| is_in_place).map_or(0, |age_ms| context.relay_time_ms.saturating_sub(age_ms));
         context.history.run(&context.store, |history| {
-            if is_only_copy { history.reissue_only_copy(handle) } else { history.reissue_since(handle, created_at_ms) }
+            if is_only_copy {
+                history.reissue_only_copy(handle)
+            } else {
+                history.reissue_since(handle, created_at_ms.max(backup_time_ms))
+            }
         })?;
     }
     for conversation_id in context.store.holds().list_groups()? {
