@@ -11,6 +11,7 @@ mod pending;
 mod placement;
 mod prune;
 mod query;
+mod read_state;
 mod restored;
 mod state;
 mod sync;

@@ -8,7 +8,7 @@ use crate::merge::{Subject, Winners, resolve};
 use crate::version_vector::subtract;
 use crate::{
     Action, AuthenticOperation, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationHandle,
-    OperationId, Record, Resolution, Status, StoreError, VersionVector,
+    OperationId, Record, Resolution, Status, StoreError,
 };
 
 impl History<'_> {
@@ -108,34 +108,6 @@ impl History<'_> {
         Ok(())
     }
 
-    fn merge_read_marker(
-        &mut self,
-        conversation_id: ConversationId,
-        dots: &VersionVector,
-        is_pending: bool,
-    ) -> Result<(), StoreError> {
-        for (stream, counters) in dots.iter() {
-            let state = self.edit_stream(conversation_id, stream)?;
-            let newly_read = subtract(counters, &state.read);
-            state.read.extend(newly_read.iter().cloned());
-            if !is_pending {
-                state.sealed_read.extend(counters.iter().cloned());
-            }
-            let mut read_count = state.unread_count;
-            if read_count > 0 && !subtract(&state.known, &state.read).is_empty() {
-                let counts = newly_read
-                    .into_iter()
-                    .map(|range| self.store.count_unread_candidates(conversation_id, stream, range));
-                read_count = counts.sum::<Result<_, _>>()?;
-            }
-            let stream_count = &mut self.edit_stream(conversation_id, stream)?.unread_count;
-            *stream_count = stream_count.strict_sub(read_count);
-            let conversation_count = &mut self.edit_conversation(conversation_id)?.unread_count;
-            *conversation_count = conversation_count.strict_sub(read_count);
-        }
-        Ok(())
-    }
-
     /// Marks all records with `dot` but the one with the lowest hash as outranked.
     pub(super) fn rank_dot(&mut self, conversation_id: ConversationId, dot: Dot) -> Result<(), StoreError> {
         let mut records = self.load_dot(conversation_id, dot)?;
@@ -206,6 +178,9 @@ impl History<'_> {
             }
         }
 
+        if records.len() > 1 {
+            self.merge_read_copies(conversation_id, &records)?;
+        }
         if let (Subject::Message(.., identity), true) = (subject, is_display_changed) {
             self.changes.messages.push((conversation_id, *identity));
         }

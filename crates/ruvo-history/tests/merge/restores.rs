@@ -128,3 +128,17 @@ fn restored_message_goes_only_to_the_members_that_were_added_before_the_backup()
     let readers = author.seal(handle, 40).recipients.readers;
     assert_eq!([2, 3].map(|number| readers.contains(&TestDevice::derive_account_id(number))), [true, false]);
 }
+
+#[test]
+fn marker_for_a_reissue_covers_the_first_copy() {
+    let ([mut author, _, mut reader], id) = create_direct_conversation();
+    let [handle] = create_messages(&mut author, id, ["text"]);
+    let first_copy = author.seal(handle, 10).operation;
+    let second_copy = restore_backup(&author, 1, &[handle]).seal(handle, 20).operation;
+    reader.receive([&second_copy]);
+    let operations = [reader.publish(id, Change::MarkRead, 30), vec![first_copy, second_copy]].concat();
+    check_every_order(2, &operations, |device| {
+        assert!(!device.read_messages(id)[0].is_unread);
+        assert_eq!(get_summary(device, id).unread_count, 0);
+    });
+}

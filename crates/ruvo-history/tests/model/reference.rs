@@ -253,8 +253,9 @@ impl<'a> Model<'a> {
         let heads: Vec<_> = edits.iter().copied().filter(|edit| !is_superseded(edit)).collect();
         let latest_edit = self.find_latest(&heads).or(self.find_latest(&edits));
         let content = self.find_content(latest_edit.unwrap_or(original));
+        let copy_dots = self.list_copy_dots(original.dot());
         let is_read = self.headers.iter().any(|header| {
-            matches!(&header.payload.action, Action::MarkRead(read_dots) if read_dots.contains(original.dot()))
+            matches!(&header.payload.action, Action::MarkRead(read_dots) if copy_dots.iter().any(|&dot| read_dots.contains(dot)))
         });
         Some(ShownMessage {
             timestamp: self.compute_display_timestamp(original),
@@ -267,6 +268,19 @@ impl<'a> Model<'a> {
                 && !is_read
                 && !original.payload.is_silent,
         })
+    }
+
+    /// Returns `dot` and the dots of all copies of its messages, transitively.
+    fn list_copy_dots(&self, dot: Dot) -> BTreeSet<Dot> {
+        let select_messages = || self.select(|header| header.payload.action == Action::Message);
+        let (mut dots, mut queue) = (BTreeSet::from([dot]), vec![dot]);
+        while let Some(dot) = queue.pop() {
+            for message in select_messages().filter(|header| header.dot() == dot) {
+                let copies = select_messages().filter(|header| header.payload.identity == message.payload.identity);
+                queue.extend(copies.map(Header::dot).filter(|&dot| dots.insert(dot)));
+            }
+        }
+        dots
     }
 
     /// Applies `candidates` in order, except one that is displayed before the current one of its device.

@@ -1,0 +1,90 @@
+//! Merges read markers. Reading one copy of a message reads all of them.
+
+use super::History;
+use crate::merge::Subject;
+use crate::version_vector::subtract;
+use crate::{Action, ConversationId, Dot, Record, StoreError, VersionVector};
+
+impl History<'_> {
+    /// Marks `dots` as read, and the other copies of their messages.
+    pub(super) fn merge_read_marker(
+        &mut self,
+        id: ConversationId,
+        dots: &VersionVector,
+        is_pending: bool,
+    ) -> Result<(), StoreError> {
+        let mut copy_dots = self.list_copies_of_unread(id, dots)?;
+        self.extend_read_state(id, dots, is_pending)?;
+        while !copy_dots.is_empty() {
+            let next_dots = self.list_copies_of_unread(id, &copy_dots)?;
+            // The digest covers only the dots that sealed markers name.
+            self.extend_read_state(id, &std::mem::replace(&mut copy_dots, next_dots), true)?;
+        }
+        Ok(())
+    }
+
+    /// Records the copies of a message among the stored `records` of its subject, and reads all if one is read.
+    pub(super) fn merge_read_copies(&mut self, id: ConversationId, records: &[Record]) -> Result<(), StoreError> {
+        if list_message_dots(records).count() < 2 {
+            return Ok(());
+        }
+        let (mut dots, mut is_read) = (VersionVector::default(), false);
+        for dot in list_message_dots(records) {
+            let state = self.edit_stream(id, dot.stream)?;
+            state.copied.insert(dot.counter..=dot.counter);
+            is_read |= state.read.contains(&dot.counter);
+            dots.insert_dot(dot);
+        }
+        if is_read { self.merge_read_marker(id, &dots, true) } else { Ok(()) }
+    }
+
+    /// Returns the dots of all copies of the unread messages among `dots` that have several.
+    fn list_copies_of_unread(&mut self, id: ConversationId, dots: &VersionVector) -> Result<VersionVector, StoreError> {
+        let mut copy_dots = VersionVector::default();
+        for (stream, counters) in dots.iter() {
+            let state = self.load_stream(id, stream)?;
+            let unread = subtract(&state.copied, &state.read);
+            for counter in subtract(&unread, &subtract(&unread, counters)).into_iter().flatten() {
+                let mut records = self.load_dot(id, Dot { stream, counter })?;
+                records.retain(|record| record.header.payload.action == Action::Message);
+                for record in records {
+                    let copies = self.load_subject(&Subject::from_payload(&record.header.payload))?;
+                    list_message_dots(&copies).for_each(|dot| copy_dots.insert_dot(dot));
+                }
+            }
+        }
+        Ok(copy_dots)
+    }
+
+    fn extend_read_state(
+        &mut self,
+        conversation_id: ConversationId,
+        dots: &VersionVector,
+        is_pending: bool,
+    ) -> Result<(), StoreError> {
+        for (stream, counters) in dots.iter() {
+            let state = self.edit_stream(conversation_id, stream)?;
+            let newly_read = subtract(counters, &state.read);
+            state.read.extend(newly_read.iter().cloned());
+            if !is_pending {
+                state.sealed_read.extend(counters.iter().cloned());
+            }
+            let mut read_count = state.unread_count;
+            if read_count > 0 && !subtract(&state.known, &state.read).is_empty() {
+                let counts = newly_read
+                    .into_iter()
+                    .map(|range| self.store.count_unread_candidates(conversation_id, stream, range));
+                read_count = counts.sum::<Result<_, _>>()?;
+            }
+            let stream_count = &mut self.edit_stream(conversation_id, stream)?.unread_count;
+            *stream_count = stream_count.strict_sub(read_count);
+            let conversation_count = &mut self.edit_conversation(conversation_id)?.unread_count;
+            *conversation_count = conversation_count.strict_sub(read_count);
+        }
+        Ok(())
+    }
+}
+
+fn list_message_dots(records: &[Record]) -> impl Iterator<Item = Dot> {
+    records.iter().filter(|record| record.header.payload.action == Action::Message).map(|record| record.header.dot())
+}
