@@ -321,6 +321,10 @@ impl Node {
             && self.replication.begin_checkpoint(CONTROLLER_SHARD_ID).index() == self.replication.replica_status(CONTROLLER_SHARD_ID).last_index
         {
             tracing::info!(term, "this node leads the controller");
+            // The leaders of two groups would restart each other forever, before either could record its members in the map.
+            if let Some(leader_id) = self.cluster_map.controller_leader.filter(|&id| id != self.node_id) {
+                self.replication.notify_non_member(CONTROLLER_SHARD_ID, leader_id);
+            }
             let members = describe_members(&self.replication);
             // A node without a map may have adopted an ID from its peers, which would take any other for a conflict.
             let bootstrap_id = self.output.bootstrap_id.unwrap_or_else(|| self.rng.random());

@@ -247,7 +247,7 @@ impl Replica {
     }
 
     /// Tells `node` the newest committed configuration, which may have removed it.
-    pub(super) fn send_configuration(&self, node: NodeId, context: &mut Context) {
+    pub fn send_configuration(&self, node: NodeId, context: &mut Context) {
         let configuration = Box::new(Configuration::clone(self.newest_committed_configuration()));
         self.send_now(node, Body::CommittedConfiguration(configuration), context);
     }

@@ -48,6 +48,16 @@ impl Replication {
         self.update_replica(shard, |replica, context| replica.observe_configuration(configuration, context));
     }
 
+    /// Sends the committed configuration of `shard` to `node`, unless that is a member. A replica there is then removed,
+    /// or has a conflict if its group has run beside this one.
+    pub fn notify_non_member(&mut self, shard: ShardId, node: NodeId) {
+        self.update_replica(shard, |replica, context| {
+            if !replica.has_member(node) {
+                replica.send_configuration(node, context);
+            }
+        });
+    }
+
     /// Like [`Self::observe_configuration`], but creates an empty, lost replica if this node is a member without one.
     /// A leader does that for its members, so it is only needed for a shard that cannot elect one. If this node
     /// is not a member, it may have joined since, and creates the replica once a peer names it in a later configuration.

@@ -37,7 +37,7 @@ fn lose_entries_undetectably() -> Cluster {
 }
 
 /// Moves the shard to nodes 3 to 5, and returns nodes 0 to 2 to snapshots of their machines, on which they elect a leader.
-fn fork_shard() -> Cluster {
+fn fork_shard_without_maps() -> Cluster {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     cluster.run_for(1000);
@@ -52,6 +52,12 @@ fn fork_shard() -> Cluster {
     (0..3).for_each(|node| cluster.start_node_without_map(node));
     cluster.run_until(2000, |cluster| cluster.list_leaders(SHARD).len() == 2);
     cluster.run_for(500);
+    cluster
+}
+
+/// Like [`fork_shard_without_maps`], but the map then reveals the conflict.
+fn fork_shard() -> Cluster {
+    let mut cluster = fork_shard_without_maps();
     synchronize_maps(&mut cluster);
     cluster.run_for(500);
     cluster
@@ -566,4 +572,15 @@ fn a_controller_replica_is_discarded_if_a_move_refutes_its_uncommitted_epoch() {
     assert!(cluster.get_status(2, CONTROLLER).is_some());
     cluster.update_node(2, |process, _| process.replication.observe_configuration(CONTROLLER, &moved_configuration));
     cluster.run_until(5000, |cluster| cluster.get_status(2, CONTROLLER).is_none());
+}
+
+#[test]
+fn leaders_of_two_groups_that_notify_each_other_stop_only_the_former_voters() {
+    let mut cluster = fork_shard_without_maps();
+    let [former_leader, leader] = cluster.list_leaders(SHARD)[..] else { panic!("expected two leaders") };
+    for (from, to) in [(former_leader, leader), (leader, former_leader)] {
+        cluster.update_node(from, |process, _| process.replication.notify_non_member(SHARD, NodeId(to as u32)));
+    }
+    cluster.run_until(3000, |cluster| list_wait_reasons(cluster) == [Some(RecoveryWaitReason::Conflict); 3]);
+    assert_eq!(cluster.list_leaders(SHARD), [leader]);
 }
