@@ -17,6 +17,7 @@ impl Node {
         self.now = now;
         self.replication.handle_peer_connected(node_id, now);
         self.paths.handle_link_up(node_id);
+        self.output.recovery_header.forget_peer(node_id);
         self.router.record_activity(node_id);
         let is_replication_peer = self.replication.list_peers().any(|peer| peer == node_id);
         self.send_clock_reading(node_id);

@@ -58,6 +58,11 @@ impl RecoveryHeader {
         }
     }
 
+    /// Call it for each connection: the peer may have restarted with an old disk, and a removed one cannot say so.
+    pub fn forget_peer(&mut self, node_id: NodeId) {
+        self.informed_peers.remove(&node_id);
+    }
+
     fn record_frame(&mut self, source: NodeId, frame: &PeerFrame) {
         if self.recovery_id != 0 && frame.recovery_id == self.recovery_id {
             self.informed_peers.insert(source);
@@ -140,5 +145,33 @@ impl Node {
         for node_id in state.list_conflicting_nodes() {
             self.output.send_to_peer(node_id, Kind::QueryStaleRecovery(Probe {}));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use ruvo_controller::{ClusterMap, Policy};
+    use ruvo_protocol::{ClusterId, Now};
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+    use crate::NodeConfig;
+    use crate::grid::tests::build_nodes;
+
+    #[test]
+    fn frames_list_the_recoveries_again_after_a_peer_reconnects() {
+        let (now, peer_id) = (Now { instant: Instant::now(), wall_time_ms: 0 }, NodeId(1));
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
+        let mut node = Node::open(config, SimulatedDisk::new(0).open().unwrap(), now, [0; 32]).unwrap();
+        node.output.recovery_header =
+            RecoveryHeader { recovery_id: 7, encoded_recoveries: "[]".into(), informed_peers: [peer_id].into() };
+        node.handle_peer_connected(peer_id, now);
+        let mut frame = PeerFrame::default();
+        node.output.recovery_header.write(peer_id, &mut frame);
+        assert_eq!(frame.recoveries, "[]");
     }
 }
