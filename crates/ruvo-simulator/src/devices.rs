@@ -267,7 +267,7 @@ impl Devices {
             pending_change: None,
             epochs: Vec::new(),
             final_epoch: 0,
-            recovered_epochs: Vec::new(),
+            current_epoch: 0,
             exists_at_end: false,
             risk: Risk::default(),
             has_devices: token_expiry_ms.is_some(),
@@ -282,8 +282,12 @@ impl Devices {
     }
 
     fn update_risks(&mut self, cluster: &Cluster) {
-        for account in self.ledger.accounts.iter_mut().filter(|_| self.ledger.may_lose_data) {
-            account.risk = cluster.oracle.get_risk(account.identity.account_id().shard_hash());
+        for account in self.ledger.accounts.iter_mut().filter(|_| self.scenario.severity > Severity::Minority) {
+            let hash = account.identity.account_id().shard_hash();
+            account.current_epoch = cluster.oracle.get_epoch(hash);
+            if self.ledger.may_lose_data {
+                account.risk = cluster.oracle.get_risk(hash);
+            }
         }
     }
 

@@ -138,6 +138,10 @@ impl DurabilityOracle {
         self.find_model(hash).risk
     }
 
+    pub fn get_epoch(&self, hash: u64) -> u64 {
+        self.find_model(hash).epoch
+    }
+
     /// Whether the node may serve another history of `hash` than the one that must survive.
     pub fn may_serve_fork(&self, node_id: NodeId, hash: u64) -> bool {
         let model = self.find_model(hash);

@@ -309,8 +309,7 @@ impl Device {
         self.process = None;
         let own_incarnation = self.store.credentials.incarnation;
         let (counter_name, replaced_incarnation) = match reason {
-            StopReason::EpochChanged { epoch, .. } if context.may_change_epoch => {
-                context.ledger.accounts[self.mailbox.account_index].record_recovery(*epoch);
+            StopReason::EpochChanged { .. } if context.may_change_epoch => {
                 ("stops.EpochChanged", Some(own_incarnation))
             }
             StopReason::RolledBack { current_incarnation }

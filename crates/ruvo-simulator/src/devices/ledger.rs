@@ -56,8 +56,8 @@ pub struct AccountModel {
     pub epochs: Vec<(u64, Range<Time>)>,
     /// The epoch of the home shard at the end of the seed.
     pub final_epoch: u64,
-    /// The recovered epochs, in the order in which a login or a stop first showed them.
-    pub recovered_epochs: Vec<u64>,
+    /// Its present epoch, which no device may have seen yet. It is 0 in a seed that changes no epoch.
+    pub current_epoch: u64,
     /// Whether the home shard has the account at the end of the seed.
     pub exists_at_end: bool,
     /// What the faults so far may have done to the home shard.
@@ -144,17 +144,10 @@ impl AccountModel {
 
     /// Whether a recovery has followed `login_epoch`, which is `None` for an incarnation without a `Welcome`.
     pub fn has_recovered_since(&self, login_epoch: Option<u64>) -> bool {
-        self.recovered_epochs.last().is_some_and(|&epoch| Some(epoch) != login_epoch)
-    }
-
-    pub fn record_recovery(&mut self, epoch: u64) {
-        if is_recovered_epoch(epoch) && !self.recovered_epochs.contains(&epoch) {
-            self.recovered_epochs.push(epoch);
-        }
+        is_recovered_epoch(self.current_epoch) && Some(self.current_epoch) != login_epoch
     }
 
     pub fn record_epoch(&mut self, epoch: u64, login_times: Range<Time>) {
-        self.record_recovery(epoch);
         if self.epochs.iter().all(|&(known_epoch, _)| known_epoch != epoch) {
             self.epochs.push((epoch, login_times));
         }
