@@ -226,15 +226,18 @@ That model made these changes itself.
 | The checker's gaps | Only a later operation of the same epoch bounds the gap of a missing one | A fork delivered it, and the earlier one then expired in the surviving history |
 | Three tests of an unfinalized upgrade | Stricter: they call `finalize_upgrade` once | The command waits for the nodes' reports |
 
-A fourth model read those and the relay's later changes, and wrote none of them. Its own changes only remove exemptions.
+A fourth model read those and the relay's later changes, and wrote none of them.
 
 | Change | As strict as a design permits |
 |---|---|
 | `RolledBack` without a loss | **No.** One epoch excused it for the rest of the seed, although only an epoch's first login may have any incarnation. Now the store must have had no `Welcome` in the latest epoch. Both seeds reach that stop and pass |
 | An outdated controller on machine snapshots | **No.** Its map listed the paused voters, and it never asked them. That is fault 30, now [fixed](recovery-authority.md#a-controller-on-machine-snapshots). The exemption remains only if the map's nodes include no majority of intact voters |
 | The checker's gaps | **No.** It excused a skipped operation after any epoch, also where no fork was possible, and if the new epoch delivered the successor again. Both are losses now, and its test has them |
-| Three tests of an unfinalized upgrade | Not read |
+| Three tests of an unfinalized upgrade | Yes, stricter |
 | The operator restarts a member that has exited for a removal (8441ecf) | **No.** It also hid a false removal with one damaged disk, where no map forks. It now needs a seed that damages several disks |
+
+One of its own changes widens a check, and has no second reader. The latest epoch for `RolledBack` now comes from the replicas, not
+from the devices. In seed 6147448 of 0f9d066, the stop came 34 ms after the epoch had started, before any device had seen that.
 
 ## Recovery without a timeout
 

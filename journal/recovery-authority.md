@@ -63,12 +63,13 @@ wall clock, the current nodes adopted it, and both sides acknowledged sends with
 In seed 4096652 of d914177, bootstrapped voters asked the nodes of the first map. One then returned from a snapshot and won the
 election. Its map listed the current nodes, but it confirmed epochs for three shards without asking them. Seed 5066450 of 39a9c53
 had the same cause without a bootstrap, and was first taken for a limit. The simulator's snapshots restart the process.
+Seed 6177714 of 0f9d066 needed none: a voter that had been absent returned beside two bootstrapped ones.
 
 | Option | Result |
 |---|---|
 | The leader of a new epoch of the controller asks again | Not built. The second seed has no such epoch, and a leader cannot tell whether an operator forced its own |
 | Before it confirms a shard's epoch, a leader waits for every node | Not built. One dead node anywhere would make each such recovery need a command |
-| **It waits until the silent nodes cannot be a shard's majority** | Chosen. Both seeds pass on their commits, and no stale shard starts an epoch. One node or zone may be down |
+| **It waits until the silent nodes cannot be a shard's majority** | Chosen. All three seeds pass on their commits. One node or zone may be down |
 
 The cost is one more retry of the read, about 200 ms, and a command for each such shard while nodes of two zones are down.
 A rebooted majority's confirmation has no such poll: two dead nodes would stop every shard after a power loss. A process that
