@@ -515,3 +515,9 @@ the title. That add is now held, so the test asserts the hold and releases it. I
 
 An edit rightly failed with its cancelled target. A later restore sent the target, so `wrong_failure` took the edit for authorized.
 It now accepts the failure if a restored target had failed by then.
+
+## The discard of a voter without the committed entries
+
+The relay simulator permits the discard of any voter that lacks committed entries, if an undamaged voter has them all. Rules for
+its generation or epoch were too narrow: in seed 6,140,127 it had only missed a move, with 18 entries against 60. Such a discard
+no longer counts as a lost majority, so completed sends must survive it, and a later discard of the complete log fails.

@@ -207,26 +207,34 @@ impl DurabilityOracle {
 
     /// Records that an operator has emptied the node's disk as the status advised, and checks that advice.
     pub fn record_discard(&mut self, node_id: NodeId) -> CheckResult {
-        // An old disk counts as damaged, although it may have every committed entry.
-        let has_other_majority = |hash, model: &RangeModel| {
+        // An old disk counts as damaged although it may have every committed entry, and a lagging voter as undamaged.
+        let is_redundant = |hash, model: &RangeModel| {
             let has_committed_entries = |view: &ReplicaView| {
                 (view.status.shard_id, view.status.epoch) == (model.shard_id, model.epoch)
                     && view.status.configuration_version >= model.version
                     && view.status.replica.last_index >= model.commit_index
             };
-            let has_copy = |id| id != node_id && list_views(&self.views, id, hash).any(has_committed_entries);
-            model.voter_sets.iter().all(|voters| is_majority(voters, has_copy))
+            let has_copy = |id| list_views(&self.views, id, hash).any(has_committed_entries);
+            model.voter_sets.iter().all(|voters| {
+                is_majority(voters, |id| id != node_id && has_copy(id))
+                    || (!has_copy(node_id) && voters.iter().any(|&id| model.has_intact_voter(id) && has_copy(id)))
+            })
         };
-        let ranges = self.ranges.iter().filter(|&(&hash, model)| !has_other_majority(hash, model));
-        let hashes = Vec::from_iter(ranges.map(|(&hash, _)| hash));
-        let count_majorities =
-            |this: &Self| hashes.iter().filter(|hash| this.ranges[hash].has_surviving_majority()).count();
-        let (majority_count, has_rival_majority) = (count_majorities(self), self.has_rival_majority(node_id));
+        let ranges = self.ranges.iter().filter(|(_, model)| model.has_surviving_majority());
+        let ranges = Vec::from_iter(ranges.map(|(&hash, model)| (hash, is_redundant(hash, model), model.risk)));
+        let has_rival_majority = self.has_rival_majority(node_id);
         self.record_damage(node_id, Damage::Empty, Vec::new());
-        ensure!(
-            count_majorities(self) == majority_count || has_rival_majority,
-            "the status advised to discard a surviving majority on node {node_id}"
-        );
+        for (hash, is_redundant, previous_risk) in ranges {
+            let model = self.ranges.get_mut(&hash).expect("damage removes no range");
+            if is_redundant {
+                // The completed sends must still survive, and the discard of their last copy must still fail.
+                model.risk.has_lost_majority = previous_risk.has_lost_majority;
+            }
+            ensure!(
+                is_redundant || model.has_surviving_majority() || has_rival_majority,
+                "the status advised to discard a surviving majority on node {node_id}"
+            );
+        }
         Ok(())
     }
 
