@@ -235,6 +235,7 @@ A fourth model read those and the relay's later changes, and wrote none of them.
 | The checker's gaps | **No.** It excused a skipped operation after any epoch, also where no fork was possible, and if the new epoch delivered the successor again. Both are losses now, and its test has them |
 | Three tests of an unfinalized upgrade | Yes, stricter |
 | The operator restarts a member that has exited for a removal (8441ecf) | **No.** It also hid a false removal with one damaged disk, where no map forks. It now needs a seed that damages several disks |
+| The discard of a voter without the committed entries | Yes for data, which must now survive the discard. Injected damage to any node before the catch-up still counts as a lost majority |
 
 One of its own changes widens a check, and has no second reader. The latest epoch for `RolledBack` now comes from the replicas, not
 from the devices. In seed 6147448 of 0f9d066, the stop came 34 ms after the epoch had started, before any device had seen that.
