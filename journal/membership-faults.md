@@ -32,6 +32,9 @@ and blocks its thread. A limit of 30 s was too low: two large groups with a rela
 | `leak` to a member that had left during a block | Its leaving omitted a new member, which had no gap and answered as a witness | A witness must be known to the gap's account. Gaps of a restore, a new device or a relay's loss are exempt, because each silent member would hold the group |
 | A reviewer's `add-member` was acknowledged without an effect | The stale device listed the account, and dropped the add. The simulator's users never added a listed member | It gives another grant. Deciding at the seal would still fail if the first grant is voided later |
 
+A seed that passes after a fix proves nothing if its trace diverges before the fault. The rule for witnesses prolonged an earlier hold in
+seed 6001909, so I verified it with the rule limited to the leaking group: the trace was then identical until the faulty end of the hold.
+
 I first read the reused dot as a fault of the removal in the same trace. The `conflict` event at the time of sealing showed the cause.
 
 | Option for the reused dot | Assessment |
