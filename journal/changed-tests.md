@@ -522,3 +522,6 @@ It now accepts the failure if a restored target had failed by then.
 The relay simulator permits the discard of any voter that lacks committed entries, if an undamaged voter has them all. Rules for
 its generation or epoch were too narrow: in seed 6,140,127 it had only missed a move, with 18 entries against 60. Such a discard
 no longer counts as a lost majority, so completed sends must survive it, and a later discard of the complete log fails.
+## A restored promotion of a former member
+
+If its first copy is lost, a promotion from a backup rightly fails once the promoted account has left. `wrong_failure` now accepts that.

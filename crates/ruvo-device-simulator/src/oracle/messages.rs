@@ -108,12 +108,14 @@ impl Oracle<'_> {
             }
     }
 
-    /// Whether a restored outbox may have had the only copy of `operation` after its author had lost a role.
+    /// Whether a restored outbox may have had the only copy of `operation` after its author, or the account that it
+    /// promotes, had lost a role.
     fn is_reissued_too_late(&self, operation: &Operation) -> bool {
         let needs_admin =
             matches!(operation.action, Action::Add(_) | Action::Remove(_) | Action::Promote(_) | Action::Demote(_));
         let ends_role = |it: &Operation| {
             (it.action == Action::Remove(operation.account)
+                || matches!(operation.action, Action::Promote(account) if it.action == Action::Remove(account))
                 || needs_admin && it.action == Action::Demote(operation.account))
                 && it.created_at < operation.failed_at
                 && it.settled_at > operation.created_at
