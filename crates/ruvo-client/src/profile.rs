@@ -77,6 +77,10 @@ pub struct Progress {
     /// The sync clock at the last comparison of digests with the account's other devices.
     pub audited_at: Option<u64>,
     pub own_gap: OwnGap,
+    /// For each device index in the relay's last counts for the own gap, the incarnations of which a change of members
+    /// was missing, with their last send IDs.
+    #[serde(default)]
+    pub unmatched_send_ids: Vec<(u32, Vec<(u64, u64)>)>,
     /// The sync clock when the relay last lost envelopes of unknown senders, or 0.
     #[serde(default)]
     pub unknown_senders_at: u64,

@@ -200,6 +200,35 @@ fn answer_of_a_former_member_does_not_end_the_hold_of_a_recovered_admin() {
 }
 
 #[test]
+fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
+    for has_lost_change in [false, true] {
+        let cluster = TestCluster::start();
+        let ((lost, key), member) =
+            (SdkDevice::create_recoverable_account(&cluster), SdkDevice::create_account(&cluster));
+        let id = lost.upload(lost.create_group(&[member.account_id()])).conversation_id;
+        let other_member = SdkDevice::create_account(&cluster);
+        lost.publish(id, Change::AddMembers(vec![other_member.account_id()]));
+        // A correspondent that never answers keeps the own gap open.
+        lost.send(lost.open_conversation(&SdkDevice::create_account(&cluster)), "unanswered");
+        run_sync_rounds(&[&lost, &member, &other_member]);
+        back_up_relay(&cluster);
+        if has_lost_change {
+            lost.publish(id, Change::RemoveMembers(vec![other_member.account_id()]));
+        }
+        let recovered = SdkDevice::recover_account(&cluster, &key);
+        recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+        run_sync_rounds(&[&recovered]);
+        restore_relay(&cluster);
+
+        run_sync_rounds(&[&recovered, &member, &other_member]);
+        recovered.send_text(id, "after the restore").unwrap();
+        run_sync_rounds(&[&recovered, &member, &other_member]);
+        assert_eq!(recovered.sync_once().held_count > 0, has_lost_change);
+        assert_eq!(other_member.read_texts(id).is_empty(), has_lost_change);
+    }
+}
+
+#[test]
 fn answer_of_a_former_member_does_not_end_the_hold_of_a_restored_admin() {
     let cluster = TestCluster::start();
     let [admin, former_member, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));

@@ -211,7 +211,10 @@ impl HistorySync {
             context.progress.recovered_at = advance_sync_clock(context);
         }
         match gap.device_index {
-            _ if is_own => context.progress.own_gap = OwnGap::default(),
+            _ if is_own => {
+                context.progress.own_gap = OwnGap::default();
+                context.progress.unmatched_send_ids.clear();
+            }
             None => context.store.gaps().add_correspondent(gap.account_id, gap.opened_at)?,
             Some(device_index) if gap.cause == GapCause::Undecryptable => {
                 context

@@ -94,11 +94,24 @@ impl SendCounts {
             self.compare_counts(&counts, own_index, &[end]);
         }
         // A relay that has lost data may have lost sends too.
-        if context.progress.unknown_senders_at == 0 && self.stored_counts.as_ref() != Some(&counts) {
+        if context.progress.unknown_senders_at > 0 {
+            self.compare_saved_counts(context, &counts);
+        } else if self.stored_counts.as_ref() != Some(&counts) {
             (self.stored_counts, self.is_awaited) = (Some(counts), true);
             uplink.send_request(request::Kind::ListIncarnations(ListIncarnations {}), Purpose::Incarnations);
         }
         Ok(self.complete_devices.clone())
+    }
+
+    /// Repeats the comparisons of changes of members that failed before the relay lost its counts.
+    fn compare_saved_counts(&mut self, context: &Context, counts: &OperationCounts) {
+        for (index, send_ids) in &context.progress.unmatched_send_ids {
+            let index = DeviceIndex(*index);
+            let lacks_changes = send_ids.iter().any(|&(incarnation, accepted_send_id)| {
+                counts.lacks_changes(index, IncarnationEnd { incarnation, accepted_send_id })
+            });
+            *self.has_all_changes.entry(index).or_default() |= !lacks_changes;
+        }
     }
 
     fn compare_counts(&mut self, counts: &OperationCounts, index: DeviceIndex, ends: &[IncarnationEnd]) {
@@ -110,14 +123,18 @@ impl SendCounts {
 }
 
 impl HistorySync {
-    pub(in crate::device) fn handle_incarnations(&mut self, context: &Context, incarnations: &Incarnations) {
+    pub(in crate::device) fn handle_incarnations(&mut self, context: &mut Context, incarnations: &Incarnations) {
         let state = &mut self.send_counts;
         (state.is_awaited, self.must_review) = (false, true);
         let Some(counts) = state.stored_counts.take() else { return };
+        context.progress.unmatched_send_ids.clear();
         for device in &incarnations.devices {
             let mut ends = device.incarnations.clone();
             ends.retain(|end| end.incarnation != context.progress.incarnation.id);
             state.compare_counts(&counts, DeviceIndex(device.device_index), &ends);
+            ends.retain(|&end| counts.lacks_changes(DeviceIndex(device.device_index), end));
+            let send_ids = ends.iter().map(|end| (end.incarnation, end.accepted_send_id)).collect();
+            context.progress.unmatched_send_ids.push((device.device_index, send_ids));
         }
         state.stored_counts = Some(counts);
     }
