@@ -40,6 +40,10 @@ a new timestamp, so all devices showed M2 before M1. An old title likewise repla
 
 A device that is restored in place cannot tell the backup's operations from those that an earlier process created since. The backup's
 timestamp would put a new message before everything since the snapshot, so it uses the time in the operation's ID.
+So does a backup of a store that was itself restored. I had assumed that a backup knows all earlier operations of its device, and the
+simulator showed an acknowledged write that lost to one from before the first restore. That rule alone did not fix the seed:
+`resume` dated the outbox without the relay's time, because a superseded device gets no `Welcome`. The device now saves the time of the
+refused login's `Challenge`, and uses it for nothing else.
 
 A restored write loses only to the write that it would replace, and only if that is its own device's. A new member gets no overwritten
 value, so a rule that read those would diverge.

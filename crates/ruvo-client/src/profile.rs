@@ -56,6 +56,9 @@ pub struct Progress {
     pub incarnation: Incarnation,
     /// The incarnation of the copy that replaced this one, if the relay reported it.
     pub superseding_incarnation: Option<u64>,
+    /// When the relay reported that. The device resumes without a session, perhaps in another process.
+    #[serde(default)]
+    pub superseded_at: Option<ClockReading>,
     /// The last envelope whose operations are stored.
     pub cursor: Option<StoredCursor>,
     /// The last envelope whose Olm messages are processed. It runs ahead of `cursor` while bodies are decrypted.
@@ -105,6 +108,9 @@ pub struct Progress {
     /// once a login has applied the mailbox, because later backups contain those operations.
     #[serde(default)]
     pub first_handle_of_copy: Option<(u64, i64)>,
+    /// Whether `first_handle_of_copy` has replaced that of an earlier copy.
+    #[serde(default)]
+    pub is_copy_of_copy: bool,
     /// Whether a lost or restored device may have written read markers or account state that no device has.
     pub has_lost_private_operations: bool,
     /// Whether the recovery record must be read, and extended with new correspondents.
@@ -146,6 +152,13 @@ impl Incarnation {
         let change_bits = u64::from(self.member_change_count) << SEND_ID_CHANGE_COUNT_SHIFT;
         random_bits | change_bits | (self.shared_operation_count & SEND_ID_COUNT_MASK)
     }
+}
+
+/// The relay's and the device's clocks at one instant, in Unix milliseconds.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub relay_time_ms: u64,
+    pub wall_time_ms: u64,
 }
 
 /// The properties of the gap in the device's own account. All have their defaults while there is none.

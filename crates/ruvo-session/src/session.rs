@@ -49,6 +49,7 @@ pub struct Session {
     detector: FailureDetector,
     /// The relay's wall clock in Unix milliseconds, and when it was received.
     relay_time: Option<(u64, Instant)>,
+    challenge_time_ms: u64,
     outbox: Outbox,
     inbox: Inbox,
     requests: Requests,
@@ -135,6 +136,7 @@ impl Session {
             backoff: Backoff { rng, max_delay: config.options.max_backoff },
             detector: FailureDetector::new(now),
             relay_time: None,
+            challenge_time_ms: 0,
             outbox: Outbox::new(0, 0),
             inbox: Inbox::new(None, false),
             requests: Requests::default(),
@@ -309,6 +311,11 @@ impl Session {
     /// The number of requests that have no final answer and are not cancelled.
     pub fn request_count(&self) -> usize {
         self.requests.count()
+    }
+
+    /// The time in the last `Challenge`, or 0. A refused login gets no other, but it may be that of a single node's clock.
+    pub fn challenge_time_ms(&self) -> u64 {
+        self.challenge_time_ms
     }
 
     /// Returns the relay's time in Unix milliseconds, from a `Welcome` or, without a login, a `Challenge`. It moves

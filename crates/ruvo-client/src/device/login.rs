@@ -13,7 +13,7 @@ use super::uplink::Uplink;
 use super::{Device, outbox};
 use crate::crypto::{olm, outbound_megolm};
 use crate::directory::Directory;
-use crate::profile::{Enrollment, Incarnation, Profile, ReplacedCopy};
+use crate::profile::{ClockReading, Enrollment, Incarnation, Profile, ReplacedCopy};
 use crate::{Error, Event, Result};
 
 /// Bounds the memory of a catch-up, and keeps several batches in its pipeline.
@@ -108,7 +108,7 @@ impl Device {
     }
 
     /// Prepares the next session, or returns the error with which the connection ends once this is committed.
-    pub(super) fn handle_stop(&mut self, reason: StopReason) -> Result<Option<Error>> {
+    pub(super) fn handle_stop(&mut self, session: &Session, reason: StopReason) -> Result<Option<Error>> {
         let incarnation = self.context.progress.incarnation.id;
         if let StopReason::EpochChanged { epoch, .. } = reason {
             self.context.progress.incarnation.epoch = Some(epoch);
@@ -126,6 +126,8 @@ impl Device {
             }
             StopReason::Refused(error) if error.code() == ErrorCode::DeviceSuperseded => {
                 self.context.progress.superseding_incarnation = Some(error.current_incarnation);
+                let relay_time_ms = self.context.relay_time_ms.max(session.challenge_time_ms());
+                self.context.progress.superseded_at = Some(self.build_clock_reading(relay_time_ms));
                 return Ok(Some(error.into()));
             }
             // Envelopes for a device that the relay does not have were acknowledged without being stored.
@@ -201,7 +203,12 @@ impl Device {
         self.context.identity.save(&self.context.store)?;
         self.context.store.sends().delete_all()?;
         self.sync.restart_sync_exchanges(&mut self.context)?;
-        let wall_time_ms = self.last_step_at.map_or(0, |clocks| clocks.wall_time_ms);
-        outbox::reissue_operations(&mut self.context, is_restored, wall_time_ms)
+        let superseded_at = self.context.progress.superseded_at.take();
+        let time = superseded_at.unwrap_or(self.build_clock_reading(self.context.relay_time_ms));
+        outbox::reissue_operations(&mut self.context, is_restored, time)
+    }
+
+    fn build_clock_reading(&self, relay_time_ms: u64) -> ClockReading {
+        ClockReading { relay_time_ms, wall_time_ms: self.last_step_at.map_or(0, |clocks| clocks.wall_time_ms) }
     }
 }

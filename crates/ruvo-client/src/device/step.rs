@@ -207,7 +207,7 @@ impl Device {
             SessionEvent::Disconnected(reason) => self.context.events.push(Event::Disconnected(reason)),
             SessionEvent::Stopped(reason) => {
                 outcome.require(self.confirm_sends(session)?);
-                outcome.end = Some(self.handle_stop(reason)?.map_or(SessionEnd::Restart, SessionEnd::Failure));
+                outcome.end = Some(self.handle_stop(session, reason)?.map_or(SessionEnd::Restart, SessionEnd::Failure));
             }
             SessionEvent::Envelopes { envelopes, cursor, .. } => {
                 self.inbox.queue_envelopes(&mut self.context, envelopes, &cursor)?

@@ -326,6 +326,7 @@ impl Session {
         if !(min_version..=max_version).contains(&PROTOCOL_VERSION) {
             return Err(StopReason::UnsupportedVersion { min_version, max_version }.into());
         }
+        self.challenge_time_ms = challenge.relay_time_ms;
         let leader_wait = self.draw_leader_wait();
         let Some(login) = &self.login else {
             self.relay_time = Some((challenge.relay_time_ms, now));

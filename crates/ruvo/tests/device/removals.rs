@@ -126,6 +126,39 @@ fn restored_outbox_repeats_neither_its_removal_nor_its_write() {
 }
 
 #[test]
+fn write_in_the_backup_of_a_restored_device_replaces_an_earlier_one_that_it_lacks() {
+    let (cluster, scope) = (TestCluster::start(), StateScope::Conversation);
+    let build_title = |value: &'static str| Change::SetState { scope, key: "title".into(), value: value.into() };
+    for (has_connected, has_later_message) in [(false, false), (false, true), (true, false)] {
+        let ([admin, member, other_member], group_id) = create_group(&cluster);
+        let first_copy = admin.copy(&cluster);
+        admin.publish(group_id, build_title("old"));
+        // Exceeds the error in the devices' estimates of the relay's time.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        first_copy.submit(group_id, build_title("new")).unwrap();
+        if has_connected {
+            assert_eq!(first_copy.sync_once().held_count, 1);
+        }
+        let second_copy = first_copy.copy(&cluster);
+        if has_later_message {
+            second_copy.send_text(group_id, "later").unwrap();
+        }
+        first_copy.send(first_copy.open_conversation(&member), "outdates the second copy");
+        first_copy.disconnect();
+
+        let devices = [&second_copy, &member, &other_member];
+        if !has_connected {
+            assert!(matches!(second_copy.sync(TIMEOUT), Err(ruvo_client::Error::DeviceSuperseded)));
+            second_copy.resume().unwrap();
+        }
+        run_sync_rounds(&devices);
+        for device in devices {
+            assert_eq!(device.get_state(group_id, scope, "title").unwrap().unwrap(), "new");
+        }
+    }
+}
+
+#[test]
 fn pending_removal_of_an_admin_does_not_end_the_hold_of_an_earlier_message() {
     let cluster = TestCluster::start();
     let ([creator, admin, removed], group_id) = create_group(&cluster);

@@ -35,6 +35,7 @@ use upload::UploadPass;
 use super::context::Context;
 use super::sync::HistorySync;
 use super::uplink::Uplink;
+use crate::profile::ClockReading;
 use crate::store::tables::outbox::Prerequisite;
 use crate::{Error, Result};
 
@@ -175,17 +176,16 @@ fn remove_deleted_members(
 }
 
 /// Moves every unacknowledged operation to the current incarnation. Recipients deduplicate by operation ID.
-pub fn reissue_operations(context: &mut Context, is_restored: bool, wall_time_ms: u64) -> Result<()> {
-    let is_in_place = !context.is_copied_store()?;
+pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockReading) -> Result<()> {
+    let may_follow_restore = may_outbox_follow_restore(context)?;
     // A time in the future came from a wrong clock of the relay.
-    let backup_time_ms = Some(context.progress.caught_up_at_ms).filter(|&it| it <= context.relay_time_ms).unwrap_or(0);
+    let backup_time_ms = Some(context.progress.caught_up_at_ms).filter(|&it| it <= time.relay_time_ms).unwrap_or(0);
     let first_created_handle = find_first_handle_of_copy(context)?.or(context.first_created_handle);
     for handle in context.store.outbox().list_handles()? {
         let is_only_copy = !is_restored || first_created_handle.is_some_and(|first_handle| first_handle <= handle);
-        // After a restore in place, an earlier process may have created it long after the backup.
-        let age_ms = wall_time_ms.checked_sub(load_header(context, handle)?.payload.identity.id.wall_time_ms());
+        let age_ms = time.wall_time_ms.checked_sub(load_header(context, handle)?.payload.identity.id.wall_time_ms());
         let created_at_ms =
-            age_ms.filter(|_| is_in_place).map_or(0, |age_ms| context.relay_time_ms.saturating_sub(age_ms));
+            age_ms.filter(|_| may_follow_restore).map_or(0, |age_ms| time.relay_time_ms.saturating_sub(age_ms));
         context.history.run(&context.store, |history| {
             if is_only_copy {
                 history.reissue_only_copy(handle)
@@ -200,11 +200,21 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, wall_time_ms
     context.store.outbox().mark_all_unsent()
 }
 
+/// Whether a store that was already restored may have created operations of the outbox, which are then newer than others
+/// that the store lacks: in an earlier process after a restore in place, or in a copy that was backed up before it caught up.
+fn may_outbox_follow_restore(context: &Context) -> Result<bool> {
+    let progress = &context.progress;
+    Ok(!context.is_copied_store()?
+        || progress.first_handle_of_copy.is_some()
+            && (progress.is_copy_of_copy || find_first_handle_of_copy(context)?.is_none()))
+}
+
 /// Records the first operation that no restored backup has contained.
 fn record_created_handle(context: &mut Context, handle: OperationHandle) -> Result<()> {
     if context.first_created_handle.is_none() {
         context.first_created_handle = Some(handle);
         if context.is_copied_store()? && find_first_handle_of_copy(context)?.is_none() {
+            context.progress.is_copy_of_copy = context.progress.first_handle_of_copy.is_some();
             context.progress.first_handle_of_copy = Some((context.store.read_file_identity()?, handle.0));
         }
     }
