@@ -17,7 +17,7 @@ use crate::profile::{ReplacedCopy, SEND_ID_CHANGE_COUNT_SHIFT, SEND_ID_COUNT_MAS
 
 /// How long after its detection the other copy must be replaced. It can send until then, which would outdate the count.
 const MAX_REPLACEMENT_DELAY_MS: u64 = 60_000;
-/// A greater difference of counts proves nothing: it comes from a random send ID of version 0.1.0.
+/// A greater difference of counts proves nothing: it has wrapped, because the device stores more than the relay accepted.
 const MAX_MISSING_COUNT: u64 = 1 << 16;
 
 /// The numbers of the account's stored operations, by device and incarnation.
@@ -35,6 +35,7 @@ impl OperationCounts {
     }
 
     /// Whether a change of members is among the missing operations. Its count wraps, so 256 of those may all be changes.
+    /// Version 0.1.0 has random bits instead of that count, so nearly any loss of its operations counts as a change.
     fn lacks_changes(&self, device_index: DeviceIndex, end: IncarnationEnd) -> bool {
         let stored_count = self.member_changes.get(&(device_index, end.incarnation)).copied().unwrap_or(0);
         match self.count_missing_operations(device_index, end) {
