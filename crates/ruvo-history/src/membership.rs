@@ -197,6 +197,12 @@ impl Membership {
         self.expand_view(view).is_some_and(|indexes| adds.any(|add| indexes.contains(add.node_index)))
     }
 
+    /// Whether `other_id` was added, and each of its adds includes a current add of `account_id`.
+    pub fn precedes_all_adds_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
+        let mut views = self.list_published_adds(other_id).map(|add| vec![self.get_id(add)]).peekable();
+        views.peek().is_some() && views.all(|view| self.includes_current_add(&view, account_id))
+    }
+
     /// Whether `account_id` may currently manage the members, if necessary after a claim.
     pub fn is_admin(&self, account_id: AccountId) -> bool {
         self.is_successor(account_id)

@@ -182,7 +182,7 @@ impl History<'_> {
     }
 
     /// Whether `author` addresses `member` whenever it addresses the local account in the group `id`: the add of `member`
-    /// precedes that of either account, or a stored operation of `author`.
+    /// precedes every add of either account, or a stored operation of `author`, which may know only the earliest add.
     pub fn knows_member(
         &mut self,
         id: ConversationId,
@@ -190,8 +190,7 @@ impl History<'_> {
         member: AccountId,
     ) -> Result<bool, HistoryError> {
         let membership = self.load_membership(id)?;
-        let mut adds = [author, self.local_account_id()].into_iter().filter_map(|it| membership.find_last_add(it));
-        if adds.any(|add| membership.includes_current_add(&vec![add], member)) {
+        if [author, self.local_account_id()].into_iter().any(|it| membership.precedes_all_adds_of(member, it)) {
             return Ok(true);
         }
         for (stream, state) in self.list_streams(id, Some(author))? {

@@ -327,6 +327,28 @@ fn member_that_a_leaving_omitted_does_not_end_the_hold() {
 }
 
 #[test]
+fn repeated_add_of_the_sender_makes_no_omitted_member_a_witness() {
+    let cluster = TestCluster::start();
+    let ([admin, leaver, sender], id) = create_group(&cluster);
+    let new_member = SdkDevice::create_account(&cluster);
+    for (blocker, blocked) in [(&leaver, &admin), (&sender, &leaver)] {
+        blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+        blocker.disconnect();
+    }
+    for added in [&new_member, &sender] {
+        admin.publish(id, Change::AddMembers(vec![added.account_id()]));
+    }
+    leaver.publish(id, Change::RemoveMembers(vec![leaver.account_id()]));
+    sender.send_text(id, "secret").unwrap();
+    run_sync_rounds(&[&sender, &new_member]);
+    assert_eq!(sender.sync_once().held_count, 1);
+
+    run_sync_rounds(&[&admin, &sender, &new_member]);
+    assert_eq!(new_member.read_texts(id), ["secret"]);
+    assert!(sender.list_members(id).unwrap().iter().all(|member| member.account_id != leaver.account_id()));
+}
+
+#[test]
 fn blocked_admin_holds_nothing_until_it_changes_the_members() {
     let cluster = TestCluster::start();
     let ([admin, blocker, member], id) = create_group(&cluster);
