@@ -1,10 +1,35 @@
-//! An admin gives a new member no value that a blocked account has overwritten.
+//! An admin gives a new member no value that was overwritten behind a block or an expiry.
 
-use ruvo_client::{Change, HoldReason, StateScope};
+use ruvo_client::{Change, ConversationId, HoldReason, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
-use crate::sdk_device::{SdkDevice, run_sync_rounds};
+use crate::sdk_device::{
+    SdkDevice, run_sync_rounds, start_cluster_with_short_retention, start_unfinalized_cluster, wait_for_expiry,
+};
+
+fn build_write(value: &'static str) -> Change {
+    Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: value.into() }
+}
+
+/// Asserts that an add by `admin` is held until `witness` has answered, and that its account never gets "old title".
+#[track_caller]
+fn assert_add_waits_for_new_title(
+    cluster: &TestCluster,
+    admin: &SdkDevice,
+    witness: &SdkDevice,
+    group_id: ConversationId,
+) {
+    let new_member = SdkDevice::create_account(cluster);
+    admin.submit(group_id, Change::AddMembers(vec![new_member.account_id()])).unwrap();
+    run_sync_rounds(&[admin, &new_member]);
+    assert_eq!(admin.get_conversation(group_id).unwrap().hold_reason, Some(HoldReason::MembershipGap));
+    run_sync_rounds(&[admin, witness, &new_member]);
+    assert_eq!(new_member.get_state(group_id, StateScope::Conversation, "title").unwrap(), Some("new title".into()));
+    let headers = std::fs::read(new_member.directory.join("headers")).unwrap();
+    let headers = String::from_utf8_lossy(&headers);
+    assert!(headers.contains("new title") && !headers.contains("old title"));
+}
 
 #[test]
 fn withheld_write_holds_an_add_but_no_message_until_a_member_supplies_it() {
@@ -12,9 +37,6 @@ fn withheld_write_holds_an_add_but_no_message_until_a_member_supplies_it() {
         println!("removes_writer is {removes_writer}");
         let cluster = TestCluster::start();
         let ([admin, writer, witness], group_id) = create_group(&cluster);
-        let new_member = SdkDevice::create_account(&cluster);
-        let scope = StateScope::Conversation;
-        let build_write = |value: &'static str| Change::SetState { scope, key: "title".into(), value: value.into() };
         admin.publish(group_id, build_write("old title"));
         run_sync_rounds(&[&admin, &writer, &witness]);
         admin.set_blocked(writer.account_id(), true, TIMEOUT).unwrap();
@@ -24,14 +46,31 @@ fn withheld_write_holds_an_add_but_no_message_until_a_member_supplies_it() {
         if removes_writer {
             admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
         }
-
-        admin.submit(group_id, Change::AddMembers(vec![new_member.account_id()])).unwrap();
-        run_sync_rounds(&[&admin, &new_member]);
-        assert_eq!(admin.get_conversation(group_id).unwrap().hold_reason, Some(HoldReason::MembershipGap));
-        run_sync_rounds(&[&admin, &witness, &new_member]);
-        assert_eq!(new_member.get_state(group_id, scope, "title").unwrap(), Some("new title".into()));
-        let headers = std::fs::read(new_member.directory.join("headers")).unwrap();
-        let headers = String::from_utf8_lossy(&headers);
-        assert!(headers.contains("new title") && !headers.contains("old title"));
+        assert_add_waits_for_new_title(&cluster, &admin, &witness, group_id);
     }
+}
+
+#[test]
+fn block_of_a_removed_member_holds_an_add_without_the_relays_counts() {
+    let (cluster, _owner) = start_unfinalized_cluster();
+    let ([admin, writer, witness], group_id) = create_group(&cluster);
+    admin.publish(group_id, build_write("old title"));
+    admin.set_blocked(writer.account_id(), true, TIMEOUT).unwrap();
+    admin.disconnect();
+    writer.publish(group_id, build_write("new title"));
+    admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
+    assert_add_waits_for_new_title(&cluster, &admin, &witness, group_id);
+}
+
+#[test]
+fn expired_write_of_a_removed_member_holds_an_add() {
+    let cluster = start_cluster_with_short_retention();
+    let ([admin, writer, witness], group_id) = create_group(&cluster);
+    admin.publish(group_id, build_write("old title"));
+    writer.publish(group_id, build_write("new title"));
+    witness.sync_once();
+    wait_for_expiry();
+    cluster.run_admin(&["set-retention", "30d"]);
+    admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
+    assert_add_waits_for_new_title(&cluster, &admin, &witness, group_id);
 }

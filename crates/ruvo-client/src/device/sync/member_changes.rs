@@ -211,7 +211,7 @@ fn list_suspects(
     Ok(suspects)
 }
 
-/// Returns the blocks that may hide a write of the state of the group `id`, also by a former member. An add would give the
+/// Returns the gaps that may hide a write of the state of the group `id`, also by a former member. An add would give the
 /// new member the overwritten value.
 fn list_state_suspects(
     context: &mut Context,
@@ -222,8 +222,14 @@ fn list_state_suspects(
     let mut suspects = Vec::new();
     for &gap in gaps {
         let opened_at = match gap.cause {
-            GapCause::Block => context.store.gaps().find_withheld_write(gap.account_id)?,
-            GapCause::EndedBlock => Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at),
+            // The relay counts a write as a change of members if it or the writer has version 0.1.0.
+            GapCause::Block => {
+                let table = context.store.gaps();
+                table.find_withheld_write(gap.account_id)?.max(table.find_withheld_change(gap.account_id)?)
+            }
+            GapCause::EndedBlock | GapCause::Expiry | GapCause::Undecryptable | GapCause::UnknownFormat => {
+                Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at)
+            }
             _ => None,
         };
         if let Some(opened_at) = opened_at
