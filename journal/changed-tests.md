@@ -428,6 +428,12 @@ A model that wrote none of these changes read each. The [review](device-rules-re
 | An operation that a lost removal had voided | Yes. It needs an earlier removal of the author that was later discarded, and the final observations are checked as before |
 | A voided operation with a damaged header | Yes. It needs that header on the sending device, and an author whose membership is uncertain |
 | A hold after an admin has lost a change of members | Yes, for the changed rule. It also applies if a relay restore lost the count |
+| An add that its own account's leaving voids | **No.** It excuses a real breach of rule 2, which `guarantees.md` now states. It needs a failed add by another device of the leaving account, and ends once a device has revealed the leaving. An add that failed before its upload also suffices |
+| An add after a withheld write | Yes, for the changed rule. It also asserts the hold, and after the release the adder still lacks the title, which is the case under test |
+| `state_leak` during a block needs a release | Yes, stricter. Any release in that group by the adding device counts, even a later one |
+| An edit of a message that had failed | Yes. It affects only `wrong_failure`, and needs a restored target that failed no later than the edit |
+| A restored promotion of a former member | Yes. The promoted account's removal must overlap the restored operation |
+| The model's read state covers all copies of a message | Yes, for the changed rule. It compares exact results |
 
 ## A lost delete, and damaged headers
 

@@ -68,13 +68,34 @@ It fixed three faults, each with a test that fails without the fix:
 - **A cancelled message was delivered.** It had been uploaded before a relay restore, and `cancel` looked only for a stored copy.
 - **After any cancellation, a restored outbox ignored what the other copy had sent or cancelled.** `must_update_pending` was set after the last flush.
 
+## Fourth review
+
+A fourth model read 153f937, 4ad6ba1, f954e02, afcb890 and a1c3682, and ran 18 directed cases on real processes. It wrote only the fixes below.
+
+One case upgraded three nodes of version 0.1.0 one at a time, downgraded two, upgraded them again, finalized and restarted. In each of
+its 8 phases, old and new devices sent messages and titles past a block, and an account joined. No message or title was wrong. A node clears
+`writes_state` before feature version 2, and a shard counts it only after its log has started a branch.
+
+Six cases leaked, and all pass now:
+
+| Fault | Cause | Fix |
+|---|---|---|
+| An upgraded admin's lost removal left no evidence, and the removed member read later messages. Its lost message held the group | The count of changes started at 0 within an incarnation that had stored changes | The migration counts them |
+| A new member got an overwritten title if its writer had been removed, and the write had expired, or the writer or the relay had version 0.1.0 | Only the new count of a block held an add for a former member | Its expired and unreadable envelopes and its other counted sends do too |
+| An account that had left got a message's text | A repeated add of the sender followed the witness's add, but the leaving knew only the first | The witness must precede every add |
+
+- The 32 random bits of a send ID miss a clone once in 4 billion comparisons, and only if the sequence and both counts are equal.
+- Version 0.1.0 has random bits in place of the count of changes. Its lost message thus holds the group, and its lost removal does not in 1 of 256 cases.
+- Its removal has the form of a confirmation, so the migration does not count it. If one is lost after the upgrade, the count is no evidence.
+  Counting confirmations would hold groups for each lost one.
+
 ## Open
 
 These break a rule:
 
 | Rule | Steps | Result |
 |---|---|---|
-| 3 | A message is held because a gap hides an add, and is backed up. The restored device sends it while the group has a gap | The added member [misses it without a gap](device-simulator.md#open-failures). Seen only in the simulator |
+| 3 | A pending message is backed up, and an account is added after the backup's last sync. The restored device sends it while the group has a gap | The added member misses it without a gap. Earlier adds are [now included](device-simulator.md) |
 | 2, 3 | The operator deletes the only admin of a group with a 0.1.0 device. The successor changes the members | That device sends to removed members, and added ones miss its messages without a gap. Only its upgrade can help |
 | 1, 2 | The relay and every store that had a removal are lost or restored, and all members answer | No device has [evidence](lost-removals.md). The hold ends, and the removed member reads later messages. All show a gap |
 | 5 | A relay restore reverts an admin's deletion, and the successor adds an account | That account and the former admin list the old members, with a gap, until the operator repeats the deletion |
