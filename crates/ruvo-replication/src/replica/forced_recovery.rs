@@ -27,12 +27,12 @@ impl Replica {
         let abandoned_nodes = result.list_missing_nodes().collect();
         if !dry_run {
             tracing::warn!(%shard, ?abandoned_nodes, "forcing a recovery");
-            let highest_term = result.find_highest_term();
+            let (highest_term, is_candidate) = (result.find_highest_term(), result.is_candidate(source));
             let peer_reports = result.reports.iter().filter(|&(&node, _)| node != self.node_id());
             let recovery_ids = Vec::from_iter(peer_reports.filter_map(|(&node, it)| Some((node, it.recovery_id?))));
             self.override_conflicting_removal();
             let target = self.adopt_fence(highest_term, last_position, true, context);
-            self.nominate_if_learner(source);
+            self.nominate_if_learner(source, is_candidate);
             let committed = self.newest_committed_configuration();
             let scoped_configuration = match scope {
                 // A new, empty state has no hashes to take back.

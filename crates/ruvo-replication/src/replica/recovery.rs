@@ -293,10 +293,10 @@ impl Replica {
                 self.restart_survey(context);
             }
             Decision::CatchUp { source, target, starts_generation } => {
-                let highest_term = result.find_highest_term();
+                let (highest_term, is_candidate) = (result.find_highest_term(), result.is_candidate(source));
                 self.recovery.fences.has_unverified_majority |= result.has_unverified_majority();
                 self.adopt_fence(highest_term, target, starts_generation, context);
-                self.nominate_if_learner(source);
+                self.nominate_if_learner(source, is_candidate);
             }
         }
     }
@@ -310,9 +310,10 @@ impl Replica {
         }
     }
 
-    /// Call it after a fence whose target is the log of `source`.
-    pub(super) fn nominate_if_learner(&mut self, source: NodeId) {
-        let needs_learner = !self.recovery.is_intact() && self.is_voter() && !self.membership.active.has_voter(source);
+    /// Call it after a fence whose target is the log of `source`, with [`SurveyResult::is_candidate`].
+    pub(super) fn nominate_if_learner(&mut self, source: NodeId, is_candidate: bool) {
+        let is_learner = !is_candidate || !self.membership.active.has_voter(source);
+        let needs_learner = !self.recovery.is_intact() && self.is_voter() && is_learner;
         self.recovery.nominee = needs_learner.then_some(source);
     }
 

@@ -57,7 +57,7 @@ pub(super) struct SurveyResult<'a> {
     pub voters: BTreeSet<NodeId>,
     /// From this replica and from those of `voters` that have answered.
     pub reports: BTreeMap<NodeId, Report>,
-    /// From the learners of the committed configuration that have answered.
+    /// From the members of the committed configuration that are learners in it or in their own.
     pub learner_reports: BTreeMap<NodeId, Report>,
     /// The term in which a peer proved that committed entries are missing.
     loss_term: Option<u64>,
@@ -121,7 +121,12 @@ impl Survey {
             configuration.list_members().filter(|&node| configuration.has_present_or_next_voter(node))
         }));
         let mut learner_reports = reports.clone();
-        learner_reports.retain(|&node, _| self.configuration.list_learners().any(|learner| learner == node));
+        // A voter is a learner again if its log has a recovery from before its promotion.
+        learner_reports.retain(|&node, report| {
+            let own_learners = report.select_configuration(&self.configuration).list_learners();
+            self.configuration.has_member(node)
+                && self.configuration.list_learners().chain(own_learners).any(|it| it == node)
+        });
         // Only a committed configuration makes a node create a replica.
         for &node in self.vacant_nodes.iter().filter(|&&node| !self.configuration.has_member(node)) {
             reports.entry(node).or_insert_with(|| Report::new_empty(self.configuration.clone()));
@@ -140,6 +145,17 @@ impl Report {
     /// Whether the log that ends at `best_position` has every committed entry that this replica acknowledged.
     fn is_covered_by(&self, best_position: LogPosition) -> bool {
         self.condition == ReplicaCondition::Intact || self.target.is_some_and(|target| target <= best_position)
+    }
+
+    /// Returns the configuration that decides whether the replica is a voter.
+    fn select_configuration<'a>(&'a self, committed: &'a Configuration) -> &'a Configuration {
+        let active = &self.active_configuration;
+        // The voters refuse a node that only a configuration from a forked log names.
+        if active.version() > committed.version() && !committed.follows(self.last_position) {
+            active
+        } else {
+            committed
+        }
     }
 
     fn has_kept_disk(&self) -> bool {
@@ -257,19 +273,18 @@ impl SurveyResult<'_> {
 
     /// Returns the most up-to-date log, and its node.
     pub fn find_best_log(&self, includes_learners: bool) -> Option<(NodeId, LogPosition)> {
-        let committed = &self.configurations[0];
-        let candidates =
-            self.reports.iter().filter(|&(&node, Report { active_configuration: active, last_position, .. })| {
-                // The voters refuse a node that only a configuration from a forked log names.
-                let is_successor = active.version() > committed.version() && !committed.follows(*last_position);
-                if is_successor { active } else { committed }.has_voter(node)
-            });
+        let candidates = self.reports.iter().filter(|&(&node, _)| self.is_candidate(node));
         // Of equal logs, the last one wins.
         let learners = self.learner_reports.iter().filter(|_| includes_learners && self.survey.is_upgraded);
         learners
             .chain(candidates)
             .map(|(&node, report)| (node, report.last_position))
             .max_by_key(|&(_, position)| position)
+    }
+
+    /// Whether `node` has answered, and can campaign without a nomination.
+    pub fn is_candidate(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|it| it.select_configuration(&self.configurations[0]).has_voter(node))
     }
 
     pub fn find_highest_term(&self) -> u64 {
@@ -312,5 +327,25 @@ impl SurveyResult<'_> {
     fn could_commit_alone(&self, is_included: impl Fn(&Report) -> bool) -> bool {
         let is_included = |node| self.reports.get(&node).is_some_and(&is_included);
         self.configurations.iter().any(|configuration| configuration.could_commit_alone(is_included))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn voter_whose_own_log_makes_it_a_learner_is_a_source_that_needs_a_nomination() {
+        let (voters, learner) = ([0, 1, 3].map(NodeId), NodeId(3));
+        let committed = Configuration::new(None, &voters);
+        let target = crate::configuration::Target::new(1, &voters);
+        let active = Configuration::new(None, &[0, 1, 2].map(NodeId)).plan_step(&target, |_| true).unwrap();
+        let last_position = LogPosition { term: 5, index: 9 };
+        let mut survey = Survey::new(1, 1, committed.clone(), None, RECOVERY_EVIDENCE_FEATURE_VERSION);
+        survey.reports.insert(NodeId(1), Report::new_empty(committed.clone()));
+        survey.reports.insert(learner, Report { last_position, ..Report::new_empty(active) });
+        let result = survey.collect_reports(NodeId(0), Report::new_empty(committed), None);
+        assert_eq!(result.find_source(), Some((learner, last_position)));
+        assert!(!result.is_candidate(learner));
     }
 }
