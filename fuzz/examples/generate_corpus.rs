@@ -152,7 +152,7 @@ fn write_peer_inputs(recorder: &Recorder) -> Vec<Step> {
                 }
                 _ => {}
             }
-            let frame = PeerFrame { messages: vec![PeerMessage { kind: Some(kind) }], bootstrap_id: None };
+            let frame = PeerFrame { messages: vec![PeerMessage { kind: Some(kind) }], ..PeerFrame::default() };
             peer_steps.push(Step::new(build_peer_channel(*source, *destination), frame.encode_to_vec()));
         }
     }
