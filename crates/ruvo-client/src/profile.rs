@@ -1,5 +1,7 @@
 //! The stored state that is not in a table of its own.
 
+use std::collections::BTreeMap;
+
 use ruvo_protocol::wire::{Cursor, HistoryPosition};
 use ruvo_protocol::{ClientConfig, ClusterId, DeviceAddress};
 use serde::{Deserialize, Serialize};
@@ -80,10 +82,10 @@ pub struct Progress {
     /// The sync clock at the last comparison of digests with the account's other devices.
     pub audited_at: Option<u64>,
     pub own_gap: OwnGap,
-    /// For each device index in the relay's last counts for the own gap, the incarnations of which a change of members
+    /// For each device index that the relay has counted for the own gap, the incarnations of which a change of members
     /// was missing, with their last send IDs.
     #[serde(default)]
-    pub unmatched_send_ids: Vec<(u32, Vec<(u64, u64)>)>,
+    pub unmatched_send_ids: BTreeMap<u32, BTreeMap<u64, u64>>,
     /// The sync clock when the relay last lost envelopes of unknown senders, or 0.
     #[serde(default)]
     pub unknown_senders_at: u64,

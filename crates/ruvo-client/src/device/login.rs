@@ -179,9 +179,6 @@ impl Device {
     fn handle_restore(&mut self, replaced_incarnation: u64, replaced_copy: Option<ReplacedCopy>) -> Result<()> {
         self.context.events.push(Event::RestoreDetected);
         self.context.progress.own_gap.replaced_copy = replaced_copy;
-        // The other copy may have sent more since that count.
-        let own_index = self.context.address().device_index;
-        self.context.progress.unmatched_send_ids.retain(|(index, _)| *index != own_index.0);
         self.start_incarnation(replaced_incarnation, true)?;
         self.sync.open_restore_gap(&mut self.context)
     }

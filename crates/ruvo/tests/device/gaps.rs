@@ -199,6 +199,40 @@ fn answer_of_a_former_member_does_not_end_the_hold_of_a_recovered_admin() {
     assert_converged(&[&recovered, &member], id, &["held"]);
 }
 
+/// Adds a correspondent that never answers. Only the operations of `device` itself may wait for it.
+fn keep_own_gap_open(cluster: &TestCluster, device: &SdkDevice) {
+    run_sync_rounds(&[device]);
+    device.open_conversation(&SdkDevice::create_account(cluster));
+}
+
+#[test]
+fn hold_ends_if_counted_changes_return_although_another_lost_device_has_no_count() {
+    let cluster = TestCluster::start();
+    let (uncounted, key) = SdkDevice::create_recoverable_account(&cluster);
+    back_up_relay(&cluster);
+    restore_relay(&cluster);
+    std::fs::remove_dir_all(cluster.directory().join("backup")).unwrap();
+    let [member, other_member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    uncounted.send(uncounted.open_conversation(&member), "in a new epoch");
+    let counted = SdkDevice::recover_account(&cluster, &key);
+    counted.revoke_device(uncounted.device_id(), TIMEOUT).unwrap();
+    let id = counted.upload(counted.create_group(&[member.account_id()])).conversation_id;
+    counted.submit(id, Change::AddMembers(vec![other_member.account_id()])).unwrap();
+    run_sync_rounds(&[&counted, &member, &other_member]);
+    assert_eq!(other_member.list_members(id).unwrap().len(), 3);
+    let recovered = SdkDevice::recover_account(&cluster, &key);
+    recovered.revoke_device(counted.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered]);
+    back_up_relay(&cluster);
+    restore_relay(&cluster);
+    keep_own_gap_open(&cluster, &recovered);
+
+    run_sync_rounds(&[&recovered, &member, &other_member]);
+    member.send_text(id, "after the restore").unwrap();
+    run_sync_rounds(&[&recovered, &member, &other_member]);
+    assert_eq!(other_member.read_texts(id), ["after the restore"]);
+}
+
 #[test]
 fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
     for has_lost_change in [false, true] {
@@ -208,8 +242,6 @@ fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
         let id = lost.upload(lost.create_group(&[member.account_id()])).conversation_id;
         let other_member = SdkDevice::create_account(&cluster);
         lost.publish(id, Change::AddMembers(vec![other_member.account_id()]));
-        // A correspondent that never answers keeps the own gap open.
-        lost.send(lost.open_conversation(&SdkDevice::create_account(&cluster)), "unanswered");
         run_sync_rounds(&[&lost, &member, &other_member]);
         back_up_relay(&cluster);
         if has_lost_change {
@@ -219,11 +251,12 @@ fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
         recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
         run_sync_rounds(&[&recovered]);
         restore_relay(&cluster);
+        keep_own_gap_open(&cluster, &recovered);
 
         run_sync_rounds(&[&recovered, &member, &other_member]);
-        recovered.send_text(id, "after the restore").unwrap();
+        member.send_text(id, "after the restore").unwrap();
         run_sync_rounds(&[&recovered, &member, &other_member]);
-        assert_eq!(recovered.sync_once().held_count > 0, has_lost_change);
+        assert_eq!(member.sync_once().held_count > 0, has_lost_change);
         assert_eq!(other_member.read_texts(id).is_empty(), has_lost_change);
     }
 }

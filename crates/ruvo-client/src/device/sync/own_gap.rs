@@ -127,10 +127,12 @@ impl HistorySync {
         let mut indexes =
             authors.iter().map(|author| author.device_index).chain(state.is_restored.then_some(own_index));
         // The proof outlasts the session, and a later loss of the relay's counts.
-        let has_all_changes = |index| self.send_counts.has_all_changes(index);
-        state.lacks_counted_changes |= indexes.clone().any(|index| has_all_changes(index) == Some(false));
-        state.lacks_counted_changes &=
-            !state.has_shared_operations && !indexes.all(|index| has_all_changes(index) == Some(true));
+        let unmatched_send_ids = &context.progress.unmatched_send_ids;
+        state.lacks_counted_changes = !state.has_shared_operations
+            && indexes.any(|index| match self.send_counts.has_all_changes(index) {
+                Some(has_all_changes) => !has_all_changes,
+                None => unmatched_send_ids.get(&index.0).is_some_and(|send_ids| !send_ids.is_empty()),
+            });
         if *state != old_state {
             context.report_gap_change();
             context.has_more_work = true;

@@ -93,6 +93,9 @@ impl SendCounts {
         if let Some(ReplacedCopy { incarnation, last_send_id, .. }) = context.progress.own_gap.replaced_copy {
             let end = IncarnationEnd { incarnation, accepted_send_id: last_send_id };
             self.compare_counts(&counts, own_index, &[end]);
+            if counts.lacks_changes(own_index, end) {
+                context.progress.unmatched_send_ids.entry(own_index.0).or_default().insert(incarnation, last_send_id);
+            }
         }
         // A relay that has lost data may have lost sends too.
         if context.progress.unknown_senders_at > 0 {
@@ -108,7 +111,7 @@ impl SendCounts {
     fn compare_saved_counts(&mut self, context: &Context, counts: &OperationCounts) {
         for (index, send_ids) in &context.progress.unmatched_send_ids {
             let index = DeviceIndex(*index);
-            let lacks_changes = send_ids.iter().any(|&(incarnation, accepted_send_id)| {
+            let lacks_changes = send_ids.iter().any(|(&incarnation, &accepted_send_id)| {
                 counts.lacks_changes(index, IncarnationEnd { incarnation, accepted_send_id })
             });
             *self.has_all_changes.entry(index).or_default() |= !lacks_changes;
@@ -128,14 +131,13 @@ impl HistorySync {
         let state = &mut self.send_counts;
         (state.is_awaited, self.must_review) = (false, true);
         let Some(counts) = state.stored_counts.take() else { return };
-        context.progress.unmatched_send_ids.clear();
         for device in &incarnations.devices {
             let mut ends = device.incarnations.clone();
             ends.retain(|end| end.incarnation != context.progress.incarnation.id);
             state.compare_counts(&counts, DeviceIndex(device.device_index), &ends);
             ends.retain(|&end| counts.lacks_changes(DeviceIndex(device.device_index), end));
             let send_ids = ends.iter().map(|end| (end.incarnation, end.accepted_send_id)).collect();
-            context.progress.unmatched_send_ids.push((device.device_index, send_ids));
+            context.progress.unmatched_send_ids.insert(device.device_index, send_ids);
         }
         state.stored_counts = Some(counts);
     }
