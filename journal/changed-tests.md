@@ -531,3 +531,11 @@ no longer counts as a lost majority, so completed sends must survive it, and a l
 ## A restored promotion of a former member
 
 If its first copy is lost, a promotion from a backup rightly fails once the promoted account has left. `wrong_failure` now accepts that.
+
+## A lost change of members that a restored outbox still holds
+
+`endless_hold` exempts an admin that cannot get back a counted change, but took the unsealed copy in its restored outbox for that change.
+It now also exempts a change that was acknowledged, is held again, and is on no other remaining device.
+
+`hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts` now sends from a member. The recovered admin's own message also
+awaits its absent correspondent, unless both members happen to answer late enough to be witnesses, so the test failed in 3 of 8 runs.

@@ -157,8 +157,20 @@ impl Oracle<'_> {
                 && change.action.changes_members()
                 && change.compute_earliest_upload_time() <= change.discarded_at
                 && !self.is_durable(change)
-                && devices.clone().all(|device| !device.stored_headers.contains(&change.number))
+                && (devices.clone().all(|device| !device.stored_headers.contains(&change.number))
+                    || self.has_only_held_copy(change))
         })
+    }
+
+    /// Whether `change` was acknowledged, and remains only in a restored outbox that never uploads it.
+    fn has_only_held_copy(&self, change: &Operation) -> bool {
+        let mut devices = self.record.devices.iter().enumerate();
+        change.is_restored
+            && change.acknowledged_at != NEVER
+            && change.settled_at == NEVER
+            && devices.all(|(number, device)| {
+                number == change.device || device.is_lost || !device.stored_headers.contains(&change.number)
+            })
     }
 
     pub(super) fn check_reorderings(&self, device: DeviceNumber, findings: &mut Findings) {
