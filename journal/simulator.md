@@ -188,6 +188,7 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | Two controllers change the map forever | Each leader's first delta restarted the other before it recorded a report, so the former voters never saw the later configuration | A starting leader sends its configuration to the map's previous leader, if that is no member. Rewriting the row at each start would let a stale leader erase the evidence of the move |
 | A removed node with an old disk never exits | The notices omitted the recoveries, which it had known before, and its request for them was ignored | Each new connection lists them again |
 | A shard waits for data that a voter has | That log had a recovery from before the voter's promotion, so the survey counted it as neither a voter's nor a learner's | It counts as a learner's, and is nominated |
+| A removed node of a second bootstrap keeps running | It ignored the notices of another bootstrap, and removed nodes get no request to stop | A notice counts if its sender joined after the node's map |
 | `DeviceSuperseded` without a copy | A new incarnation had no position, or a request reached another history | The position is kept, and only a login decides |
 
 On real processes, `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` failed in 2 of 7 runs. A replica first

@@ -172,6 +172,12 @@ impl Node {
                 node.has_requested_stop = notice.must_stop;
             }
         }
+        // A removed node gets no request to stop. A sender that joined after this node's map would have that authority.
+        if self.cluster_map.find_node(source).is_none()
+            && frame.messages.iter().any(|message| matches!(message.kind, Some(Kind::Removal(_))))
+        {
+            self.handle_removal();
+        }
         false
     }
 

@@ -65,3 +65,33 @@ impl Node {
         self.conflicts.is_removed || !self.cluster_map.has_member(self.node_id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use ruvo_controller::{ClusterMap, Policy};
+    use ruvo_protocol::{ClusterId, NodeId, Now};
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+    use crate::NodeConfig;
+    use crate::grid::tests::build_nodes;
+    use crate::peer_wire::{PeerFrame, PeerMessage};
+
+    #[test]
+    fn removal_by_another_bootstrap_counts_only_from_a_node_that_the_map_lacks() {
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
+        let (disk, now) = (SimulatedDisk::new(0), Now { instant: Instant::now(), wall_time_ms: 0 });
+        Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+        let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
+        node.output.bootstrap_id = Some(1);
+        let messages = vec![PeerMessage { kind: Some(Kind::Removal(Removal {})) }];
+        let frame = PeerFrame { messages, bootstrap_id: Some(2), ..PeerFrame::default() };
+        for (source, is_removed) in [(NodeId(1), false), (NodeId(3), true)] {
+            node.handle_peer_frame(source, frame.encode_to_vec().into(), now);
+            assert_eq!(node.is_removed(), is_removed);
+        }
+    }
+}
