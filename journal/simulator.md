@@ -193,3 +193,13 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 
 On real processes, `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` failed in 2 of 7 runs. A replica first
 heard of an intermediate configuration, and then ignored the conflict notices of its old peers as those of non-members.
+
+## Open
+
+- Seed 8,062,629 at `5381fd7`: after a lossy recovery, two replicas have a mailbox trimmed to 10 and the third to 0. The device's node
+  sees no need for a trim, so the third keeps acknowledged envelopes until the next acknowledgement or their expiry. The likely cause
+  is a checkpoint, which may hold trims from later entries that the recovery then lost. No send is lost.
+- Seed 13,032,767 at `856ad49` reports lost sends. Two of the shard's three current voters were rolled back 0.3 s after a move, and the
+  shard started a new epoch, as designed. The range was already at risk, so the oracle probably still had the earlier voters. That is not verified.
+- A child of an abandoned history whose version has passed its parent's still counts as the next shard, so a recovery of the parent cedes
+  those hashes to it. No seed has shown that.
