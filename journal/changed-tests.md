@@ -434,6 +434,8 @@ A model that wrote none of these changes read each. The [review](device-rules-re
 | An edit of a message that had failed | Yes. It affects only `wrong_failure`, and needs a restored target that failed no later than the edit |
 | A restored promotion of a former member | Yes. The promoted account's removal must overlap the restored operation |
 | The model's read state covers all copies of a message | Yes, for the changed rule. It compares exact results |
+| A lost change of members that a restored outbox still holds | Yes, for the same rule as the earlier exemption. The change must be acknowledged, and in no other remaining store |
+| The test of returned counts sends from a member | **No.** It dropped the admin's own hold after a lost removal, which it asserts again. It no longer shows that the admin's hold can [last a day](device-simulator.md#open-failures) without a loss |
 
 ## A lost delete, and damaged headers
 
