@@ -367,7 +367,10 @@ impl<R: Rng> Builder<'_, '_, R> {
                 counters.remove(range);
             }
             let Some(first) = counters.first().filter(|_| state.unread_count > 0) else { continue };
-            if has_pruned || membership.may_void(stream.device.account_id) {
+            // A removal voids its account's messages, and withholds the others' from it.
+            if has_pruned
+                || [stream.device.account_id, self.history.local_account_id()].iter().any(|&id| membership.may_void(id))
+            {
                 self.history.scan_stream(conversation_id, stream, *first.start(), &mut collect_hidden)?;
             }
             dots.insert(stream, counters);

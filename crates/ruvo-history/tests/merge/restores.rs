@@ -142,3 +142,17 @@ fn marker_for_a_reissue_covers_the_first_copy() {
         assert_eq!(get_summary(device, id).unread_count, 0);
     });
 }
+
+#[test]
+fn marker_does_not_cover_a_withheld_copy_whose_reissue_is_displayed_later() {
+    let ([mut admin, mut reader], id) = create_group(2);
+    reader.receive([&admin.send_text(id, "displayed", 10)]);
+    let [handle] = create_messages(&mut admin, id, ["withheld"]);
+    let mut restored = restore_backup(&admin, 0, &[handle]);
+    reader.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 20));
+    reader.receive([&admin.seal(handle, 30).operation.strip_content()]);
+    reader.publish(id, Change::MarkRead, 40);
+    reader.receive([&restored.seal(handle, 50).operation]);
+    assert_texts(&mut reader, id, &["displayed", "withheld"]);
+    assert_eq!(get_summary(&mut reader, id).unread_count, 1);
+}
