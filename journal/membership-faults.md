@@ -27,7 +27,7 @@ and blocks its thread. A limit of 30 s was too low: two large groups with a rela
 | `wrong_failure` of an add | After the removal of the only other admin, "all members have answered" was vacuous | The confirmation waits for that admin or for an account that it added |
 | `stale_state` | Only a member revealed its state that had raced with an add | A former member does too |
 | `leak` to a former member | Only an admin told an account that its add was voided, and the group had none | The add's author does too |
-| `endless_hold` in every group of a recovered admin | It saved only the fact that counted changes were missing. After a relay restore, it had no count to compare with the changes that it got back | It saves the unmatched counts. My first fix still cleared the flag only with a count for every lost device, so the flag is now derived from them |
+| `endless_hold` in every group of a recovered admin | It saved only the fact that counted changes were missing. After a relay restore, it had no count to compare with the changes that it got back | It saves the unmatched counts. My first fix still cleared the flag only with a count for every lost device, so the flag is now derived from them. Only a seed verifies that: my directed test passed without it, because its device never read a count |
 | `display_order` | A reissue dated a sealed message again, after later ones that were acknowledged | It gets the next timestamp. An equal one could replace the representing dot, and make a read message unread |
 | A new member kept a former one | A leaving that omitted it was revealed only by an admin | Its author reveals it too |
 | `leak` to a member that had left during a block | Its leaving omitted a new member, which had no gap and answered as a witness | A witness must be known to the gap's account. Gaps of a restore, a new device or a relay's loss are exempt, because each silent member would hold the group |

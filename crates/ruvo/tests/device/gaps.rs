@@ -206,7 +206,7 @@ fn keep_own_gap_open(cluster: &TestCluster, device: &SdkDevice) {
 }
 
 #[test]
-fn hold_ends_if_counted_changes_return_although_another_lost_device_has_no_count() {
+fn member_sends_after_two_recoveries_of_the_admin_and_two_relay_restores() {
     let cluster = TestCluster::start();
     let (uncounted, key) = SdkDevice::create_recoverable_account(&cluster);
     back_up_relay(&cluster);
