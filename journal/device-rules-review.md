@@ -199,6 +199,17 @@ Both builds with thin LTO, on 8 cores of an idle 32-vCPU AMD EPYC guest, in four
 That is 3% slower, and within the noise. Before that run, a receipt in a backlog stopped being decrypted twice, and an outgoing content
 hashed twice. The benchmark's catch-up has neither, so their gain is not measured.
 
+After the later fixes, two 8-vCPU guests each ran three alternating rounds of three runs, both builds with one codegen unit and no LTO:
+
+| Build | First guest: median; range | Second guest |
+|---|---|---|
+| 571889e | 3.12; 2.81 to 4.42 s | 4.28; 3.94 to 4.45 s |
+| 793a86d | 3.28; 2.86 to 7.00 s | 4.32; 3.83 to 5.10 s |
+
+That is 5% and 1% slower, on noisy hosts. The three slowest runs of the first guest were its last round, and I did not find their cause.
+An attempt with dc6e67e had shown about 15%, but only the older commit's release profile has one codegen unit, and without LTO the newer
+build did not inline the curve arithmetic.
+
 The whole benchmark takes 760 s of CPU time instead of 298. Its 51 senders never received, and now apply their mailboxes before each
 group operation.
 

@@ -1,0 +1,36 @@
+# Scans of new seeds
+
+## Problem
+
+The relay's simulator should pass 200,000 new seeds, and the device's 20,000. A seed replays only on one build, so every fix draws a
+new sample. A scan measures a failure rate, and the same range passing later proves no fix. Each fix was therefore applied to the
+scanned commit where its trace allowed that.
+
+## Results
+
+Each row followed the fixes for the row above. The checks and the generated faults changed between rows.
+
+| Commit | Relay: failed seeds | Device: failed seeds | Change of the simulators |
+|---|---|---|---|
+| d0a2d6e | 48 of 32,000 | | |
+| 510a392 | 40 of 48,000 | | |
+| 27d6d58 | 35 of 63,000 | | |
+| a72c124 | 16 of 76,000 | | |
+| 1d3ec06 | 21 of 85,500 | | |
+| caabf7e | 12 of 94,500, and 2 did not end | | |
+| 1b90b36 | 11 of 160,000 | 4 of 20,000 | |
+| 60cd9f9 | 14 of 200,000 | 1 of 20,000 | |
+| d914177 | 6 of 151,500 | 8 of 21,600 | Four narrower exemptions in each oracle |
+| 39a9c53 | 8 of 200,000 | 40 of 28,000 | Damaged headers, and two directed sequences of actions |
+| 0f9d066 | 7 of 198,000 | 8 of 20,000 | |
+| 5381fd7 | 4 of 223,000 | 4 of 20,000 | Four more narrowed exemptions of the relay's oracle |
+
+The causes are in [simulator.md](simulator.md) and [device-simulator.md](device-simulator.md), which also list the open failures.
+
+## What the scans showed
+
+- The device's 1 of 20,000 was too good: wide exemptions had hidden leaks. One exemption of the relay's oracle hid a fork in the same way.
+- Fixes cause failures too. One new rule for holds caused 31 or more of the 40, after passing 1,500 seeds twice. A change of a rule needs the
+  full 20,000, which take about 4 core-hours.
+- The relay's rate has stayed between 2 and 7 in 100,000 for six scans. Many of the causes are forks of the controller's map that later
+  merge, often with a split. Repairing each merged state has not converged. Refusing to merge forked maps has not been tried.
