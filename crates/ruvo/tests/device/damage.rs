@@ -60,6 +60,30 @@ fn only_admin_of_a_large_group_gets_its_damaged_message_from_a_member() {
 }
 
 #[test]
+fn member_of_a_large_group_gets_a_message_that_its_author_and_the_admin_have_pruned() {
+    let cluster = TestCluster::start();
+    let [admin, author, reader] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let members = [(); 30].map(|()| SdkDevice::create_account(&cluster));
+    let account_ids: Vec<_> = members.iter().chain([&author, &reader]).map(|it| it.account_id()).collect();
+    let group_id = admin.upload(admin.create_group(&account_ids)).conversation_id;
+    author.sync_once();
+    author.send(group_id, "pay 100");
+    for device in [&admin, &author] {
+        device.sync_once();
+        assert_eq!(device.prune_history(None, u64::MAX).unwrap(), 1);
+    }
+    reader.sync_once();
+    let reader = damage_file(reader, "contents", b"100");
+    assert!(reader.read_texts(group_id).is_empty());
+
+    run_sync_rounds(&[&reader, &admin, &author]);
+    for device in members.iter().chain([&reader]) {
+        device.sync_once();
+    }
+    assert_converged(&[&reader], group_id, &["pay 100"]);
+}
+
+#[test]
 fn supplier_finds_its_damaged_content_and_repairs_both_devices() {
     check_damaged_supplier(|phone, _| damage_file(phone, "contents", b"100"));
 }

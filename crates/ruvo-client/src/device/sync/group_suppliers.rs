@@ -142,6 +142,18 @@ impl HistorySync {
     }
 }
 
+/// Whether a device that was named for the group `id` after `opened_at` has answered.
+pub(super) fn has_supplier_answered(
+    context: &Context,
+    peers: &Peers,
+    id: ConversationId,
+    opened_at: u64,
+) -> Result<bool> {
+    Ok(context.store.group_suppliers().load(id)?.iter().any(|(device, &requested_at)| {
+        requested_at > opened_at && peers.get(device).is_some_and(|peer| peer.answered_at >= requested_at)
+    }))
+}
+
 /// Returns whose operations a device of `responder` supplies to a device of `requester`, which may ask for all authors.
 pub(super) fn select_filter(
     history: &mut History<'_>,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use ruvo_history::ConversationId;
 
-use super::group_suppliers::list_suppliers;
+use super::group_suppliers::{has_supplier_answered, list_suppliers};
 use super::review::is_waiting_for_own_devices;
 use super::{ANSWER_TIMEOUT_MS, HistorySync, advance_sync_clock, compute_past_time, resolve_peers};
 use crate::Result;
@@ -47,13 +47,15 @@ impl HistorySync {
             || peers
                 .iter()
                 .any(|(device, peer)| peer.answered_at > opened_at && account_ids.contains(&device.account_id));
-        if is_answered || opened_at < compute_past_time(context, ANSWER_TIMEOUT_MS) {
-            // An ordinary member's answer would offer the group.
-            if members.iter().all(|member| {
-                member.is_admin
-                    || member.account_id == context.account_id()
-                    || !account_ids.contains(&member.account_id)
-            }) {
+        let has_timed_out = opened_at < compute_past_time(context, ANSWER_TIMEOUT_MS);
+        if is_answered || has_timed_out {
+            // An ordinary member's answer would offer the group, but it may stay offline or have pruned its history.
+            let expects_offer = members.iter().any(|member| {
+                !member.is_admin
+                    && member.account_id != context.account_id()
+                    && account_ids.contains(&member.account_id)
+            });
+            if !expects_offer || has_timed_out || has_supplier_answered(context, &peers, id, opened_at)? {
                 self.name_daily_suppliers(context, &mut peers, id, &members, opened_at)?;
             }
             account_ids.extend(list_suppliers(&members));
