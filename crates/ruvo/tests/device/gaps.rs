@@ -267,6 +267,34 @@ fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
 }
 
 #[test]
+fn restored_admin_keeps_the_count_of_its_other_copy_across_a_relay_restore() {
+    for has_lost_change in [false, true] {
+        let cluster = TestCluster::start();
+        let ([admin, member, other_member], id) = create_group(&cluster);
+        // After a loss on the relay, only the login supplies a count.
+        back_up_relay(&cluster);
+        restore_relay(&cluster);
+        run_sync_rounds(&[&admin, &member, &other_member]);
+        let restored = admin.copy(&cluster);
+        admin.publish(id, Change::AddAdmins(vec![member.account_id()]));
+        run_sync_rounds(&[&admin, &member, &other_member]);
+        if has_lost_change {
+            admin.publish(id, Change::RemoveMembers(vec![other_member.account_id()]));
+        }
+        run_sync_rounds(&[&restored]);
+        let restored = restored.copy(&cluster);
+        restore_relay(&cluster);
+        keep_own_gap_open(&cluster, &restored);
+
+        run_sync_rounds(&[&restored, &member, &other_member]);
+        restored.send_text(id, "after the restore").unwrap();
+        run_sync_rounds(&[&restored, &member, &other_member]);
+        assert_eq!(restored.sync_once().held_count > 0, has_lost_change);
+        assert_eq!(other_member.read_texts(id).is_empty(), has_lost_change);
+    }
+}
+
+#[test]
 fn answer_of_a_former_member_does_not_end_the_hold_of_a_restored_admin() {
     let cluster = TestCluster::start();
     let [admin, former_member, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
