@@ -176,6 +176,7 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | A shard waits for a running voter | A replica of an abandoned child had the same range, and counted as its unsplit parent | A parent starts at a lower hash |
 | Replicas of one bootstrap join another, and `status` splits their majority | Nodes took entries while the `bootstrap_id` was only in memory, restarted, and adopted another | The ID is stored first |
 | A removed node stays stopped after a fork of the map undoes its removal | The simulator's processes do not exit, so its operator saw no node to start | It restarts that node |
+| `status` calls a child empty, and its forced recovery supersedes intact data | The only copy was in a parent that was over 200 entries behind in applying its log | A committed split counts as under way until it is applied |
 | A drain never ends | A report of a node's previous process arrived last, and named the only receiver as silent | The receipt for another process causes a new report |
 | A move never starts, and the map changes forever | The shard had met a target of an abandoned controller, whose versions start at the wall time. Each new target was higher by 1 | The next target's version exceeds the met one, whatever the map's version is |
 | A split never happens | Two forks of the map gave one ID to children of different versions of the parent, and a replica of the abandoned child held it | The ID depends on that version too. Discarding the replica would leave a tombstone, which blocks the split as well |
@@ -196,6 +197,11 @@ heard of an intermediate configuration, and then ignored the conflict notices of
 
 ## Open
 
+- Seed 8,122,036 at `5381fd7`: after all six disks were wiped and some rolled back, `status` alternates between a forced recovery of
+  the controller and the discard of the nodes that ran it. The third discard takes a shard's majority, whose files stay in the quarantine.
+  The likely cause is a controller replica of an abandoned history, whose recovery the map refutes each time. That is not verified.
+- A removed node that joins another bootstrap ignores the notice of its removal, and members ignore its frames, so `status` does not
+  name it. A quorum of such nodes would presumably serve an empty cluster. The notice could also carry a conflict's request to stop.
 - Seed 8,062,629 at `5381fd7`: after a lossy recovery, two replicas have a mailbox trimmed to 10 and the third to 0. The device's node
   sees no need for a trim, so the third keeps acknowledged envelopes until the next acknowledgement or their expiry. The likely cause
   is a checkpoint, which may hold trims from later entries that the recovery then lost. No send is lost.

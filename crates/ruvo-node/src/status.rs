@@ -86,7 +86,7 @@ pub struct ShardStatus {
     /// Whether the node's map does not list it. If that lasts, it is from another history or ahead of the map.
     #[serde(default)]
     pub is_unlisted: bool,
-    /// Whether it has paused applying for the checkpoint of a split.
+    /// Whether it has a committed split to apply or to write, and so the data of that child.
     pub is_splitting: bool,
     /// Random. It changes when the shard may have lost data. That of the controller is 0 until then.
     pub epoch: u64,
@@ -173,7 +173,7 @@ impl Node {
         let shards = self.replicas.iter().map(|(&shard_id, replica)| ShardStatus {
             outbox_operation_count: replica.shard.outbox().operation_count(),
             oldest_outbox_position: replica.shard.outbox().oldest_position(),
-            is_splitting: replica.split.is_applying_paused(),
+            is_splitting: replica.split.is_applying_paused() || self.replication.has_unapplied_split(shard_id),
             connected_account_count: replica.devices.len(),
             unstored_bytes: replica.shard.modified_bytes() + replica.shard.checkpoint_bytes(),
             ..describe_group(shard_id, replica.shard.epoch())

@@ -45,6 +45,11 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether the log has a committed split that has yet to create its child.
+    pub fn has_unapplied_split(&self) -> bool {
+        self.find_configuration(self.commit_index()).range() != self.applied_configuration().range()
+    }
+
     /// Whether the last applied entry is a split whose checkpoint is not durable yet.
     pub(super) fn is_splitting(&self) -> bool {
         self.pending_split.is_some()

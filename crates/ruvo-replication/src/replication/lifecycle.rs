@@ -103,6 +103,11 @@ impl Replication {
         self.update_peers();
     }
 
+    /// Whether the log of the replica of `shard` has a committed split that has yet to create its child.
+    pub fn has_unapplied_split(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(Replica::has_unapplied_split)
+    }
+
     /// Whether the replica of `shard` knows of its removal, so that [`Event::ReplicaRemoved`] or a conflict follows.
     pub fn is_removal_pending(&self, shard: ShardId) -> bool {
         self.replicas.get(&shard).is_some_and(Replica::has_removal)

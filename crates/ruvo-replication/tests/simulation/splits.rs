@@ -415,3 +415,17 @@ fn the_child_of_an_abandoned_history_does_not_delay_another_child_with_its_range
     cluster.update_node(1, |process, _| process.replication.create_replica(other_child, configuration));
     assert_eq!(cluster.list_local_shards(1), [SHARD, child, other_child]);
 }
+
+#[test]
+fn a_replica_reports_a_committed_split_until_it_has_created_the_child() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, true));
+    assert!(!cluster.get_process(2).replication.has_unapplied_split(SHARD));
+    let child = split_shard(&mut cluster);
+    cluster.run_until(1000, |cluster| cluster.get_process(2).replication.has_unapplied_split(SHARD));
+    assert_eq!(cluster.get_status(2, child), None);
+
+    cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, false));
+    cluster.run_until(1000, |cluster| cluster.get_status(2, child).is_some());
+    assert!(!cluster.get_process(2).replication.has_unapplied_split(SHARD));
+}
