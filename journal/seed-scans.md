@@ -24,6 +24,7 @@ Each row followed the fixes for the row above. The checks and the generated faul
 | 39a9c53 | 8 of 200,000 | 40 of 28,000 | Damaged headers, and two directed sequences of actions |
 | 0f9d066 | 7 of 198,000 | 8 of 20,000 | |
 | 5381fd7 | 4 of 223,000 | 4 of 20,000 | Four more narrowed exemptions of the relay's oracle |
+| 060f99d | 0 of 17,000 | 3 of 20,000 | |
 
 The causes are in [simulator.md](simulator.md) and [device-simulator.md](device-simulator.md), which also list the open failures.
 
