@@ -35,3 +35,14 @@ The causes are in [simulator.md](simulator.md) and [device-simulator.md](device-
   full 20,000, which take about 4 core-hours.
 - The relay's rate has stayed between 2 and 7 in 100,000 for six scans. Many of the causes are forks of the controller's map that later
   merge, often with a split. Repairing each merged state has not converged. Refusing to merge forked maps has not been tried.
+
+## Failures that no fix explains
+
+| Check | Failure | What is known |
+|---|---|---|
+| `watch_prints_changes_reconnects_and_lets_other_commands_run` | Once at a load average of about 115; its output was not kept | 150 later runs passed, 12 at a time on 4 cores. The cause is still present |
+| Device seed 3002608 at 683cce7, with `--damage-headers` | `false_gap` in a conversation without damage | The peer may have answered just before its own gap closed. Not confirmed |
+| Device seed 3501815, shortly before 8f46d8e, with the options of 3501344 | `endless_hold` | Not diagnosed |
+| A restore of a local cluster, beside other local clusters | A stopped node could not bind its port again | Another process probably took the port meanwhile. The next run passed |
+
+The relay's scan of 060f99d has only 17,000 seeds, because I stopped its machines too early.
