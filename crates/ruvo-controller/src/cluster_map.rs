@@ -240,6 +240,11 @@ impl ClusterMap {
         self.find_node(node_id).is_some_and(|node| node.state != NodeState::Removed)
     }
 
+    /// Whether `node_id` is listed as removed. An unlisted node may have joined after this map.
+    pub fn has_removed(&self, node_id: NodeId) -> bool {
+        self.find_node(node_id).is_some_and(|node| node.state == NodeState::Removed)
+    }
+
     /// Returns the nodes that were not removed.
     pub fn list_members(&self) -> impl Iterator<Item = &NodeInfo> {
         self.nodes.iter().filter(|node| node.state != NodeState::Removed)

@@ -79,8 +79,7 @@ impl ClusterClock {
 
     /// Forgets the nodes that `map` has removed. Their frames are ignored, so nothing would correct a wrong reading.
     pub fn forget_removed_peers(&mut self, map: &ClusterMap) {
-        let is_removed = |&node_id: &NodeId| map.find_node(node_id).is_some() && !map.has_member(node_id);
-        for node_id in Vec::from_iter(self.peers.keys().copied().filter(is_removed)) {
+        for node_id in Vec::from_iter(self.peers.keys().copied().filter(|&node_id| map.has_removed(node_id))) {
             self.forget_peer(node_id);
         }
     }

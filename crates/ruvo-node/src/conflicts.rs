@@ -184,8 +184,7 @@ impl Node {
     /// During a conflict, contacts every node: one that has only peers of its own side would continue to serve.
     pub(crate) fn send_conflict_notices(&mut self) {
         let conflicts = &mut self.conflicts;
-        let is_removed =
-            |node_id| self.cluster_map.find_node(node_id).is_some() && !self.cluster_map.has_member(node_id);
+        let is_removed = |node_id| self.cluster_map.has_removed(node_id);
         let is_stopped = conflicts.is_stopped();
         conflicts.foreign_nodes.retain(|&node_id, node| {
             !is_removed(node_id) && (is_stopped || self.now.instant < node.last_frame_at + REPORT_LIFETIME)

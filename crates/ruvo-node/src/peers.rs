@@ -49,7 +49,7 @@ impl Node {
         let is_member = self.cluster_map.has_member(node_id);
         if self.conflicts.is_discarding() {
             return;
-        } else if !is_member && self.cluster_map.find_node(node_id).is_some() {
+        } else if self.cluster_map.has_removed(node_id) {
             return tracing::warn!(%node_id, "ignoring a frame from a node that was removed");
         }
         let frame = match PeerFrame::decode(frame).inspect(|frame| self.handle_clock_readings(node_id, frame)) {

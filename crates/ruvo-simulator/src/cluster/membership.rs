@@ -93,7 +93,7 @@ impl Cluster {
     /// Starts an empty machine for each node whose removal all members have lost, since the status reports it as down.
     pub fn replace_removed_nodes(&mut self, scheduler: &mut Scheduler) {
         for node_id in self.scenario.list_node_ids() {
-            let has_removal = |map: &ClusterMap| map.find_node(node_id).is_some() && !map.has_member(node_id);
+            let has_removal = |map: &ClusterMap| map.has_removed(node_id);
             if self.hosts[node_id.0 as usize].membership == Membership::Removed
                 && self.is_connected()
                 && !self.list_maps().any(has_removal)
