@@ -151,7 +151,8 @@ impl Node {
     /// Submits the connection's acknowledged sequence, unless the shard has applied it.
     pub(crate) fn resubmit_trim(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
         let Some(session) = self.connections.get_session(connection_id) else { return Ok(()) };
-        if session.load_device(&mut self.replicas)?.mailbox.trimmed_sequence() < session.delivery.acknowledged_sequence
+        if session.load_device(&mut self.replicas)?.mailbox.applied_trim_sequence()
+            < session.delivery.acknowledged_sequence
         {
             self.submit_trim(connection_id, TRIM_DELAY);
         }

@@ -196,7 +196,8 @@ pub fn copy_recipient_result(result: &RecipientResult) -> RecipientResult {
 
 /// No mailbox reaches the sequence `i64::MAX`, so appends cannot overflow.
 fn is_valid_mailbox(record: &MailboxRecord) -> bool {
-    record.trimmed_sequence <= record.last_sequence && record.last_sequence < i64::MAX as u64
+    (record.early_trim_count..=record.last_sequence).contains(&record.trimmed_sequence)
+        && record.last_sequence < i64::MAX as u64
 }
 
 fn copy_result(result: &SendResult) -> SendResult {

@@ -8,7 +8,6 @@ use crate::format::MailboxRecord;
 /// others in chunks.
 pub struct Mailbox {
     tail: Tail,
-    trimmed_sequence: u64,
     /// What the store holds once the checkpoint being written, if any, completes.
     stored: MailboxRecord,
     /// The address of the last envelope in `stored`. It leaves the log when that checkpoint completes.
@@ -17,10 +16,11 @@ pub struct Mailbox {
     previous_stored_sequence: u64,
 }
 
-/// The end of a mailbox.
+/// The part of a mailbox that log entries change.
 #[derive(Clone, Copy, Default)]
 pub struct Tail {
     sequence: u64,
+    applied_trim_sequence: u64,
     address: LogAddress,
     /// The size of the envelopes since the last checkpoint began.
     recent_bytes: u64,
@@ -36,14 +36,20 @@ pub struct LoggedOperation {
 
 impl Mailbox {
     pub(crate) fn new(stored: MailboxRecord) -> Self {
-        let MailboxRecord { trimmed_sequence, last_sequence, .. } = stored;
-        let tail = Tail { sequence: last_sequence, ..Tail::default() };
-        Self { tail, trimmed_sequence, stored, stored_address: tail.address, previous_stored_sequence: last_sequence }
+        let applied_trim_sequence = stored.trimmed_sequence - stored.early_trim_count;
+        let tail = Tail { sequence: stored.last_sequence, applied_trim_sequence, ..Tail::default() };
+        Self { tail, stored, stored_address: tail.address, previous_stored_sequence: stored.last_sequence }
     }
 
-    /// The highest acknowledged sequence.
+    /// The highest sequence that this replica knows to be acknowledged. It has no envelopes through it.
     pub fn trimmed_sequence(&self) -> u64 {
-        self.trimmed_sequence
+        self.tail.applied_trim_sequence.max(self.stored.trimmed_sequence)
+    }
+
+    /// The highest sequence that the applied entries have trimmed, which is the same on every replica. It is below
+    /// [`Self::trimmed_sequence`] if the loaded checkpoint has a trim that is not replayed yet, or that the log has lost.
+    pub fn applied_trim_sequence(&self) -> u64 {
+        self.tail.applied_trim_sequence
     }
 
     /// The sequence of the last envelope ever appended.
@@ -65,6 +71,7 @@ impl Mailbox {
             sequence: self.tail.sequence + 1,
             address: log.append_envelope(self.tail.address, operation.address, header),
             recent_bytes: self.tail.recent_bytes + operation.credit_bytes + header.len() as u64,
+            ..self.tail
         };
     }
 
@@ -74,7 +81,7 @@ impl Mailbox {
             "trim sequence {sequence} exceeds last_sequence {}",
             self.tail.sequence
         );
-        self.trimmed_sequence = self.trimmed_sequence.max(sequence);
+        self.tail.applied_trim_sequence = self.tail.applied_trim_sequence.max(sequence);
     }
 
     /// Returns the addresses of the envelopes after `sequence`, newest first. They must all be in `log`.
@@ -90,10 +97,10 @@ impl Mailbox {
     }
 
     /// Plans a checkpoint of the mailbox as it was at `tail`, but with all trims up to now, and returns its record.
-    /// Replaying those trims later has no effect, so the store may have them early.
+    /// The record counts the trims after `tail` separately, because a recovery may lose their entries.
     pub(crate) fn plan_checkpoint(&mut self, tail: Tail) -> (MailboxRecord, ChunkChanges) {
         let previous = self.stored;
-        let trimmed_sequence = self.trimmed_sequence.min(tail.sequence);
+        let trimmed_sequence = self.trimmed_sequence().min(tail.sequence);
         let had_chunks = previous.trimmed_sequence < previous.last_sequence;
         let keeps_chunks = trimmed_sequence < previous.last_sequence;
         let trimmed_ends = if !had_chunks || trimmed_sequence == previous.trimmed_sequence {
@@ -105,7 +112,8 @@ impl Mailbox {
         };
 
         let envelope_count = tail.sequence - trimmed_sequence.max(previous.last_sequence);
-        self.stored = MailboxRecord { trimmed_sequence, last_sequence: tail.sequence, ..previous };
+        let early_trim_count = trimmed_sequence - tail.applied_trim_sequence;
+        self.stored = MailboxRecord { trimmed_sequence, early_trim_count, last_sequence: tail.sequence, ..previous };
         (self.stored_address, self.previous_stored_sequence) = (tail.address, previous.last_sequence);
         if envelope_count > 0 {
             self.stored.has_single_chunk = !keeps_chunks && tail.recent_bytes < CHUNK_BYTES;

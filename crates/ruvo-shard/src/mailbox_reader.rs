@@ -90,14 +90,17 @@ impl Shard {
             Some(PositionStatus::Unknown) => Some(mailbox.trimmed_sequence()),
             Some(PositionStatus::Lost) => None,
         };
+        // Every committed trim is applied, so the log has lost this one. Another replica may have kept those envelopes and
+        // issued the cursor, which then proves no other copy of the device.
+        let trimmed_sequence = mailbox.trimmed_sequence();
+        let precedes_lost_trim = (mailbox.applied_trim_sequence()..trimmed_sequence).contains(&delivered_sequence);
         let reason = if !is_current_epoch {
             ResyncReason::EpochChanged
-        } else if Some(delivered_sequence) > verified_sequence {
+        } else if Some(delivered_sequence) > verified_sequence || precedes_lost_trim {
             ResyncReason::CursorAhead
         } else {
             return Ok(Ok(reader));
         };
-        let trimmed_sequence = mailbox.trimmed_sequence();
         Ok(Err(ResyncRequired {
             first_missing_sequence: 0,
             ..reader.build_resync(reason, self.build_cursor(cluster_id, trimmed_sequence))

@@ -55,6 +55,35 @@ fn an_envelope_that_is_trimmed_during_the_checkpoint_delay_is_never_stored() {
 }
 
 #[test]
+fn a_checkpointed_trim_whose_entry_is_lost_is_not_applied_and_proves_no_other_copy() {
+    let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    for (send_sequence, body) in (1..).zip(["first", "second", "third", "fourth"]) {
+        shard.apply(sender.build_send(send_sequence, &[&recipient], body));
+    }
+    shard.apply(recipient.build_trim(1));
+    shard.shard.begin_checkpoint();
+    shard.apply(recipient.build_trim(3));
+    let write = shard.shard.prepare_checkpoint_write(usize::MAX).unwrap();
+    shard.commit(write);
+
+    // A later checkpoint keeps the distinction, until the log has the trim again.
+    for (trim_sequence, expected_reason) in [(1, ResyncReason::CursorAhead), (3, ResyncReason::Trimmed)] {
+        shard.restart();
+        shard.apply(recipient.build_trim(trim_sequence));
+        shard.write_checkpoint();
+        shard.restart();
+        let mailbox = &shard.shard.load_account(recipient.id()).unwrap().unwrap().devices[0].mailbox;
+        assert_eq!((mailbox.applied_trim_sequence(), mailbox.trimmed_sequence()), (trim_sequence, 3));
+        for (cursor, expected_reason) in [(0, ResyncReason::Trimmed), (1, expected_reason), (2, expected_reason)] {
+            let resync = shard.read_bodies(&recipient, cursor).unwrap_err();
+            assert_eq!((resync.reason(), resync.resume_cursor.unwrap().sequence), (expected_reason, 3));
+        }
+        assert_eq!(shard.read_bodies(&recipient, 3).unwrap(), ["fourth"]);
+    }
+}
+
+#[test]
 fn one_wrong_clock_neither_expires_nor_keeps_envelopes() {
     let derive_bounds = |clocks_ms: &mut [u64]| {
         AdvanceTime::from_clocks(clocks_ms, 3, RETENTION_MS).map(|time| (time.earliest_ms, time.latest_ms))
