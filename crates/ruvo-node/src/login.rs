@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ruvo_protocol::wire::{AppendDeviceList, Error, ErrorCode, Login, SignUp, Welcome, server_message};
+use ruvo_protocol::wire::{
+    AppendDeviceList, Error, ErrorCode, Login, ReplacedIncarnation, SignUp, Welcome, server_message,
+};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
 use ruvo_shard::format::{CreateAccount, Fence, RedeemToken, StartIncarnation, shard_request};
 use ruvo_shard::{PositionStatus, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation};
@@ -30,7 +32,7 @@ pub struct PendingLogin {
     signed_text: Vec<u8>,
     login: Login,
     is_verified: bool,
-    replaced_active_incarnation: bool,
+    replaced_incarnations: Vec<ReplacedIncarnation>,
     /// Whether its request replaces the incarnation that the shard had, whichever that was.
     is_replacing_any_incarnation: bool,
     /// The request to make once the one in flight succeeds.
@@ -114,7 +116,7 @@ impl Node {
             signed_text: build_login_text(self.cluster_map.cluster_id, &nonce, account_id, login.device_index),
             login,
             is_verified: false,
-            replaced_active_incarnation: false,
+            replaced_incarnations: Vec::new(),
             is_replacing_any_incarnation: false,
             next_request: None,
         }));
@@ -213,10 +215,15 @@ impl Node {
             } else {
                 (pending.login.replaced_incarnation, 0)
             };
-            pending.replaced_active_incarnation |= is_rolled_back
-                && ![0, incarnation].contains(&replaced_incarnation)
-                && listed_device.sends.epoch == epoch;
-            welcome.replaced_active_incarnation = pending.replaced_active_incarnation;
+            let sends = &listed_device.sends;
+            if is_rolled_back && ![0, incarnation].contains(&sends.incarnation) && sends.epoch == epoch {
+                pending.replaced_incarnations.push(ReplacedIncarnation {
+                    incarnation: sends.incarnation,
+                    accepted_sequence: sends.accepted_sequence,
+                    accepted_send_id: sends.accepted_send_id,
+                });
+            }
+            welcome.replaced_incarnations = pending.replaced_incarnations.clone();
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
             welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(|_| true));
             let keys = shard.read_login_keys(device, incarnation)?;

@@ -120,8 +120,8 @@ pub enum StopReason {
     #[error("the home shard may have lost data, and has the new epoch {epoch:#x}")]
     EpochChanged {
         epoch: u64,
-        /// Whether another copy of the device has logged in during that epoch.
-        has_other_copy: bool,
+        /// Those that had logged in during that epoch: of another copy of the device, or former ones of this store.
+        replaced_incarnations: Vec<wire::ReplacedIncarnation>,
     },
     /// Start a new incarnation that replaces `current_incarnation`. Even acknowledged sends may not be delivered. If the
     /// cursor has no position, set its epoch to [`crate::UNVERIFIABLE_CURSOR_EPOCH`].

@@ -7,6 +7,7 @@ use ruvo_protocol::ClientConfig;
 use ruvo_protocol::wire::{ErrorCode, ResyncReason, ResyncRequired, Welcome};
 use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReason, UNVERIFIABLE_CURSOR_EPOCH};
 
+use super::former_sends::FormerSends;
 use super::step::SessionEnd;
 use super::sync::{check_replacement_delay, describe_replaced_copy};
 use super::uplink::Uplink;
@@ -117,7 +118,11 @@ impl Device {
             StopReason::CloneDetected { accepted_send_id, .. } => {
                 self.handle_restore(incarnation, describe_replaced_copy(&self.context, accepted_send_id))?
             }
-            StopReason::EpochChanged { has_other_copy, .. } => self.handle_relay_loss(incarnation, has_other_copy)?,
+            StopReason::EpochChanged { replaced_incarnations, .. } => {
+                let former_sends = FormerSends::load(&self.context.store)?;
+                let has_other_copy = !replaced_incarnations.iter().all(|replaced| former_sends.includes(replaced));
+                self.handle_relay_loss(incarnation, has_other_copy)?
+            }
             StopReason::RolledBack { current_incarnation } => {
                 if let Some(cursor) = self.context.progress.cursor.as_mut().filter(|cursor| cursor.position.is_none()) {
                     cursor.epoch = UNVERIFIABLE_CURSOR_EPOCH;
@@ -191,6 +196,7 @@ impl Device {
         former_ids.splice(..0, [id, replaced_incarnation]);
         former_ids.dedup();
         former_ids.truncate(MAX_FORMER_INCARNATION_COUNT);
+        FormerSends::record_incarnation(&self.context.store, &self.context.progress)?;
         self.context.progress.incarnation =
             Incarnation { epoch: self.epoch(), position, ..Incarnation::generate(replaced_incarnation) };
         self.context.history.set_incarnation(self.context.progress.incarnation.id);

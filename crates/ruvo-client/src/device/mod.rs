@@ -17,6 +17,7 @@ mod accept;
 mod context;
 mod decryption;
 mod delivery_receipts;
+mod former_sends;
 mod history_access;
 mod inbox;
 mod login;

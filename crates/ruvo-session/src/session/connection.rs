@@ -362,9 +362,8 @@ impl Session {
         self.addresses.handle_welcome(&welcome.replica_addresses);
         if let Some(login) = &mut self.login {
             if *login.epoch.get_or_insert(epoch) != epoch {
-                return Err(
-                    StopReason::EpochChanged { epoch, has_other_copy: welcome.replaced_active_incarnation }.into()
-                );
+                let replaced_incarnations = welcome.replaced_incarnations;
+                return Err(StopReason::EpochChanged { epoch, replaced_incarnations }.into());
             }
             // The position is from the replaced incarnation, and the new one has nothing to lose yet.
             welcome.is_rolled_back &= std::mem::take(&mut login.replaced_incarnation) == 0;

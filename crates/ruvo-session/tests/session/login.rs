@@ -42,7 +42,7 @@ fn new_epoch_stops_the_session() {
     fixture.log_in(SendAck::default());
     assert_eq!(
         fixture.take_events(),
-        [Event::Stopped(StopReason::EpochChanged { epoch: EPOCH, has_other_copy: false })]
+        [Event::Stopped(StopReason::EpochChanged { epoch: EPOCH, replaced_incarnations: Vec::new() })]
     );
     assert_eq!(fixture.session.poll_timeout(), None);
 }

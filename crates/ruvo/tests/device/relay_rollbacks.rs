@@ -1,8 +1,10 @@
 //! Machines that reboot with old disks, which replication cannot tell from a power loss.
 
+use ruvo_client::GapCause;
 use ruvo_cluster::LocalNode;
 
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, wait_for_trim};
 
 fn save_disks(cluster: &TestCluster) {
@@ -85,4 +87,45 @@ fn a_device_repeats_the_blocks_that_the_relay_lost() {
     roll_back_disks(&cluster);
     laptop.sync_once();
     assert_eq!(laptop.list_blocked_accounts(TIMEOUT).unwrap(), [stranger.account_id()]);
+}
+
+#[test]
+fn devices_that_return_from_another_epoch_keep_no_gap() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&laptop);
+    run_sync_rounds(&[&laptop, &friend]);
+    back_up_relay(&cluster);
+    save_disks(&cluster);
+    restore_relay(&cluster);
+    run_sync_rounds(&[&laptop, &friend]);
+    laptop.send(conversation_id, "first");
+    friend.sync_once();
+    friend.send(conversation_id, "second");
+
+    roll_back_disks(&cluster);
+    run_sync_rounds(&[&laptop, &friend]);
+    assert_converged(&[&laptop, &friend], conversation_id, &["first", "second"]);
+    assert!(!laptop.has_gap(conversation_id) && !friend.has_gap(conversation_id));
+}
+
+#[test]
+fn a_device_that_returns_from_another_epoch_detects_a_copy_that_used_its_former_incarnation() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let notes_id = laptop.upload(laptop.create_group(&[])).conversation_id;
+    laptop.sync_once();
+    back_up_relay(&cluster);
+    let copy = laptop.copy(&cluster);
+    copy.send(notes_id, "only on the copy");
+    copy.close();
+    save_disks(&cluster);
+    restore_relay(&cluster);
+    run_sync_rounds(&[&laptop]);
+    let has_lost_store = || laptop.list_gaps().unwrap().iter().any(|gap| gap.cause == GapCause::LostStore);
+    assert!(!has_lost_store());
+
+    roll_back_disks(&cluster);
+    run_sync_rounds(&[&laptop]);
+    assert!(has_lost_store() && laptop.has_gap(notes_id));
 }

@@ -39,6 +39,10 @@ impl SendTable<'_> {
         self.0.query_value(sql, [send_sequence]).map(i64::cast_unsigned)
     }
 
+    pub fn list_send_ids(&self) -> Result<Vec<u64>> {
+        self.0.query_all("SELECT send_id FROM sends", (), |row| row.get(0).map(i64::cast_unsigned))
+    }
+
     /// Returns the key of the first send of the Megolm session `session_id` that still has one.
     pub fn find_earliest_key(&self, session_id: i64) -> Result<Option<MegolmKey>> {
         self.0.query_optional(
