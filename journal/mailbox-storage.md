@@ -31,6 +31,12 @@ Options:
    maximum, so replaying it later has no effect, and a replica that answers between A and the trim is still right, because
    the device has stored what it acknowledged. Chosen. `checkpoint_delay = "0s"` turns it off.
 
+That argument assumed that the trim's entry survives. In seed 8,062,629 a lossy recovery lost it: two replicas had a mailbox trimmed
+to 10 and the third to 0, and the device's node saw no need for a trim. A cursor from the third would also have got `TRIMMED`, a false
+report of a restored device. The record now counts the early trims, so every replica derives the same applied trim from its log.
+Waiting until the entry is durable was rejected on paper, since snapshots and backups have the checkpoint without the log. A trim at
+every subscription would add a command to each login.
+
 ## Expiry is one number
 
 Expiring by visiting mailboxes would make apply time depend on the number of dormant mailboxes, and would read the store

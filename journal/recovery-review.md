@@ -162,7 +162,7 @@ the benchmark's runs had no rate limits. It wrote the fixes of 25 to 27 itself, 
 | 25 | As 23, but a salvaged shard has split since, and a child has replicas on other nodes | The shard takes its range back without an operator. The serving child is superseded, and `status` is healthy | The fork's later terms seemed to include the split. The advice also checked only the nearest child | Fixed. Treating only the recovery's entry as committed was not enough, since the next configuration outranked the forced one |
 | 26 | All three disks are empty, under a running Prometheus | No critical alert fires | An empty node has no series of any shard | Fixed by `RuvoReplicasMissing` |
 | 27 | `finalize-upgrade` right after a start | It was refused once, and not in these runs | By reading: a new leader of the controller has no reports yet | It retries for 10 s. The tests no longer do |
-| 28 | Two one-device accounts write in a fork of feature version 2, and return to the first history | Their conversation keeps a gap although nothing is missing, after 16 rounds of syncs. All 12 devices in two runs, and fewer in others | By reading: `replaced_active_incarnation` takes the device's own former incarnation for another copy | **Open.** Ignoring former incarnations would hide a restored copy that has one, so the device must also store their epochs |
+| 28 | Two one-device accounts write in a fork of feature version 2, and return to the first history | Their conversation keeps a gap although nothing is missing, after 16 rounds of syncs. All 12 devices in two runs, and fewer in others | The device took its own former incarnation for another copy | [Fixed](rollback-detection.md#returning-from-another-epoch) |
 | 29 | As 25, with an empty child between the shard and the serving one | The empty child starts without its accounts, although the salvaged copy has them. Their devices get `account_lost` | A forced recovery takes back the whole former range or nothing | Fixed: the salvage [splits the copy](damaged-disks.md#copies-from-before-a-split). Its author repeated the scenario twice with 40 accounts, and none was lost |
 | 30 | Seed 4096652 of d914177: the first nodes are bootstrapped again, and one returns from a machine snapshot before they elect a leader. The current nodes are down | They acknowledge sends with the snapshot's data, until the conflict | The snapshot's map lists the current nodes, but the controller had asked only those of the first map | [Fixed](recovery-authority.md#a-controller-on-machine-snapshots). The controller's epoch still starts, but no shard's |
 | 31 | Seed 5072068 of 39a9c53: after lost majorities, the map lists neither of two children. `status` names one | `discard-history` also moves the other's only copies aside | It took every unlisted replica | Fixed: the advice and the command name the shards, with `--shards`. A first fix let the node guess which range is served, which it knows only for its own replicas |

@@ -88,3 +88,10 @@ replaced its successor, which stopped as superseded. The shard now stores that p
 
 A replica of a fork passed its device's trim to the real leader, which deleted six undelivered envelopes with the same sequences.
 A trim now has the position of the replica that submits it, which adds about 14 bytes to the log.
+
+## Returning from another epoch
+
+A device that returned from a fork found its former incarnation on the relay, took it for another copy, and kept the gap of a restore.
+Ignoring former incarnations would hide a copy that has used one meanwhile. Storing their epochs would too, since that copy has the
+same epoch. `Welcome` now names the replaced incarnation with its last accepted send, and the device keeps the last send IDs of the
+incarnations that it leaves. This is the comparison by which a login detects a clone.

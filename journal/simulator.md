@@ -202,9 +202,6 @@ heard of an intermediate configuration, and then ignored the conflict notices of
   The likely cause is a controller replica of an abandoned history, whose recovery the map refutes each time. That is not verified.
 - A removed node that joins another bootstrap ignores the notice of its removal, and members ignore its frames, so `status` does not
   name it. A quorum of such nodes would presumably serve an empty cluster. The notice could also carry a conflict's request to stop.
-- Seed 8,062,629 at `5381fd7`: after a lossy recovery, two replicas have a mailbox trimmed to 10 and the third to 0. The device's node
-  sees no need for a trim, so the third keeps acknowledged envelopes until the next acknowledgement or their expiry. The likely cause
-  is a checkpoint, which may hold trims from later entries that the recovery then lost. No send is lost.
 - Seed 13,032,767 at `856ad49` reports lost sends. Two of the shard's three current voters were rolled back 0.3 s after a move, and the
   shard started a new epoch, as designed. The range was already at risk, so the oracle probably still had the earlier voters. That is not verified.
 - A child of an abandoned history whose version has passed its parent's still counts as the next shard, so a recovery of the parent cedes
