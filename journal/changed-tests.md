@@ -530,6 +530,17 @@ It now accepts the failure if a restored target had failed by then.
 The relay simulator permits the discard of any voter that lacks committed entries, if an undamaged voter has them all. Rules for
 its generation or epoch were too narrow: in seed 6,140,127 it had only missed a move, with 18 entries against 60. Such a discard
 no longer counts as a lost majority, so completed sends must survive it, and a later discard of the complete log fails.
+
+## A risk without a fork
+
+Seed 13,032,767 at `856ad49` reported lost sends. A leader committed a configuration and was killed, so no voter knew of that commit,
+and a learner got an old disk. The oracle took the next leader, an undamaged voter with every entry, for an outdated quorum's, and
+stopped following the shard. It missed the move from nodes 1, 2 and 3 to 1, 3 and 4. Nodes 1 and 4 then got old disks while node 3 had been
+down since before the sends, so no disk had them, and the shard rightly started an epoch. The oracle counted one damaged voter,
+and so had permitted a fault that exceeds the severity `MajorityPerShard`.
+
+An undamaged voter whose log passes the commit index now starts no such risk. That is stricter: the range stays checked.
+
 ## A restored promotion of a former member
 
 If its first copy is lost, a promotion from a backup rightly fails once the promoted account has left. `wrong_failure` now accepts that.

@@ -202,7 +202,7 @@ heard of an intermediate configuration, and then ignored the conflict notices of
   The likely cause is a controller replica of an abandoned history, whose recovery the map refutes each time. That is not verified.
 - A removed node that joins another bootstrap ignores the notice of its removal, and members ignore its frames, so `status` does not
   name it. A quorum of such nodes would presumably serve an empty cluster. The notice could also carry a conflict's request to stop.
-- Seed 13,032,767 at `856ad49` reports lost sends. Two of the shard's three current voters were rolled back 0.3 s after a move, and the
-  shard started a new epoch, as designed. The range was already at risk, so the oracle probably still had the earlier voters. That is not verified.
+- The oracle follows no move while a range is at risk, since it cannot tell the sides of a fork apart. If a majority of the new voters is
+  damaged before that risk ends, it would demand sends that no disk has. [One seed](changed-tests.md#a-risk-without-a-fork) did, after a false risk.
 - A child of an abandoned history whose version has passed its parent's still counts as the next shard, so a recovery of the parent cedes
   those hashes to it. No seed has shown that.

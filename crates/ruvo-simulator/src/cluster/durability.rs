@@ -3,6 +3,9 @@
 //! It learns of damage from the fault injector, and of moves and splits only from leaders that have every entry that
 //! was committed before them. So a second history cannot convince it, whatever that reports.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_controller::{ClusterMap, REPLICA_COUNT};
@@ -463,9 +466,13 @@ impl RangeModel {
         let has_outdated_controller = (lacks_voters || lacks_move)
             && extract_generation(view.status.replica.term) > extract_generation(self.term);
         self.risk.has_second_cluster |= has_outdated_controller;
+        // A voter may have every committed entry before its own, and not yet know that the last configuration is one.
+        let continues_history = self.has_intact_voter(node_id)
+            && view.status.shard_id == self.shard_id
+            && view.status.replica.last_index > self.commit_index;
         if has_outdated_controller {
             self.set_loss_time(Time::MAX, "an outdated controller");
-        } else if self.has_outdated_quorum {
+        } else if self.has_outdated_quorum && !continues_history {
             self.set_loss_time(Time::MAX, "an outdated quorum");
         }
     }

@@ -1,0 +1,62 @@
+use ruvo_replication::ReplicaStatus;
+
+use super::*;
+use crate::scenario::Scenario;
+use crate::scheduler::Random;
+
+const COMMIT_INDEX: u64 = 50;
+
+/// Returns a replica of the first shard of `map`, which is the leader if it has a `leader_term`.
+fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, leader_term: Option<u64>) -> ReplicaView {
+    let (shard, range) = (&map.shards[0], map.find_range(0));
+    let replica = ReplicaStatus {
+        term: leader_term.unwrap_or(1),
+        leader: None,
+        is_leader: leader_term.is_some(),
+        is_current: true,
+        condition: ReplicaCondition::Intact,
+        is_receiving_snapshot: false,
+        is_commit_stalled: false,
+        last_index,
+        commit_index: last_index.min(COMMIT_INDEX),
+        applied_index: 0,
+        checkpoint_index: 0,
+        waiting_for: None,
+        recovery_wait_reason: None,
+    };
+    let status = ShardStatus {
+        shard_id: shard.shard_id,
+        replica,
+        voters: shard.replicas.clone(),
+        range: Some(range),
+        configuration_version,
+        is_unlisted: false,
+        is_splitting: false,
+        epoch: 1,
+        outbox_operation_count: 0,
+        oldest_outbox_position: None,
+        connected_account_count: 0,
+        unstored_bytes: 0,
+    };
+    let (last_node_id, mapped_ids) = (map.nodes.last().unwrap().node_id, shard.replicas.clone());
+    ReplicaView { status, range, bootstrap_id: None, last_node_id, mapped_ids, confirming_ids: Vec::new() }
+}
+
+#[test]
+fn leader_with_an_outdated_configuration_starts_a_risk_only_if_it_lacks_committed_entries() {
+    let map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    let (voters, learner_id) = (&map.shards[0].replicas, NodeId(20));
+    for (last_index, expected_loss_time) in [(COMMIT_INDEX + 1, None), (COMMIT_INDEX, Some(Time::MAX))] {
+        let mut oracle = DurabilityOracle::new(&map, learner_id.0 as usize + 1, true);
+        // The leader commits version 3 and is killed, so that no voter knows of that commit.
+        oracle.record_views(voters[0], vec![build_view(&map, 3, COMMIT_INDEX, Some(1))]).unwrap();
+        for &node_id in voters {
+            oracle.record_views(node_id, vec![build_view(&map, 2, last_index - 1, None)]).unwrap();
+        }
+        oracle.record_damage(learner_id, Damage::OldImage, vec![build_view(&map, 2, 0, None)]);
+
+        // A new leader's log ends with its own entry.
+        oracle.record_views(voters[1], vec![build_view(&map, 2, last_index, Some(2))]).unwrap();
+        assert_eq!(oracle.get_risk(0).loss_time, expected_loss_time);
+    }
+}
