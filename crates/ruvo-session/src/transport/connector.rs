@@ -31,7 +31,7 @@ pub enum TransportError {
     InvalidServerName { server_name: String },
     #[error("cannot connect to {address:?}: {cause}")]
     Connect { address: String, cause: io::Error },
-    #[error("the WebSocket upgrade at {address:?} failed: {cause}")]
+    #[error("the WebSocket upgrade at {address:?} failed: {}", describe_websocket_error(cause))]
     Upgrade { address: String, cause: Box<tungstenite::Error> },
 }
 
@@ -113,6 +113,16 @@ pub fn build_websocket_config() -> WebSocketConfig {
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(Some(MAX_FRAME_BYTES))
         .max_message_size(Some(MAX_FRAME_BYTES))
+}
+
+pub(super) fn describe_websocket_error(error: &tungstenite::Error) -> String {
+    match error {
+        // A node that was killed sends no TLS close_notify.
+        tungstenite::Error::Io(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            "the connection to the relay ended unexpectedly".to_owned()
+        }
+        error => error.to_string(),
+    }
 }
 
 fn parse_roots(pem: &str) -> Result<rustls::RootCertStore, Box<dyn std::error::Error>> {

@@ -1,7 +1,6 @@
 //! Executes a session's actions and feeds it frames and timeouts.
 
 use std::future::poll_fn;
-use std::io::ErrorKind;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -10,8 +9,9 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{SinkExt, StreamExt};
 use tokio::time::Sleep;
-use tokio_tungstenite::tungstenite::{Error as WebSocketError, Message};
+use tokio_tungstenite::tungstenite::Message;
 
+use super::connector::describe_websocket_error;
 use super::{Connection, Connector, TransportError};
 use crate::{Action, Event, Session};
 
@@ -153,12 +153,8 @@ impl Link {
                         None | Some(Ok(Message::Close(_))) => {
                             return Poll::Ready(Err("the relay closed the connection".to_owned()));
                         }
-                        // A node that was killed sends no TLS close_notify.
-                        Some(Err(WebSocketError::Io(error))) if error.kind() == ErrorKind::UnexpectedEof => {
-                            return Poll::Ready(Err("the connection to the relay ended unexpectedly".to_owned()));
-                        }
                         Some(Ok(_)) => {}
-                        Some(Err(error)) => return Poll::Ready(Err(error.to_string())),
+                        Some(Err(error)) => return Poll::Ready(Err(describe_websocket_error(&error))),
                     }
                 }
             }
