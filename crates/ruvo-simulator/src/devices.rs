@@ -298,7 +298,12 @@ impl Devices {
             Credentials::new(account.build_identity(mailbox.device_index), scheduler.random.draw_nonzero());
         let token = token_expiry_ms.map(|time_ms| self.scenario.issue_token(time_ms, &mut scheduler.random));
         credentials.sign_up = token.map(|token| account.build_sign_up(token));
-        let store = DeviceStore { credentials, sends: Default::default(), record: MailboxRecord::default() };
+        let store = DeviceStore {
+            credentials,
+            sends: Default::default(),
+            record: MailboxRecord::default(),
+            welcome_epoch: None,
+        };
         self.add_device(mailbox, store, scheduler);
     }
 

@@ -93,6 +93,8 @@ struct RangeModel {
     undetected_ids: BTreeSet<NodeId>,
     /// Whether old disks have restored a quorum of a former configuration. The risk starts once that has a leader.
     has_outdated_quorum: bool,
+    /// Whether the latest cause of the risk is a permitted discard. `risk.has_lost_majority` is then from an earlier risk.
+    is_at_risk_from_discard: bool,
     risk: Risk,
 }
 
@@ -125,6 +127,7 @@ impl DurabilityOracle {
                 damages: BTreeMap::new(),
                 undetected_ids: BTreeSet::new(),
                 has_outdated_quorum: false,
+                is_at_risk_from_discard: false,
                 risk: Risk::default(),
             };
             (shard.first_hash, model)
@@ -232,6 +235,7 @@ impl DurabilityOracle {
             if is_redundant {
                 // The completed sends must still survive, and the discard of their last copy must still fail.
                 model.risk.has_lost_majority = previous_risk.has_lost_majority;
+                model.is_at_risk_from_discard = true;
             }
             ensure!(
                 is_redundant || model.has_surviving_majority() || has_rival_majority,
@@ -425,6 +429,7 @@ impl RangeModel {
     }
 
     fn set_loss_time(&mut self, time: Time, cause: &str) {
+        self.is_at_risk_from_discard = false;
         if self.risk.loss_time.replace(time) != Some(time) {
             tracing::debug!(shard_id = %self.shard_id, cause, is_at_risk = self.is_at_risk(), "the risk has changed");
         }
@@ -443,7 +448,7 @@ impl RangeModel {
     }
 
     fn has_surviving_majority(&self) -> bool {
-        !(self.is_at_risk() && self.risk.has_lost_majority)
+        self.is_at_risk_from_discard || !(self.is_at_risk() && self.risk.has_lost_majority)
     }
 
     fn has_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {

@@ -47,6 +47,8 @@ pub struct DeviceStore {
     /// The sends after `credentials.confirmed_sequence`.
     pub sends: VecDeque<StoredSend>,
     pub record: MailboxRecord,
+    /// The epoch of the last `Welcome`. Unlike `credentials.epoch`, it outlasts the incarnation.
+    pub welcome_epoch: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -299,6 +301,7 @@ impl Device {
         let credentials = &mut self.store.credentials;
         (credentials.epoch, credentials.replaced_incarnation, credentials.sign_up) = (Some(welcome.epoch), 0, None);
         credentials.position = welcome.position;
+        self.store.welcome_epoch = Some(epoch);
         context.scheduler.add_count("logins", 1);
         Ok(())
     }
@@ -309,7 +312,8 @@ impl Device {
         self.process = None;
         let own_incarnation = self.store.credentials.incarnation;
         let (counter_name, replaced_incarnation) = match reason {
-            StopReason::EpochChanged { .. } if context.may_change_epoch => {
+            StopReason::EpochChanged { epoch, .. } if context.may_change_epoch => {
+                self.store.welcome_epoch = Some(*epoch);
                 ("stops.EpochChanged", Some(own_incarnation))
             }
             StopReason::RolledBack { current_incarnation }
@@ -325,7 +329,7 @@ impl Device {
             StopReason::RolledBack { current_incarnation }
                 if context.ledger.get_mailbox(self.mailbox).is_cloned
                     && context.ledger.accounts[self.mailbox.account_index]
-                        .has_recovered_since(self.store.credentials.epoch)
+                        .has_recovered_since(self.store.welcome_epoch)
                     && self.store.credentials.former_incarnations.contains(current_incarnation) =>
             {
                 ("stops.RolledBack", Some(*current_incarnation))

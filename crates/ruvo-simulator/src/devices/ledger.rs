@@ -142,7 +142,7 @@ impl AccountModel {
         self.epochs.iter().map(|&(epoch, _)| epoch).find(|&epoch| !is_recovered_epoch(epoch))
     }
 
-    /// Whether a recovery has followed `login_epoch`, which is `None` for an incarnation without a `Welcome`.
+    /// Whether a recovery has followed `login_epoch`, which is `None` for a store without a `Welcome`.
     pub fn has_recovered_since(&self, login_epoch: Option<u64>) -> bool {
         is_recovered_epoch(self.current_epoch) && Some(self.current_epoch) != login_epoch
     }

@@ -60,3 +60,22 @@ fn leader_with_an_outdated_configuration_starts_a_risk_only_if_it_lacks_committe
         assert_eq!(oracle.get_risk(0).loss_time, expected_loss_time);
     }
 }
+
+#[test]
+fn discard_of_the_last_complete_log_fails_after_that_of_a_lagging_voter() {
+    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    map.shards.truncate(1);
+    let [complete_id, lagging_id, empty_id] = map.shards[0].replicas[..] else { panic!("expected 3 replicas") };
+    let earlier_loss = Risk { loss_time: Some(Time::ZERO), has_lost_majority: true, ..Risk::default() };
+    for risk in [Risk::default(), earlier_loss] {
+        let mut oracle = DurabilityOracle::new(&map, map.nodes.len(), true);
+        oracle.ranges.get_mut(&0).unwrap().risk = risk;
+        oracle.record_views(complete_id, vec![build_view(&map, 2, COMMIT_INDEX, Some(1))]).unwrap();
+        oracle.record_views(lagging_id, vec![build_view(&map, 2, COMMIT_INDEX - 1, None)]).unwrap();
+        oracle.record_damage(empty_id, Damage::Empty, Vec::new());
+
+        oracle.record_discard(lagging_id).unwrap();
+        assert_eq!(oracle.get_risk(0).has_lost_majority, risk.has_lost_majority);
+        assert!(oracle.record_discard(complete_id).is_err(), "{risk:?}");
+    }
+}
