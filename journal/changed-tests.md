@@ -237,8 +237,16 @@ A fourth model read those and the relay's later changes, and wrote none of them.
 | The operator restarts a member that has exited for a removal (8441ecf) | **No.** It also hid a false removal with one damaged disk, where no map forks. It now needs a seed that damages several disks |
 | The discard of a voter without the committed entries | Yes for data, which must now survive the discard. Injected damage to any node before the catch-up still counts as a lost majority |
 
-One of its own changes widens a check, and has no second reader. The latest epoch for `RolledBack` now comes from the replicas, not
+One of its own changes widens a check. The latest epoch for `RolledBack` now comes from the replicas, not
 from the devices. In seed 6147448 of 0f9d066, the stop came 34 ms after the epoch had started, before any device had seen that.
+
+A fifth model read that change and the one for discards, and wrote neither. Its own changes only remove exemptions. With them,
+seeds 6147448 and 6140127 pass on 0f9d066.
+
+| Change | As strict as a design permits |
+|---|---|
+| The latest epoch comes from the replicas (af5818a) | Yes: a clone's login can commit without any device getting a `Welcome`. But the exemption was wider than described above. It read the incarnation's epoch, which each new incarnation resets, so a store that had logged in during that epoch was excused again. It now reads the epoch of the store's last `Welcome`. No test or known seed reaches the difference |
+| The discard of a voter without the committed entries (b75a270) | **No.** `has_lost_majority` is never reset. In a range that had recovered from such a loss, the permitted discard started a risk, which then excused the discard of the last complete log. That fails now, and has a test. In such a range the ledger still excuses every send before the latest risk, and the risk still suspends the checks for a second history and a destroyed replica |
 
 ## Recovery without a timeout
 
