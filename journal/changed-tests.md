@@ -560,3 +560,8 @@ It now also exempts a change that was acknowledged, is held again, and is on no 
 
 `hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts` now sends from a member. The recovered admin's own message also
 awaits its absent correspondent, unless both members happen to answer late enough to be witnesses, so the test failed in 3 of 8 runs.
+
+## A lost change of members that a restored outbox has sent again
+
+The exemption of `endless_hold` for a lost counted change ended when the restored outbox sent or cancelled its own copy, because both have one ID.
+It now requires that the change was acknowledged before the restore, and was on no other remaining device when that outbox last held it.

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
 use std::sync::mpsc::{Receiver, channel};
 
@@ -11,8 +11,8 @@ use ruvo_client::{
 };
 
 use crate::record::{
-    Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation,
-    OperationNumber, Record, Reordering, Stage, TEXT_PREFIX, View, parse_text,
+    Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER, Observation,
+    Operation, OperationNumber, Record, Reordering, Stage, TEXT_PREFIX, View, parse_text,
 };
 use crate::{system, world};
 
@@ -26,14 +26,22 @@ pub struct Monitor {
     client: Weak<Client>,
     events: Receiver<Event>,
     record: Rc<RefCell<Record>>,
+    /// The parent directory of all devices' stores.
+    directory: PathBuf,
 }
 
 impl Monitor {
     /// Makes the world call a new monitor after each poll of the device.
-    pub fn attach(device: DeviceNumber, client: &Rc<Client>, record: &Rc<RefCell<Record>>) {
+    pub fn attach(device: DeviceNumber, client: &Rc<Client>, record: &Rc<RefCell<Record>>, directory: &Path) {
         let (sender, events) = channel();
         client.set_listener(move |event| drop(sender.send(event)));
-        let monitor = Self { device, client: Rc::downgrade(client), events, record: Rc::clone(record) };
+        let monitor = Self {
+            device,
+            client: Rc::downgrade(client),
+            events,
+            record: Rc::clone(record),
+            directory: directory.into(),
+        };
         world::access(|world| world.processes[device].observer = Some(Box::new(move || monitor.update_record())));
     }
 
@@ -86,6 +94,25 @@ impl Monitor {
                     tracing::info!("#{} is held", operation.number);
                     world::increment_counter("held_operations");
                 }
+            }
+        }
+        self.record_missing_copies(client, record)
+    }
+
+    /// Updates `earlier_copy` of the held changes of members. Once one is sent, its ID no longer identifies that copy.
+    fn record_missing_copies(&self, client: &Client, record: &mut Record) -> Result<()> {
+        for change in record.operations.iter_mut().filter(|it| it.device == self.device && it.action.changes_members())
+        {
+            if matches!(change.earlier_copy, EarlierCopy::Acknowledged | EarlierCopy::Missing)
+                && change.settled_at == NEVER
+                && client.list_held_operations(None)?.iter().any(|held| held.operation_id == change.id)
+            {
+                let devices = record.devices.iter().enumerate();
+                let is_stored = devices.filter(|(number, it)| *number != self.device && !it.is_lost).any(|(_, it)| {
+                    let headers = std::fs::read(self.directory.join(&it.name).join("headers")).unwrap_or_default();
+                    memchr::memmem::find(&headers, &change.id.0).is_some()
+                });
+                change.earlier_copy = if is_stored { EarlierCopy::Acknowledged } else { EarlierCopy::Missing };
             }
         }
         Ok(())

@@ -142,11 +142,24 @@ pub struct Operation {
     pub cancellation: Option<Cancellation>,
     /// Whether an earlier copy of its store may have uploaded it.
     pub is_restored: bool,
+    /// What became of the copies that earlier copies of its store had uploaded.
+    pub earlier_copy: EarlierCopy,
     /// Whether a restore in place took it from its device, and a restore of the relay took the evidence of that before
     /// the device connected. Neither can then know that it existed.
     pub is_untraceable: bool,
     /// Whether its user accepted that it may be sealed with an outdated membership.
     pub is_released: bool,
+}
+
+/// An acknowledged copy of an operation that a restored outbox has again. Only changes of members become missing.
+#[derive(Clone, Copy, PartialEq)]
+pub enum EarlierCopy {
+    None,
+    Acknowledged,
+    /// No other device stored it when the restored outbox last held the operation.
+    Missing,
+    /// It was missing until that outbox's copy was acknowledged, which has the same ID.
+    Replaced,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -290,6 +303,9 @@ impl Block {
 
 impl Operation {
     pub fn acknowledge(&mut self) {
+        if self.earlier_copy == EarlierCopy::Missing && self.failed_at == NEVER {
+            self.earlier_copy = EarlierCopy::Replaced;
+        }
         tracing::info!("#{} is acknowledged", self.number);
         self.settled_at = system::get_time();
         self.acknowledged_at = self.acknowledged_at.min(self.settled_at);

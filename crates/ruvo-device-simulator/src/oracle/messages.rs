@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::membership::{Status, Window};
 use super::{Findings, Oracle, is_earlier_in_store};
 use crate::record::{
-    AccountNumber, Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation,
-    Operation, Stage, View,
+    AccountNumber, Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER,
+    Observation, Operation, Stage, View,
 };
 
 impl Oracle<'_> {
@@ -155,22 +155,11 @@ impl Oracle<'_> {
         self.record.operations.iter().any(|change| {
             change.account == account
                 && change.action.changes_members()
-                && change.compute_earliest_upload_time() <= change.discarded_at
-                && !self.is_durable(change)
-                && (devices.clone().all(|device| !device.stored_headers.contains(&change.number))
-                    || self.has_only_held_copy(change))
+                && (matches!(change.earlier_copy, EarlierCopy::Missing | EarlierCopy::Replaced)
+                    || change.compute_earliest_upload_time() <= change.discarded_at
+                        && !self.is_durable(change)
+                        && devices.clone().all(|device| !device.stored_headers.contains(&change.number)))
         })
-    }
-
-    /// Whether `change` was acknowledged, and remains only in a restored outbox that never uploads it.
-    fn has_only_held_copy(&self, change: &Operation) -> bool {
-        let mut devices = self.record.devices.iter().enumerate();
-        change.is_restored
-            && change.acknowledged_at != NEVER
-            && change.settled_at == NEVER
-            && devices.all(|(number, device)| {
-                number == change.device || device.is_lost || !device.stored_headers.contains(&change.number)
-            })
     }
 
     pub(super) fn check_reorderings(&self, device: DeviceNumber, findings: &mut Findings) {

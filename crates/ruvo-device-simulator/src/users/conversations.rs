@@ -12,8 +12,8 @@ use ruvo_client::{
 use super::Users;
 use crate::monitor::{self, STATE_KEY};
 use crate::record::{
-    AccountNumber, Action, Block, Cancellation, Conversation, ConversationNumber, DeviceNumber, NEVER, Operation, View,
-    format_text,
+    AccountNumber, Action, Block, Cancellation, Conversation, ConversationNumber, DeviceNumber, EarlierCopy, NEVER,
+    Operation, View, format_text,
 };
 use crate::system::{self, Time};
 use crate::world;
@@ -327,6 +327,7 @@ impl Users {
             was_held: false,
             cancellation: None,
             is_restored: false,
+            earlier_copy: EarlierCopy::None,
             is_untraceable: false,
             is_released: view_time.is_zero() && state.released_groups.contains(&conversation),
         };

@@ -11,7 +11,7 @@ use ruvo_client::{Client, DeviceId, Error, Result, StateScope};
 
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor::{self, Monitor};
-use crate::record::{AccountNumber, Action, Cancellation, Device, DeviceNumber, NEVER, Operation, Stage};
+use crate::record::{AccountNumber, Action, Cancellation, Device, DeviceNumber, EarlierCopy, NEVER, Operation, Stage};
 use crate::system::{self, Time};
 use crate::world;
 
@@ -73,7 +73,7 @@ impl Users {
 
     pub(super) fn attach_client(&mut self, device: DeviceNumber, client: Client) {
         let client = Rc::new(client);
-        Monitor::attach(device, &client, &self.record);
+        Monitor::attach(device, &client, &self.record, &self.directory);
         self.apps[device].id = Some(client.device_id());
         self.apps[device].client = Some(client);
     }
@@ -225,6 +225,9 @@ impl Users {
             // It is in the restored outbox, and may succeed this time.
             if operation.settled_at > backup_time {
                 (operation.settled_at, operation.is_restored) = (NEVER, true);
+                if operation.earlier_copy == EarlierCopy::None && operation.has_succeeded() {
+                    operation.earlier_copy = EarlierCopy::Acknowledged;
+                }
                 if operation.failed_at != NEVER {
                     (operation.failed_at, operation.acknowledged_at) = (NEVER, NEVER);
                 }
