@@ -33,3 +33,20 @@ The first rule used the count of all shared operations, so an admin's lost direc
 I had judged that rare, and had not scanned for it: 31 of 25,200 seeds failed with `endless_hold`. Eight bits of the send ID now count
 changes of members, which ended the hold in 25. In the other 6, an admin's change was lost for good, in 4 of them in another group. A count
 for each group would tell the relay which sends share a group, so the oracle accepts a hold for that cause.
+
+## Saved send IDs are the only evidence
+
+Seeds 20006344, 3501054, 3501344 and 3500185 ended with `endless_hold`. I expected a question that was never repeated, but in all four the
+admin reported a missing counted change.
+
+The relay listed a device's incarnations only if it knew all of them. That ends for good with a relay restore, and with most restores of the
+device, which replace an incarnation that has sent nothing. Two faults followed:
+
+| Fault | Rule |
+|---|---|
+| A backup had saved a send ID, which was compared again only after a relay restore. The hold outlasted the change's return | Every reported send ID is saved, and every answer of the relay compares all saved ones. That replaces three comparisons and a state per session |
+| A resumed or recovered admin then got no count, so a removal that no store had left no evidence, and the removed member read later messages | The relay also lists the incarnations of the other devices. They prove only a loss |
+
+In 3501344 and 3500185 the counted change is really lost, and the restored outbox has sent a second copy. The count cannot show that both are
+one operation, because the other copy of the store may have cancelled it and made another change. A checksum of the changes' IDs in the send ID
+could, but would take the bits that detect a clone. That hold stays, and the [oracle](changed-tests.md) now recognizes the loss.

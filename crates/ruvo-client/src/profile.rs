@@ -82,8 +82,8 @@ pub struct Progress {
     /// The sync clock at the last comparison of digests with the account's other devices.
     pub audited_at: Option<u64>,
     pub own_gap: OwnGap,
-    /// For each device index that the relay has counted for the own gap, the incarnations of which a change of members
-    /// was missing, with their last send IDs.
+    /// For the own gap, by device index and incarnation: the last send IDs whose counted changes of members no
+    /// comparison has found.
     #[serde(default)]
     pub unmatched_send_ids: BTreeMap<u32, BTreeMap<u64, u64>>,
     /// The sync clock when the relay last lost envelopes of unknown senders, or 0.

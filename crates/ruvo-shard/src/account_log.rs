@@ -72,9 +72,13 @@ impl Shard {
         let send_states: Vec<_> = active_devices.map(|device| (device.index, device.sends.clone())).collect();
         records.extend(send_states.iter().filter_map(|(index, sends)| self.describe_incarnation(*index, sends, true)));
         records.sort_by_key(|record| record.device_index);
-        let chains = records.chunk_by(|first, second| first.device_index == second.device_index);
-        let devices = chains.filter_map(describe_complete_chain).collect();
-        Ok(Some(response::Kind::Incarnations(Incarnations { devices })))
+        let mut list = Incarnations::default();
+        for chain in records.chunk_by(|first, second| first.device_index == second.device_index) {
+            let devices = if is_complete_chain(chain) { &mut list.devices } else { &mut list.incomplete_devices };
+            let incarnations = chain.iter().filter_map(|record| record.end).collect();
+            devices.push(DeviceIncarnations { device_index: chain[0].device_index, incarnations });
+        }
+        Ok(Some(response::Kind::Incarnations(list)))
     }
 
     pub(crate) fn read_account_log(&self, account_id: AccountId) -> Result<AccountLogRecord, StorageError> {
@@ -92,7 +96,7 @@ impl Shard {
         Ok(())
     }
 
-    /// Returns `None` unless the shard knows all sends of the incarnation, and its position among the device's.
+    /// Returns `None` if the device has not logged in during this epoch.
     fn describe_incarnation(
         &self,
         device_index: DeviceIndex,
@@ -106,7 +110,7 @@ impl Shard {
             end: Some(end),
             is_last,
         };
-        (sends.incarnation_number > 0 && sends.epoch == self.epoch).then_some(record)
+        (sends.incarnation != 0 && sends.epoch == self.epoch).then_some(record)
     }
 }
 
@@ -147,12 +151,10 @@ impl SendState {
     }
 }
 
-/// Returns one device's `records`, if they omit none of its incarnations.
-fn describe_complete_chain(records: &[IncarnationRecord]) -> Option<DeviceIncarnations> {
-    let is_complete =
-        records.iter().zip(1..).all(|(record, number)| record.number == number) && records.last()?.is_last;
-    let incarnations = records.iter().filter_map(|record| record.end).collect();
-    is_complete.then_some(DeviceIncarnations { device_index: records[0].device_index, incarnations })
+/// Whether one device's `records` omit none of its incarnations.
+fn is_complete_chain(records: &[IncarnationRecord]) -> bool {
+    records.iter().zip(1..).all(|(record, number)| record.number == number)
+        && records.last().is_some_and(|record| record.is_last)
 }
 
 fn append_entry<T>(entries: &mut Vec<T>, entry: T) {

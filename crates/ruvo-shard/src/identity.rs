@@ -154,11 +154,11 @@ impl Shard {
         match request.kind.ok_or_else(malformed)? {
             Kind::CreateAccount(create) => {
                 let entry = create.first_entry.ok_or_else(malformed)?;
-                self.append_device_list(device?.account_id, entry, create.fallback_key)?;
+                self.append_device_list(device?.account_id, entry, create.fallback_key, has_account_log)?;
             }
             Kind::AppendDeviceList(append) => {
                 let entry = append.entry.ok_or_else(malformed)?;
-                self.append_device_list(device?.account_id, entry, append.fallback_key)?;
+                self.append_device_list(device?.account_id, entry, append.fallback_key, has_account_log)?;
             }
             Kind::StartIncarnation(start) => {
                 self.start_incarnation(device?, origin.incarnation, start, has_account_log)?;
@@ -242,6 +242,7 @@ impl Shard {
         account_id: AccountId,
         entry: wire::DeviceListEntry,
         fallback_key: Option<Prekey>,
+        has_account_log: bool,
     ) -> RequestResult<()> {
         let (mut record, mut list) = self.read_device_list(account_id).map_err(Storage)?;
         if record.entries.iter().any(|stored| stored.change == entry.change) {
@@ -270,7 +271,7 @@ impl Shard {
             let signing_key = Bytes::copy_from_slice(&signing_key);
             self.records.put(key, &KeyRecord { signing_key, fallback_key, ..KeyRecord::default() });
         }
-        if let Some(device) = &revoked {
+        if has_account_log && let Some(device) = &revoked {
             let address = DeviceAddress { account_id, device_index: device.index };
             self.log_incarnation_end(address, &device.sends, true).map_err(Storage)?;
         }
@@ -313,7 +314,9 @@ impl Shard {
                 ..SendState::default()
             };
             let ended_state = std::mem::replace(&mut **sends, state);
-            self.log_incarnation_end(address, &ended_state, false).map_err(Storage)?;
+            if has_account_log {
+                self.log_incarnation_end(address, &ended_state, false).map_err(Storage)?;
+            }
             self.events.push(ShardEvent::DevicesChanged { account_id: address.account_id });
         } else if sends.epoch != self.epoch {
             (sends.epoch, sends.incarnation_number) = (self.epoch, 0);

@@ -9,7 +9,7 @@ use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReas
 
 use super::former_sends::FormerSends;
 use super::step::SessionEnd;
-use super::sync::{check_replacement_delay, describe_replaced_copy};
+use super::sync::{check_replacement_delay, record_replaced_copy};
 use super::uplink::Uplink;
 use super::{Device, outbox};
 use crate::crypto::{olm, outbound_megolm};
@@ -100,7 +100,7 @@ impl Device {
     /// Replaces the copy of the store that has published prekeys which this one lacks.
     pub(super) fn handle_lost_prekeys(&mut self, welcome: &Welcome) -> Result<()> {
         let last_send_id = welcome.send_state.as_ref().map_or(0, |state| state.accepted_send_id);
-        let replaced_copy = describe_replaced_copy(&self.context, last_send_id);
+        let replaced_copy = record_replaced_copy(&mut self.context, last_send_id);
         self.handle_restore(self.context.progress.incarnation.id, replaced_copy)
     }
 
@@ -116,7 +116,8 @@ impl Device {
         }
         match reason {
             StopReason::CloneDetected { accepted_send_id, .. } => {
-                self.handle_restore(incarnation, describe_replaced_copy(&self.context, accepted_send_id))?
+                let replaced_copy = record_replaced_copy(&mut self.context, accepted_send_id);
+                self.handle_restore(incarnation, replaced_copy)?
             }
             StopReason::EpochChanged { replaced_incarnations, .. } => {
                 let former_sends = FormerSends::load(&self.context.store)?;

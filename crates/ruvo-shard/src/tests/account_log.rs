@@ -36,7 +36,7 @@ fn senders_cover_the_store_and_the_log_until_they_are_acknowledged() {
 }
 
 #[test]
-fn incarnations_are_listed_only_if_none_is_unknown() {
+fn incarnations_are_listed_as_complete_only_if_none_is_unknown() {
     let account = TestAccount::new(1);
     let mut shard = TestShard::new(RANGE, &[&account]);
     shard.apply(account.build_send(1, &[&account], "first"));

@@ -1,11 +1,11 @@
 //! A removal that no store has any more still holds its group while a device has evidence of it.
 
-use ruvo_client::{Change, ConversationId, HoldReason, StateScope};
+use ruvo_client::{Change, ConversationId, Error, HoldReason, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, run_sync_rounds, wait_for_trim};
+use crate::sdk_device::{SdkDevice, run_sync_rounds, start_unfinalized_cluster, wait_for_trim};
 
 /// Asserts that a message of `sender` is held although all `devices` answer, and that a release sends it.
 #[track_caller]
@@ -50,6 +50,87 @@ fn operation_that_the_relay_has_counted_and_nobody_stores_holds_the_group() {
         run_sync_rounds(&restored.each_ref());
         restored[..2].iter().for_each(|sender| assert_held_until_release(sender, &restored.each_ref(), group_id));
     }
+}
+
+/// Makes the superseded copy `device` replace the other one. Its login then supplies no count.
+fn resume_superseded_copy(device: &SdkDevice) {
+    assert!(matches!(device.sync(TIMEOUT), Err(Error::DeviceSuperseded)));
+    device.resume().unwrap();
+}
+
+/// Like `create_group`, but the relay no longer knows all sends of the admin, after a restore of either.
+fn create_group_with_incomplete_counts(
+    cluster: &TestCluster,
+    restores_relay: bool,
+) -> ([SdkDevice; 3], ConversationId) {
+    let ([mut admin, member, other_member], group_id) = create_group(cluster);
+    if restores_relay {
+        back_up_relay(cluster);
+        restore_relay(cluster);
+    } else {
+        member.send(group_id, "trimmed");
+        admin = admin.lose_mailbox(cluster, group_id);
+    }
+    let devices = [admin, member, other_member];
+    run_sync_rounds(&devices.each_ref());
+    (devices, group_id)
+}
+
+#[test]
+fn lost_removal_holds_the_group_although_the_relay_lacks_earlier_counts() {
+    for restores_relay in [false, true] {
+        println!("restores_relay is {restores_relay}");
+        let cluster = TestCluster::start();
+        let ([admin, member, removed], group_id) = create_group_with_incomplete_counts(&cluster, restores_relay);
+        let restored = [&admin, &member, &removed].map(|device| device.copy(&cluster));
+        let devices = [admin.lose_mailbox(&cluster, group_id), member, removed];
+        run_sync_rounds(&devices.each_ref());
+        devices[0].publish(group_id, Change::RemoveMembers(vec![devices[2].account_id()]));
+        trim_mailboxes(&cluster, &devices, group_id);
+
+        resume_superseded_copy(&restored[0]);
+        run_sync_rounds(&restored.each_ref());
+        restored[..2].iter().for_each(|sender| assert_held_until_release(sender, &restored.each_ref(), group_id));
+    }
+}
+
+#[test]
+fn lost_removal_of_a_device_from_before_the_relays_upgrade_holds_the_group() {
+    let (cluster, _owner) = start_unfinalized_cluster();
+    let (admin, key) = SdkDevice::create_recoverable_account(&cluster);
+    let devices = [admin, SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster)];
+    let [admin, member, removed] = &devices;
+    let group_id = admin.upload(admin.create_group(&[member.account_id(), removed.account_id()])).conversation_id;
+    cluster.administrator().finalize_upgrade().unwrap();
+    run_sync_rounds(&devices.each_ref());
+    let [member, removed] = [member, removed].map(|device| device.copy(&cluster));
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    trim_mailboxes(&cluster, &devices, group_id);
+
+    let recovered = SdkDevice::recover_account(&cluster, &key);
+    recovered.revoke_device(admin.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered, &member, &removed]);
+    assert_held_until_release(&member, &[&recovered, &member, &removed], group_id);
+}
+
+#[test]
+fn hold_ends_once_a_change_returns_that_the_backup_had_counted_as_missing() {
+    let cluster = TestCluster::start();
+    let ([admin, member, other_member], group_id) = create_group_with_incomplete_counts(&cluster, false);
+    let first_copy = admin.copy(&cluster);
+    admin.publish(group_id, Change::AddAdmins(vec![member.account_id()]));
+    first_copy.sync_once();
+    let second_copy = first_copy.copy(&cluster);
+    let devices = [first_copy, member, other_member];
+    run_sync_rounds(&devices.each_ref());
+    // A restored member has a gap of its own, so its answer does not outweigh the count.
+    let restored = [second_copy, devices[1].copy(&cluster), devices[2].copy(&cluster)];
+    trim_mailboxes(&cluster, &devices, group_id);
+
+    run_sync_rounds(&restored.each_ref());
+    restored[0].send_text(group_id, "after the restores").unwrap();
+    run_sync_rounds(&restored.each_ref());
+    assert_eq!(restored[2].read_texts(group_id), ["trimmed", "after the restores"]);
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
-pub(super) use send_counts::{check_replacement_delay, describe_replaced_copy};
+pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
 
 use super::context::Context;
 use super::decryption::DecryptedMessage;

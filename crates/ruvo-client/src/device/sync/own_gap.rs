@@ -7,6 +7,7 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
+use super::send_counts::has_unmatched_send_id;
 use super::{ANSWER_TIMEOUT_MS, HistorySync, compute_past_time, resolve_peers};
 use crate::Result;
 use crate::device::context::Context;
@@ -118,7 +119,7 @@ impl HistorySync {
         } else {
             BTreeSet::new()
         };
-        let state = &mut context.progress.own_gap;
+        let mut state = old_state;
         if complete_devices.contains(&own_index) {
             (state.is_restored, state.replaced_copy) = (false, None);
         }
@@ -126,14 +127,10 @@ impl HistorySync {
             !state.is_restored && authors.iter().all(|author| complete_devices.contains(&author.device_index));
         let mut indexes =
             authors.iter().map(|author| author.device_index).chain(state.is_restored.then_some(own_index));
-        // The proof outlasts the session, and a later loss of the relay's counts.
-        let unmatched_send_ids = &context.progress.unmatched_send_ids;
-        state.lacks_counted_changes = !state.has_shared_operations
-            && indexes.any(|index| match self.send_counts.has_all_changes(index) {
-                Some(has_all_changes) => !has_all_changes,
-                None => unmatched_send_ids.get(&index.0).is_some_and(|send_ids| !send_ids.is_empty()),
-            });
-        if *state != old_state {
+        state.lacks_counted_changes =
+            !state.has_shared_operations && indexes.any(|index| has_unmatched_send_id(context, index));
+        if state != old_state {
+            context.progress.own_gap = state;
             context.report_gap_change();
             context.has_more_work = true;
             self.repeat_incomplete_answers(context)?;

@@ -3,6 +3,8 @@
 //! Each send ID ends with the number of such operations that its incarnation had sent, and the relay keeps the last one.
 //! Without that number, nobody could rule out a last message from a device that was revoked, lost or restored. A second
 //! number counts the changes of members among them, so that a lost message holds no group.
+//!
+//! The relay may report a send ID only once. Each is therefore saved until the changes that it counts are stored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +15,7 @@ use super::HistorySync;
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::uplink::{Purpose, Uplink};
-use crate::profile::{ReplacedCopy, SEND_ID_CHANGE_COUNT_SHIFT, SEND_ID_COUNT_MASK};
+use crate::profile::{Progress, ReplacedCopy, SEND_ID_CHANGE_COUNT_SHIFT, SEND_ID_COUNT_MASK};
 
 /// How long after its detection the other copy must be replaced. It can send until then, which would outdate the count.
 const MAX_REPLACEMENT_DELAY_MS: u64 = 60_000;
@@ -55,18 +57,11 @@ pub struct SendCounts {
     stored_counts: Option<OperationCounts>,
     is_awaited: bool,
     complete_devices: BTreeSet<DeviceIndex>,
-    /// For each compared device, whether any comparison has found all of its changes of members.
-    has_all_changes: BTreeMap<DeviceIndex, bool>,
 }
 
 impl SendCounts {
     pub fn is_awaited(&self) -> bool {
         self.is_awaited
-    }
-
-    /// Whether every change of members that the relay has counted for the device is stored, or `None` without a count.
-    pub fn has_all_changes(&self, device_index: DeviceIndex) -> Option<bool> {
-        self.has_all_changes.get(&device_index).copied()
     }
 
     /// Returns the devices of which nothing is missing for the own gap, and asks the relay about operations that have
@@ -91,38 +86,19 @@ impl SendCounts {
         })?;
         let own_index = context.address().device_index;
         if let Some(ReplacedCopy { incarnation, last_send_id, .. }) = context.progress.own_gap.replaced_copy {
-            let end = IncarnationEnd { incarnation, accepted_send_id: last_send_id };
-            self.compare_counts(&counts, own_index, &[end]);
-            if counts.lacks_changes(own_index, end) {
-                context.progress.unmatched_send_ids.entry(own_index.0).or_default().insert(incarnation, last_send_id);
-            }
+            self.compare_counts(&counts, own_index, &[IncarnationEnd { incarnation, accepted_send_id: last_send_id }]);
         }
-        // A relay that has lost data may have lost sends too.
-        if context.progress.unknown_senders_at > 0 {
-            self.compare_saved_counts(context, &counts);
-        } else if self.stored_counts.as_ref() != Some(&counts) {
+        if self.stored_counts.as_ref() != Some(&counts) {
             (self.stored_counts, self.is_awaited) = (Some(counts), true);
             uplink.send_request(request::Kind::ListIncarnations(ListIncarnations {}), Purpose::Incarnations);
         }
         Ok(self.complete_devices.clone())
     }
 
-    /// Repeats the comparisons of changes of members that failed before the relay lost its counts.
-    fn compare_saved_counts(&mut self, context: &Context, counts: &OperationCounts) {
-        for (index, send_ids) in &context.progress.unmatched_send_ids {
-            let index = DeviceIndex(*index);
-            let lacks_changes = send_ids.iter().any(|(&incarnation, &accepted_send_id)| {
-                counts.lacks_changes(index, IncarnationEnd { incarnation, accepted_send_id })
-            });
-            *self.has_all_changes.entry(index).or_default() |= !lacks_changes;
-        }
-    }
-
     fn compare_counts(&mut self, counts: &OperationCounts, index: DeviceIndex, ends: &[IncarnationEnd]) {
         if ends.iter().all(|&end| counts.count_missing_operations(index, end) == 0) {
             self.complete_devices.insert(index);
         }
-        *self.has_all_changes.entry(index).or_default() |= !ends.iter().any(|&end| counts.lacks_changes(index, end));
     }
 }
 
@@ -131,21 +107,55 @@ impl HistorySync {
         let state = &mut self.send_counts;
         (state.is_awaited, self.must_review) = (false, true);
         let Some(counts) = state.stored_counts.take() else { return };
-        for device in &incarnations.devices {
-            let mut ends = device.incarnations.clone();
-            ends.retain(|end| end.incarnation != context.progress.incarnation.id);
-            state.compare_counts(&counts, DeviceIndex(device.device_index), &ends);
-            ends.retain(|&end| counts.lacks_changes(DeviceIndex(device.device_index), end));
-            let send_ids = ends.iter().map(|end| (end.incarnation, end.accepted_send_id)).collect();
-            context.progress.unmatched_send_ids.insert(device.device_index, send_ids);
+        let progress = &mut context.progress;
+        // A relay that has lost data may have lost sends too.
+        let has_all_sends = progress.unknown_senders_at == 0;
+        for (devices, is_complete) in
+            [(&incarnations.devices, has_all_sends), (&incarnations.incomplete_devices, false)]
+        {
+            for device in devices {
+                let (index, mut ends) = (DeviceIndex(device.device_index), device.incarnations.clone());
+                ends.retain(|end| end.incarnation != progress.incarnation.id);
+                if is_complete {
+                    state.compare_counts(&counts, index, &ends);
+                }
+                ends.into_iter().for_each(|end| save_send_id(progress, index, end));
+            }
+        }
+        for (&index, send_ids) in &mut progress.unmatched_send_ids {
+            send_ids.retain(|&incarnation, &mut accepted_send_id| {
+                counts.lacks_changes(DeviceIndex(index), IncarnationEnd { incarnation, accepted_send_id })
+            });
         }
         state.stored_counts = Some(counts);
     }
 }
 
-/// Describes the copy that used the current incarnation, unless an earlier loss or an unknown epoch makes its count
-/// incomplete.
-pub(in crate::device) fn describe_replaced_copy(context: &Context, last_send_id: u64) -> Option<ReplacedCopy> {
+/// Adds `end` to `unmatched_send_ids`, unless that has a greater count for its incarnation, as after a relay's rollback.
+fn save_send_id(progress: &mut Progress, device_index: DeviceIndex, end: IncarnationEnd) {
+    let send_id = progress.unmatched_send_ids.entry(device_index.0).or_default().entry(end.incarnation).or_default();
+    let lost_count = send_id.wrapping_sub(end.accepted_send_id) & SEND_ID_COUNT_MASK;
+    if *send_id == 0 || !(1..=MAX_MISSING_COUNT).contains(&lost_count) {
+        *send_id = end.accepted_send_id;
+    }
+}
+
+/// Whether a saved send ID of the own account's device `device_index` counts a change of members that is not stored.
+pub(super) fn has_unmatched_send_id(context: &Context, device_index: DeviceIndex) -> bool {
+    let Some(send_ids) = context.progress.unmatched_send_ids.get(&device_index.0) else { return false };
+    match context.progress.own_gap.replaced_copy {
+        // The restore has lost nothing of the earlier incarnations.
+        Some(copy) if device_index == context.address().device_index => send_ids.contains_key(&copy.incarnation),
+        _ => !send_ids.is_empty(),
+    }
+}
+
+/// Saves the `last_send_id` of the copy that used the current incarnation. Describes that copy, unless an earlier loss
+/// or an unknown epoch makes its count incomplete.
+pub(in crate::device) fn record_replaced_copy(context: &mut Context, last_send_id: u64) -> Option<ReplacedCopy> {
+    let end = IncarnationEnd { incarnation: context.progress.incarnation.id, accepted_send_id: last_send_id };
+    let own_index = context.address().device_index;
+    save_send_id(&mut context.progress, own_index, end);
     let incarnation = &context.progress.incarnation;
     let copy = ReplacedCopy { incarnation: incarnation.id, last_send_id, detected_at_ms: context.relay_time_ms };
     (!context.progress.own_gap.is_restored && incarnation.epoch.is_some()).then_some(copy)
