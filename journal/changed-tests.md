@@ -548,6 +548,7 @@ down since before the sends, so no disk had them, and the shard rightly started 
 and so had permitted a fault that exceeds the severity `MajorityPerShard`.
 
 An undamaged voter whose log passes the commit index now starts no such risk. That is stricter: the range stays checked.
+A model that did not write the change agrees. It compares no terms, so a long forked log can fail a seed, but excuses nothing.
 
 ## A restored promotion of a former member
 
