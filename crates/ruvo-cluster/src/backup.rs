@@ -12,7 +12,7 @@ use ruvo_node::NodeConfig;
 use ruvo_protocol::{ClusterId, NodeId, ShardId};
 use ruvo_relay::admin::{AdminNode, RelayStatus};
 use ruvo_relay::{RelayConfig, read_toml_file};
-use ruvo_replication::{SalvagedReplica, ShardBackup};
+use ruvo_replication::{SalvagedReplica, ShardBackup, restore_backup, restore_children};
 use ruvo_storage::DamagedDisk;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,12 @@ impl BackupManifest {
     /// Whether the backup has a file of `shard_id`.
     pub fn has_shard(&self, shard_id: ShardId) -> bool {
         self.shards.iter().any(|shard| shard.shard == shard_id)
+    }
+
+    /// Opens the file of `shard_id` in `directory`. Returns `None` if no replica could supply one.
+    fn open_shard(&self, directory: &Path, shard_id: ShardId) -> Result<Option<BufReader<File>>> {
+        let is_expected = self.has_shard(shard_id) || !self.leaderless_shards.contains(&shard_id);
+        is_expected.then(|| open_file(&build_shard_path(directory, shard_id))).transpose()
     }
 }
 
@@ -159,20 +165,34 @@ pub fn restore_node(directory: &Path, config: &RelayConfig) -> Result<Vec<ShardB
     if let Some(node) = cluster_map.list_members().find(has_other_address) {
         return Err(ClusterError::MovedNode { node_id: node.node_id, backup_address: node.peer_address.clone() });
     }
-    let mut inputs = Vec::new();
-    for shard in cluster_map.list_groups().filter(|group| group.replicas.contains(&config.node_id)) {
-        if shard.shard_id != CONTROLLER_SHARD_ID && !has_same_range(shard, &cluster_map, &backup_map) {
+    let mut configurations = ruvo_node::collect_member_configurations(&cluster_map, config.node_id);
+    let (mut inputs, mut children_by_source) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let existing_groups = cluster_map.list_groups().filter(|group| group.parent_version.is_none());
+    for shard @ &ShardInfo { shard_id, .. } in existing_groups.filter(|group| group.replicas.contains(&config.node_id))
+    {
+        if shard_id != CONTROLLER_SHARD_ID && !has_same_range(shard, &cluster_map, &backup_map) {
+            let source = backup_map.find_shard(shard.first_hash);
+            let is_in_source = |range| backup_map.find_range(source.first_hash).contains_range(range);
+            let configuration = configurations.remove(&shard_id).filter(|it| it.range().is_some_and(is_in_source));
             let remedy = "use a later backup, or restore every node with the backup's cluster.toml";
-            return Err(ClusterError::SplitBackup { shard_id: shard.shard_id, remedy });
+            let configuration = configuration.ok_or(ClusterError::SplitBackup { shard_id, remedy })?;
+            if source.shard_id != shard_id {
+                children_by_source.entry(source.shard_id).or_default().push((shard_id, configuration));
+                continue;
+            }
         }
-        if manifest.has_shard(shard.shard_id) || !manifest.leaderless_shards.contains(&shard.shard_id) {
-            inputs.push(Ok(open_file(&build_shard_path(directory, shard.shard_id))?));
-        }
+        inputs.extend(manifest.open_shard(directory, shard_id)?.map(Ok));
     }
     config.check_runtime_directory()?;
     let storage = config.open_storage(cluster_map.cluster_id)?;
-    let result = ruvo_replication::restore_backup(&storage, inputs);
-    let shards = result.map_err(|source| ClusterError::Backup { path: directory.to_owned(), source })?;
+    let convert_error = |source| ClusterError::Backup { path: directory.to_owned(), source };
+    let mut shards = Vec::new();
+    for (source_id, children) in children_by_source {
+        let Some(mut input) = manifest.open_shard(directory, source_id)? else { continue };
+        let result = restore_children(&storage, &mut input, children, config.node_id, ruvo_node::split_state);
+        shards.extend(result.map_err(convert_error)?);
+    }
+    shards.extend(restore_backup(&storage, inputs).map_err(convert_error)?);
     ruvo_node::write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
     Ok(shards)
 }

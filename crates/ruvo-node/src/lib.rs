@@ -67,8 +67,9 @@ pub use rate_limits::RateLimits;
 pub use reconciliation::build_configuration;
 pub use routing::Routing;
 pub use ruvo_shard::format::AccountState;
+pub use ruvo_shard::split_state;
 pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp};
-pub use salvage::salvage_disk;
+pub use salvage::{collect_member_configurations, salvage_disk};
 pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};
 pub use traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
 

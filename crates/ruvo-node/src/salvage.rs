@@ -1,10 +1,10 @@
 //! Loads the shards and the map of a damaged disk into a stopped node's present one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_controller::CONTROLLER_SHARD_ID;
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
-use ruvo_replication::{SalvageOutcome, SalvageRequest, SalvagedReplica, salvage_replicas};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
+use ruvo_replication::{Configuration, SalvageOutcome, SalvageRequest, SalvagedReplica, salvage_replicas};
 use ruvo_storage::{DamagedDisk, Storage};
 
 use crate::config::NodeConfig;
@@ -41,14 +41,9 @@ pub fn salvage_disk(
     };
     let is_excluded = |shard_id| is_discarded && (shard_id == CONTROLLER_SHARD_ID || is_on_other_nodes(shard_id));
     set_map_confirmed(&*storage.store, false)?;
-    // Before that version, a parent's recovery always takes its children's hashes back.
-    let groups = cluster_map.list_groups().filter(|_| cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
-    let configurations = groups.filter_map(|group| Some((group.shard_id, build_configuration(&cluster_map, group)?)));
     let request = SalvageRequest {
         node_id,
-        configurations: configurations
-            .filter(|(_, it)| it.has_member(node_id) && !is_orphan(&cluster_map, it))
-            .collect(),
+        configurations: collect_member_configurations(&cluster_map, node_id),
         is_excluded: &is_excluded,
         incomplete_shards,
         repair: ruvo_shard::repair_state,
@@ -59,4 +54,12 @@ pub fn salvage_disk(
         write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
     }
     Ok(replicas)
+}
+
+/// Returns the configurations of the groups on `node_id` that may get their state from an ancestor's copy.
+pub fn collect_member_configurations(cluster_map: &ClusterMap, node_id: NodeId) -> BTreeMap<ShardId, Configuration> {
+    // Before that version, a parent's recovery always takes its children's hashes back.
+    let groups = cluster_map.list_groups().filter(|_| cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
+    let configurations = groups.filter_map(|group| Some((group.shard_id, build_configuration(cluster_map, group)?)));
+    configurations.filter(|(_, it)| it.has_member(node_id) && !is_orphan(cluster_map, it)).collect()
 }

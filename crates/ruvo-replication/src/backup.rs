@@ -3,15 +3,17 @@
 //! The stream is [`MAGIC`], then frames of a little-endian `u32` length, a CRC-32 and a payload. The first payload is
 //! the cluster ID, the next ones are each shard's pages as Protobuf [`ShardPage`]s, and an empty one ends the stream.
 
+use std::cmp::Reverse;
 use std::io::{self, Read, Write};
 use std::mem;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::{ClusterId, ShardId};
-use ruvo_storage::{DiskCondition, Storage, StorageError, Store, StoreView};
+use ruvo_protocol::{ClusterId, NodeId, ShardId};
+use ruvo_storage::{DiskCondition, Storage, StorageError, Store, StoreView, WriteBatch};
 use serde::{Deserialize, Serialize};
 
+use crate::offline_split::{ParentState, StateSplit};
 use crate::record::{self, Checkpoint, ReplicaRecord};
 use crate::state::{StatePage, StateRegion};
 use crate::{Configuration, LogPosition, MAX_PEER_MESSAGE_BYTES};
@@ -105,14 +107,49 @@ pub fn restore_backup(
     storage: &Storage,
     inputs: impl IntoIterator<Item = io::Result<impl Read>>,
 ) -> Result<Vec<ShardBackup>, BackupError> {
-    if storage.condition() != DiskCondition::Empty {
-        return Err(BackupError::DiskNotEmpty { condition: storage.condition() });
-    }
+    check_empty_disk(storage)?;
     let mut summaries = Vec::new();
     for input in inputs {
         restore_input(&*storage.store, &mut input?, &mut summaries)?;
     }
     storage.activate()?;
+    Ok(summaries)
+}
+
+/// Gives each of `children` its part of the shard in `input`, which is from before they split off.
+///
+/// Any replica of a child itself takes precedence over that part. [`restore_backup`] must follow: until then, the next
+/// start finds the disk empty.
+pub fn restore_children(
+    storage: &Storage,
+    input: &mut dyn Read,
+    mut children: Vec<(ShardId, Configuration)>,
+    node_id: NodeId,
+    split: StateSplit,
+) -> Result<Vec<ShardBackup>, BackupError> {
+    check_empty_disk(storage)?;
+    claim_store(&*storage.store, input)?;
+    let Some(state_id) = children.first().map(|(shard, _)| shard.0.into()) else { return Ok(Vec::new()) };
+    let (mut parents, mut state) = (Vec::new(), None);
+    read_pages(input, &mut parents, |ShardPage { checkpoint: applied, page, configuration, .. }| {
+        state =
+            configuration.range().map(|range| ParentState { storage, split, state_id, range, entries: &[], applied });
+        storage.store.commit(StateRegion::new_full(state_id).build_batch(page.pairs))
+    })?;
+    const WRONG_RANGE: BackupError = BackupError::Invalid { reason: "a file does not have the range of its shard" };
+    let (&[parent], Some(mut state)) = (&parents[..], state) else { return Err(WRONG_RANGE) };
+    children.sort_by_key(|(_, configuration)| Reverse(configuration.range().map(|range| range.first)));
+    let mut summaries = Vec::new();
+    for (shard, configuration) in children {
+        let range = configuration.range().ok_or(WRONG_RANGE)?;
+        let checkpoint = state.split_child(range, node_id, true)?.ok_or(WRONG_RANGE)?;
+        let record =
+            ReplicaRecord { key_range: Some(range.into()), ..ReplicaRecord::new(0, checkpoint, configuration) };
+        let mut batch = WriteBatch::new();
+        record.write(shard, &mut batch);
+        storage.store.commit(batch)?;
+        summaries.push(ShardBackup { shard, key_count: count_keys(record.region(), &*storage.store)?, ..parent });
+    }
     Ok(summaries)
 }
 
@@ -124,11 +161,33 @@ pub fn verify_backup(input: &mut dyn Read) -> Result<Vec<ShardBackup>, BackupErr
     Ok(summaries)
 }
 
-fn restore_input(store: &dyn Store, input: &mut dyn Read, summaries: &mut Vec<ShardBackup>) -> Result<(), BackupError> {
+fn check_empty_disk(storage: &Storage) -> Result<(), BackupError> {
+    if storage.condition() != DiskCondition::Empty {
+        return Err(BackupError::DiskNotEmpty { condition: storage.condition() });
+    }
+    Ok(())
+}
+
+/// Reads the header of `input`, and assigns `store` to its cluster.
+fn claim_store(store: &dyn Store, input: &mut dyn Read) -> Result<(), BackupError> {
     let cluster_id = read_header(input)?;
     if record::claim_store(store, cluster_id)? != cluster_id {
         return Err(BackupError::Invalid { reason: "its files are from different clusters" });
     }
+    Ok(())
+}
+
+fn count_keys(region: StateRegion, view: &dyn StoreView) -> Result<u64, StorageError> {
+    let (mut key_count, mut next_key) = (0, Some(Bytes::new()));
+    while let Some(start_key) = next_key {
+        let page = region.read_keys(view, &start_key, PAGE_BYTES)?;
+        (key_count, next_key) = (key_count + page.pairs.len() as u64, page.next_key);
+    }
+    Ok(key_count)
+}
+
+fn restore_input(store: &dyn Store, input: &mut dyn Read, summaries: &mut Vec<ShardBackup>) -> Result<(), BackupError> {
+    claim_store(store, input)?;
     read_pages(input, summaries, |ShardPage { shard, checkpoint, page, configuration }| {
         let checkpoint = Checkpoint { state_id: shard.into(), ..checkpoint };
         let mut batch = StateRegion::new_full(checkpoint.state_id).build_batch(page.pairs);
@@ -226,7 +285,7 @@ mod tests {
     fn page_with_an_unreachable_index_is_refused() {
         let checkpoint = Checkpoint { position: LogPosition { term: 1, index: u64::MAX }, ..Checkpoint::default() };
         let mut frame = Vec::new();
-        let configuration = Configuration::new(None, &[ruvo_protocol::NodeId(0)]);
+        let configuration = Configuration::new(None, &[NodeId(0)]);
         write_frame(&ShardPage { checkpoint, configuration, ..ShardPage::default() }.encode_to_vec(), &mut frame)
             .unwrap();
         assert!(matches!(read_page(&mut &frame[..]), Err(BackupError::Invalid { .. })));

@@ -13,6 +13,7 @@ mod event;
 mod garbage;
 mod log;
 mod message;
+mod offline_split;
 mod options;
 mod peer_clock;
 mod peers;
@@ -27,16 +28,17 @@ mod status;
 mod wal_record;
 mod wal_writer;
 
-pub use backup::{BackupError, ShardBackup, restore_backup, verify_backup, write_backup};
+pub use backup::{BackupError, ShardBackup, restore_backup, restore_children, verify_backup, write_backup};
 pub use configuration::{Configuration, MAX_VOTER_COUNT};
 pub use disk_claim::build_disk_claim;
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};
 pub use event::{Event, JobResult};
+pub use offline_split::StateSplit;
 pub use options::{MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES, Options};
 pub use position::{LogPosition, is_recovered_epoch};
 pub use record::CheckpointPosition;
 pub use replication::Replication;
-pub use salvage::{SalvageOutcome, SalvageRequest, SalvagedReplica, StateRepair, StateSplit, salvage_replicas};
+pub use salvage::{SalvageOutcome, SalvageRequest, SalvagedReplica, StateRepair, salvage_replicas};
 pub use state::{CheckpointBuilder, StateReader, StateWriter};
 pub use status::{
     Confirmation, ConfirmationRequest, Counters, RecoveryPlan, RecoveryScope, RecoveryWaitReason, ReplicaCondition,

@@ -18,14 +18,10 @@ use crate::record::{self, Checkpoint, ReplicaRecord};
 use crate::startup::{self, StoredReplica};
 use crate::state::{StateId, StateRegion};
 use crate::wal_record::{EntryHeader, RecordHeader, ReplicaUpdate};
-use crate::{Configuration, LogPosition, OpenError, StateReader, StateWriter};
+use crate::{Configuration, LogPosition, OpenError, StateReader, StateSplit, StateWriter};
 
 /// Makes an incomplete state with the given range consistent.
 pub type StateRepair = fn(HashRange, &StateReader, &mut StateWriter) -> Result<(), StorageError>;
-
-/// Applies entries, each in its epoch, to the state with the first range. Then splits off the second, its upper part.
-pub type StateSplit =
-    fn(HashRange, Vec<(u64, Bytes)>, HashRange, &StateReader, &mut StateWriter) -> Result<(), StorageError>;
 
 /// What the node and its state machine contribute to [`salvage_replicas`].
 pub struct SalvageRequest<'a> {

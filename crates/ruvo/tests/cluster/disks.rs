@@ -211,12 +211,8 @@ fn restore_without_shards(cluster: &TestCluster, node: &LocalNode, backup_path: 
     restore_backup(cluster, std::slice::from_ref(node), backup_path.to_str().unwrap());
 }
 
-#[tokio::test]
-async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serving_one() {
-    let cluster =
-        TestCluster::start_with(|options| options.spec.node.max_checkpoint_interval = Duration::from_secs(3600));
-    let directory = tempfile::tempdir().unwrap();
-    let [older_path, newer_path, backup_path] = ["older", "newer", "backup"].map(|name| directory.path().join(name));
+/// Returns an offline device in each quarter of the range of shard 0.
+async fn create_recipient_per_quarter(cluster: &TestCluster) -> Vec<Device> {
     let quarter_width = cluster.cluster_map().shards[1].first_hash / 4;
     let mut recipients = Vec::new();
     for quarter in 0..4 {
@@ -226,6 +222,77 @@ async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serv
         recipient.allows_epoch_change = true;
         recipients.push(recipient);
     }
+    recipients
+}
+
+/// Splits shard 0 into four, and returns the IDs of all shards in order of their hashes.
+fn split_into_quarters(cluster: &TestCluster) -> Vec<ShardId> {
+    let child_id = cluster.run_admin(&["split-shard", "0"])["child_shard_id"].to_string();
+    cluster.run_admin(&["split-shard", "0"]);
+    cluster.run_admin(&["split-shard", &child_id]);
+    wait_until("the splits", || cluster.administrator().fetch_cluster_map().list_groups().all(ShardInfo::is_settled));
+    Vec::from_iter(cluster.administrator().fetch_cluster_map().shards.iter().map(|it| it.shard_id))
+}
+
+fn recover_first_quarter(cluster: &TestCluster) {
+    cluster.wait_for_advice("`ruvo admin recover-shard 0`, which resumes only this shard");
+    wait_until("the answers of all replicas", || {
+        let plans = cluster.administrator().recover_shard(ShardId(0), &[], true);
+        plans.is_ok_and(|plans| plans.iter().all(|(_, plan)| plan.abandoned_nodes.is_empty()))
+    });
+    cluster.run_admin(&["recover-shard", "0"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+}
+
+/// Checks that every recipient has messages 0 to 9 and a new one, and that the third also has 10 to 14.
+async fn assert_only_third_quarter_is_current(mut sender: Device, mut recipients: Vec<Device>) {
+    let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
+    sender.allows_epoch_change = true;
+    sender.send_messages(&account_ids, 15..16).await;
+    for (quarter, recipient) in recipients.iter_mut().enumerate() {
+        recipient.catch_up().await;
+        let kept_count = if quarter == 2 { 15 } else { 10 };
+        assert_eq!(
+            recipient.received[&sender.account_id()],
+            Vec::from_iter((0..kept_count).chain([15])),
+            "quarter {quarter}"
+        );
+        // That of the serving child is from the restore.
+        assert_eq!(Vec::from_iter(recipient.resyncs.iter().map(|it| it.reason())), [ResyncReason::EpochChanged]);
+    }
+}
+
+#[tokio::test]
+async fn restore_from_before_a_split_fills_the_empty_children_and_keeps_the_newer_one() {
+    let cluster = TestCluster::start();
+    let [older_path, newer_path] = ["older", "newer"].map(|name| cluster.directory().join(name));
+    let recipients = create_recipient_per_quarter(&cluster).await;
+    let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
+    let mut sender = cluster.create_device(ShardId(1)).await;
+    sender.send_messages(&account_ids, 0..10).await;
+    cluster.run_admin(&["backup", "--output", older_path.to_str().unwrap()]);
+    let shard_ids = split_into_quarters(&cluster);
+    sender.send_messages(&account_ids, 10..15).await;
+    sender.disconnect().await;
+    cluster.run_admin(&["backup", "--output", newer_path.to_str().unwrap()]);
+
+    // Only the third quarter has a later copy, on node 0.
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    fs::copy(newer_path.join("cluster.toml"), cluster.directory().join("cluster.toml")).unwrap();
+    restore_without_shards(&cluster, &cluster.nodes()[0], &newer_path, &[0, 1, 3].map(|index| shard_ids[index]));
+    restore_backup(&cluster, &cluster.nodes()[1..], older_path.to_str().unwrap());
+    cluster.apply_to_nodes(LocalNode::start).unwrap();
+    recover_first_quarter(&cluster);
+    assert_only_third_quarter_is_current(sender, recipients).await;
+}
+
+#[tokio::test]
+async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serving_one() {
+    let cluster =
+        TestCluster::start_with(|options| options.spec.node.max_checkpoint_interval = Duration::from_secs(3600));
+    let directory = tempfile::tempdir().unwrap();
+    let [older_path, newer_path, backup_path] = ["older", "newer", "backup"].map(|name| directory.path().join(name));
+    let mut recipients = create_recipient_per_quarter(&cluster).await;
     let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
     let mut sender = cluster.create_device(ShardId(1)).await;
     for (numbers, path) in [(0..5, &older_path), (5..10, &newer_path)] {
@@ -235,11 +302,7 @@ async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serv
         cluster.start_stopped_nodes();
         copy_data_directory(&cluster, &cluster.nodes()[0], path);
     }
-    let child_id = cluster.run_admin(&["split-shard", "0"])["child_shard_id"].to_string();
-    cluster.run_admin(&["split-shard", "0"]);
-    cluster.run_admin(&["split-shard", &child_id]);
-    wait_until("the splits", || cluster.administrator().fetch_cluster_map().list_groups().all(ShardInfo::is_settled));
-    let shard_ids = Vec::from_iter(cluster.administrator().fetch_cluster_map().shards.iter().map(|it| it.shard_id));
+    let shard_ids = split_into_quarters(&cluster);
     sender.send_messages(&account_ids, 10..15).await;
     sender.disconnect().await;
     cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
@@ -270,27 +333,9 @@ async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serv
         assert_eq!([0, 1, 2, 3].map(is_loaded), expected, "{outcomes:?}");
     }
     [0, 2].into_iter().for_each(|index| nodes[index].start().unwrap());
-    cluster.wait_for_advice("`ruvo admin recover-shard 0`, which resumes only this shard");
-    wait_until("the answers of all replicas", || {
-        let plans = cluster.administrator().recover_shard(ShardId(0), &[], true);
-        plans.is_ok_and(|plans| plans.iter().all(|(_, plan)| plan.abandoned_nodes.is_empty()))
-    });
-    cluster.run_admin(&["recover-shard", "0"]);
-    cluster.run_admin(&["status", "--wait", "2m"]);
+    recover_first_quarter(&cluster);
 
-    sender.allows_epoch_change = true;
-    sender.send_messages(&account_ids, 15..16).await;
-    for (quarter, recipient) in recipients.iter_mut().enumerate() {
-        recipient.catch_up().await;
-        let kept_count = if quarter == 2 { 15 } else { 10 };
-        assert_eq!(
-            recipient.received[&sender.account_id()],
-            Vec::from_iter((0..kept_count).chain([15])),
-            "quarter {quarter}"
-        );
-        // That of the serving child is from the restore.
-        assert_eq!(Vec::from_iter(recipient.resyncs.iter().map(|it| it.reason())), [ResyncReason::EpochChanged]);
-    }
+    assert_only_third_quarter_is_current(sender, recipients).await;
     assert_eq!(
         Vec::from_iter(cluster.administrator().fetch_cluster_map().shards.iter().map(|it| it.shard_id)),
         shard_ids
