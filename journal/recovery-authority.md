@@ -72,7 +72,7 @@ Seed 6177714 of 0f9d066 needed none: a voter that had been absent returned besid
 | **It waits until the silent nodes cannot be a shard's majority** | Chosen. All three seeds pass on their commits. One node or zone may be down |
 
 The cost is one more retry of the read, about 200 ms, and a command for each such shard while nodes of two zones are down.
-A rebooted majority's confirmation has no such poll: two dead nodes would stop every shard after a power loss. A process that
+A rebooted majority's confirmation at first had no such poll ([relay-limits.md](relay-limits.md)). A process that
 resumes from a snapshot of its memory can use answers that were up to about 5 s old in that snapshot.
 
 ## RaftCore

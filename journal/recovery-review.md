@@ -140,7 +140,8 @@ The simulator runs one build, so it cannot find faults 21 and 22.
 
 ### Limits that a design could avoid
 
-[relay-limits.md](relay-limits.md) judges every limit. The review agrees, except for these.
+[relay-limits.md](relay-limits.md) judges every limit. The review agreed, except for these. That file has the
+later fix or verdict for each.
 
 | Limit | Evidence or design |
 |---|---|

@@ -18,6 +18,10 @@ is a fault if it loses data or answers wrongly although a running node or device
 | Concurrent messages after a clock correction were misordered | Both devices had the right time | Their timestamps advance from a common origin |
 | A forced recovery needed a request to each replica | The forced replica's decision | The replicas that answered its survey follow it |
 | A forced empty start took the range of a running child | The child's row in the map | The shard ends at the map's next row |
+| Old copies of a shard that needed no new epoch served under an old controller | The later nodes that their map lists | The leader's poll precedes every confirmation |
+| A removed node that joined another bootstrap ignored its removal | The notice | It counts if the controller has confirmed the sender's map |
+| With more than about 10 former nodes, one served until its turn | Every current node has its address | Each is contacted within 600 ms, and more active nodes share the work |
+| `restore` left a child empty beside a serving one | The parent's backup | It splits the backup, with the salvage's code |
 
 Each has a regression test.
 
@@ -35,6 +39,10 @@ Each has a regression test.
 | With one replica dead, a reboot of another stops the shard | Only time is lost. The dead one may have the only copy |
 | A reboot beside a lost disk starts an epoch although nothing may be lost | No survivor can show that the rebooted disk is the latest |
 | Former voters of the controller, or the first nodes bootstrapped again, serve until a current node reaches them | They know no node that has the evidence ([recovery-authority.md](recovery-authority.md)) |
+| The leader's poll tolerates one silent node or zone | Those are no majority, so a shard that has moved has a voter that answers, or has lost a majority of its disks |
+| A node of another bootstrap ignores its removal while the sender has not heard its controller | The notice equals one from a single old disk of an abandoned cluster, which must not stop intact nodes. The receiver reports the conflict |
+| A removed node that exits leaves no conflict in `status` | Only one history runs then. The devices that it served have positions that the cluster lacks, so they resync and supply their sends |
+| A disk image from a history that a silent rollback lost can win the next recovery | Both histories have acknowledged sends under the same sequences, so one must lose. The new epoch reports it |
 | All of a shard's nodes are bootstrapped again | As a lost majority |
 | A shard without a majority cannot move | A move without one is a forced recovery |
 | Expiry is late by a shard's downtime. A majority of wrong clocks reaches devices and tokens | Only wall clocks could tell, and they are what may be wrong |
@@ -58,6 +66,12 @@ already permits a leader outside the quorum, so the voters nominate it. Two wron
 a power loss of the whole cluster, one dead node of the controller stops every shard until `recover-shard controller`. Before, it
 stopped only its own shards. We accept that, because the alternative acknowledges sends that are lost. A zone's power loss reboots one
 replica of each shard, and needs no confirmation. A dead learner delays the shard only if the disks lack the controller's target.
+
+**The poll for reboots.** With dead nodes in two zones, every rebooted majority now waits, also if it has no replica on them. That was the
+reason to omit the poll. But those nodes are exactly what an old controller cannot tell from the shard's present majority.
+
+**The removal.** Treating the notice as a conflict's request to stop was rejected on paper. The larger side ignores such a request, and
+the smaller one ignores removed nodes, so both would serve.
 
 **Following a forced recovery.** "A peer is in a generation without entries" is not enough: the replica may have committed in that
 generation with the silent voter, and lost its disk since. The notice therefore names the receiver's survey.

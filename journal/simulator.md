@@ -200,8 +200,6 @@ heard of an intermediate configuration, and then ignored the conflict notices of
 - Seed 8,122,036 at `5381fd7`: after all six disks were wiped and some rolled back, `status` alternates between a forced recovery of
   the controller and the discard of the nodes that ran it. The third discard takes a shard's majority, whose files stay in the quarantine.
   The likely cause is a controller replica of an abandoned history, whose recovery the map refutes each time. That is not verified.
-- A removed node that joins another bootstrap ignores the notice of its removal, and members ignore its frames, so `status` does not
-  name it. A quorum of such nodes would presumably serve an empty cluster. The notice could also carry a conflict's request to stop.
 - The oracle follows no move while a range is at risk, since it cannot tell the sides of a fork apart. If a majority of the new voters is
   damaged before that risk ends, it would demand sends that no disk has. [One seed](changed-tests.md#a-risk-without-a-fork) did, after a false risk.
 - A child of an abandoned history whose version has passed its parent's still counts as the next shard, so a recovery of the parent cedes

@@ -149,7 +149,7 @@ impl<'a> RecoveryAdvisor<'a> {
         };
         let controller_ids = self.list_voters(&self.map.controller);
         let awaited_id = controller_ids.iter().find_map(|node_id| self.statuses.get(node_id)?.awaited_node);
-        let awaits_poll = hash.is_none() || (reason == RecoveryWaitReason::UnconfirmedMap && self.is_served(None));
+        let awaits_poll = hash.is_none() || self.is_served(None);
         Some(match (reason, awaited_id.filter(|_| awaits_poll)) {
             (RecoveryWaitReason::Conflict, _) => RecoveryWait::Conflict,
             (RecoveryWaitReason::LostSplit { child }, _) => RecoveryWait::LostSplit { child_id: child },

@@ -3,7 +3,7 @@
 //!
 //! | Group | Authority |
 //! |---|---|
-//! | A shard | A linearizable read of the controller, which starts after the replica has asked. For an epoch, the leader first asks every node for a newer map |
+//! | A shard | A linearizable read of the controller, which starts after the replica has asked. The leader first asks every node for a newer map |
 //! | The controller | A majority of its disks, `--bootstrap` or `restore`, once every node has answered without a newer map |
 
 use std::collections::BTreeSet;
@@ -30,7 +30,7 @@ pub struct Confirmations {
     read: Option<MapQuery>,
     /// For the controller's group, to every node.
     poll: Option<MapQuery>,
-    /// For the epochs of shards, from the controller's leader to every node.
+    /// For the reads of shards, from the controller's leader to every node.
     leader_poll: Option<MapQuery>,
 }
 
@@ -55,7 +55,7 @@ impl Confirmations {
         }
     }
 
-    /// Returns a node without whose answer the controller's group does not start, or its leader confirms no epoch.
+    /// Returns a node without whose answer the controller's group does not start, or its leader confirms nothing.
     pub fn find_awaited_node(&self, map: &ClusterMap, now: Instant) -> Option<NodeId> {
         let leader_poll = self.leader_poll.as_ref().filter(|it| !it.is_expired(map, now) && it.may_miss_majority(map));
         self.poll.as_ref().or(leader_poll)?.list_silent_nodes(map).next()
@@ -160,9 +160,9 @@ impl Node {
         }
     }
 
-    /// Returns whether the controller's leader may confirm a shard's epoch, and otherwise asks the silent nodes.
+    /// Returns whether the controller's leader may answer a shard's read, and otherwise asks the silent nodes.
     ///
-    /// A quorum on machine snapshots passes every read, and only the nodes to which the shard has moved since can tell.
+    /// A quorum on old disks passes every read, and only the nodes to which the shard has moved since can tell.
     pub(crate) fn advance_leader_poll(&mut self) -> bool {
         let (map, now, poll) = (&self.cluster_map, self.now.instant, &mut self.confirmations.leader_poll);
         poll.take_if(|poll| poll.is_expired(map, now));

@@ -167,15 +167,19 @@ impl Node {
             }
         });
         node.last_frame_at = now;
+        let mut is_removed = false;
         for message in &frame.messages {
-            if let Some(Kind::BootstrapConflict(notice)) = message.kind {
-                node.has_requested_stop = notice.must_stop;
+            match message.kind {
+                Some(Kind::BootstrapConflict(notice)) => node.has_requested_stop = notice.must_stop,
+                // An old disk has no authority, unless its node joined after this node's map.
+                Some(Kind::Removal(removal)) => {
+                    is_removed |= removal.is_confirmed || self.cluster_map.find_node(source).is_none();
+                }
+                _ => {}
             }
         }
-        // A removed node gets no request to stop. A sender that joined after this node's map would have that authority.
-        if self.cluster_map.find_node(source).is_none()
-            && frame.messages.iter().any(|message| matches!(message.kind, Some(Kind::Removal(_))))
-        {
+        // The sender's side ignores a removed node, so it would not stop even if it is the smaller one.
+        if is_removed {
             self.handle_removal();
         }
         false

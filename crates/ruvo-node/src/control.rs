@@ -162,10 +162,10 @@ impl Node {
         }
     }
 
-    /// Starts a linearizable read. The source of a recovery repeats its request until the nodes have answered the
-    /// leader's poll, and the map has the recovery's record.
+    /// Starts a linearizable read. `source` repeats its request until the nodes have answered the leader's poll and,
+    /// if `is_recovery`, the map has the recovery's record.
     fn handle_map_read(&mut self, source: NodeId, nonce: u64, is_recovery: bool) {
-        if is_recovery && self.control.get_controller().is_some() && !self.advance_leader_poll() {
+        if self.control.get_controller().is_some() && !self.advance_leader_poll() {
             return;
         }
         let Some(replica) = &mut self.control.replica else { return };
@@ -298,7 +298,7 @@ impl Node {
         }
         self.needs_reconciliation |= self.replication.list_confirmation_requests().next().is_some();
         self.send_conflict_notices();
-        self.contact_former_node();
+        self.contact_former_nodes();
         self.propose_splits();
         self.store_map();
     }

@@ -5,7 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use ruvo_controller::NodeState;
+use ruvo_controller::ClusterMap;
+use ruvo_protocol::NodeId;
 use ruvo_storage::DiskCondition;
 
 use crate::node::Node;
@@ -15,10 +16,12 @@ use crate::peer_wire::{Removal, peer_message::Kind};
 const CONTACT_DELAY: Duration = Duration::from_secs(1);
 /// The nodes without a replica of the controller that contact former nodes too, since the controller may be down.
 const SUBSTITUTE_COUNT: usize = 3;
+/// The control intervals in which a node contacts its whole share of the former nodes. They fit in [`CONTACT_DELAY`].
+const CYCLE_ROUND_COUNT: usize = 3;
 
 pub struct FormerNodes {
-    /// Selects the next node to contact.
-    contact_count: usize,
+    /// Selects the next nodes to contact.
+    round_index: usize,
     /// Until then, the node refuses logins.
     pub first_login_at: Instant,
 }
@@ -26,29 +29,24 @@ pub struct FormerNodes {
 impl FormerNodes {
     pub fn new(condition: DiskCondition, now: Instant) -> Self {
         let delay = if condition == DiskCondition::Rebooted { CONTACT_DELAY } else { Duration::ZERO };
-        Self { contact_count: 0, first_login_at: now + delay }
+        Self { round_index: 0, first_login_at: now + delay }
     }
 }
 
 impl Node {
-    /// Contacts one node for each call, so that the traffic does not grow with their number.
-    pub(crate) fn contact_former_node(&mut self) {
-        let map = &self.cluster_map;
-        let replica_index = map.controller.replicas.iter().position(|&id| id == self.node_id);
-        let substitutes = map.nodes.iter().filter(|node| node.is_active() && !map.controller.has_node(node.node_id));
-        let substitute_index = substitutes.take(SUBSTITUTE_COUNT).position(|node| node.node_id == self.node_id);
-        let Some(replica_index) = replica_index.or(substitute_index) else { return };
-        let nodes = Vec::from_iter(map.nodes.iter().filter(|node| !node.is_active() && node.node_id != self.node_id));
-        if nodes.is_empty() || self.conflicts.is_stopped() {
+    /// Sends the map's version, or the notice of their removal, to the former nodes that are due.
+    pub(crate) fn contact_former_nodes(&mut self) {
+        if self.conflicts.is_stopped() {
             return;
         }
-        self.former_nodes.contact_count += 1;
-        let offset = replica_index * nodes.len() / map.controller.replicas.len();
-        let node = nodes[(self.former_nodes.contact_count + offset) % nodes.len()];
-        if node.state == NodeState::Removed {
-            self.output.send_to_peer(node.node_id, Kind::Removal(Removal {}));
-        } else {
-            self.announce_map_version(node.node_id);
+        self.former_nodes.round_index += 1;
+        let is_confirmed = self.control.reporter.is_map_confirmed(&self.cluster_map);
+        for node_id in select_former_nodes(&self.cluster_map, self.node_id, self.former_nodes.round_index) {
+            if self.cluster_map.has_removed(node_id) {
+                self.output.send_to_peer(node_id, Kind::Removal(Removal { is_confirmed }));
+            } else {
+                self.announce_map_version(node_id);
+            }
         }
     }
 
@@ -66,11 +64,28 @@ impl Node {
     }
 }
 
+/// Returns the former nodes that `node_id` contacts in the control interval `round_index`.
+///
+/// The controller's replicas and their substitutes are the first group of senders. Further groups of active nodes share
+/// the work, so that a node's traffic grows only with the ratio of former nodes to active ones.
+fn select_former_nodes(map: &ClusterMap, node_id: NodeId, round_index: usize) -> Vec<NodeId> {
+    let former_ids = Vec::from_iter(map.nodes.iter().filter(|node| !node.is_active()).map(|node| node.node_id));
+    let group_size = map.controller.replicas.len() + SUBSTITUTE_COUNT;
+    let substitutes = map.nodes.iter().filter(|node| node.is_active() && !map.controller.has_node(node.node_id));
+    let sender_ids = map.controller.replicas.iter().copied().chain(substitutes.map(|node| node.node_id));
+    let sender_ids = Vec::from_iter(sender_ids.take(group_size * former_ids.len().div_ceil(CYCLE_ROUND_COUNT)));
+    let Some(sender_index) = sender_ids.iter().position(|&id| id == node_id) else { return Vec::new() };
+    let group_count = (sender_ids.len() / group_size).max(1);
+    let share = former_ids.into_iter().skip(sender_index / group_size % group_count).step_by(group_count);
+    let round_count = share.len().min(CYCLE_ROUND_COUNT);
+    share.skip((round_index + sender_index) % round_count).step_by(round_count).filter(|&id| id != node_id).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use prost::Message;
-    use ruvo_controller::{ClusterMap, Policy};
-    use ruvo_protocol::{ClusterId, NodeId, Now};
+    use ruvo_controller::{NodeState, Policy};
+    use ruvo_protocol::{ClusterId, Now};
     use ruvo_storage::SimulatedDisk;
 
     use super::*;
@@ -78,20 +93,41 @@ mod tests {
     use crate::grid::tests::build_nodes;
     use crate::peer_wire::{PeerFrame, PeerMessage};
 
+    fn build_map(node_count: u32) -> ClusterMap {
+        let (nodes, retention) = (build_nodes(node_count, |index| index), Duration::from_secs(1));
+        ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default())
+    }
+
     #[test]
-    fn removal_by_another_bootstrap_counts_only_from_a_node_that_the_map_lacks() {
-        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
-        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
-        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
-        let (disk, now) = (SimulatedDisk::new(0), Now { instant: Instant::now(), wall_time_ms: 0 });
-        Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
-        let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
-        node.output.bootstrap_id = Some(1);
-        let messages = vec![PeerMessage { kind: Some(Kind::Removal(Removal {})) }];
-        let frame = PeerFrame { messages, bootstrap_id: Some(2), ..PeerFrame::default() };
-        for (source, is_removed) in [(NodeId(1), false), (NodeId(3), true)] {
-            node.handle_peer_frame(source, frame.encode_to_vec().into(), now);
-            assert_eq!(node.is_removed(), is_removed);
+    fn removal_by_another_bootstrap_counts_if_confirmed_or_from_a_node_that_the_map_lacks() {
+        for (source, is_confirmed, is_removed) in [(1, false, false), (1, true, true), (3, false, true)] {
+            let config = NodeConfig { node_id: NodeId(0), cluster_map: build_map(3), options: Default::default() };
+            let (disk, now) = (SimulatedDisk::new(0), Now { instant: Instant::now(), wall_time_ms: 0 });
+            Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+            let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
+            node.output.bootstrap_id = Some(1);
+            let messages = vec![PeerMessage { kind: Some(Kind::Removal(Removal { is_confirmed })) }];
+            let frame = PeerFrame { messages, bootstrap_id: Some(2), ..PeerFrame::default() };
+            node.handle_peer_frame(NodeId(source), frame.encode_to_vec().into(), now);
+            assert_eq!(node.is_removed(), is_removed, "source {source}, is_confirmed {is_confirmed}");
+        }
+    }
+
+    #[test]
+    fn several_nodes_contact_each_former_node_in_every_cycle() {
+        for (active_count, former_count, max_contact_count) in [(3, 1, 1), (3, 40, 14), (20, 40, 5), (100, 40, 1)] {
+            let mut map = build_map(active_count + former_count);
+            map.controller.replicas = [0, 1, 2].map(NodeId).into();
+            map.nodes[active_count as usize..].iter_mut().for_each(|node| node.state = NodeState::Removed);
+            let mut contact_counts = vec![0; former_count as usize];
+            for round_index in 7..7 + CYCLE_ROUND_COUNT {
+                for sender_id in (0..active_count).map(NodeId) {
+                    let former_ids = select_former_nodes(&map, sender_id, round_index);
+                    assert!(former_ids.len() <= max_contact_count, "node {sender_id} contacts {former_ids:?}");
+                    former_ids.iter().for_each(|id| contact_counts[(id.0 - active_count) as usize] += 1);
+                }
+            }
+            assert!(contact_counts.iter().all(|&count| count >= active_count.min(6)), "{contact_counts:?}");
         }
     }
 }

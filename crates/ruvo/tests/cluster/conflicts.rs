@@ -182,6 +182,32 @@ async fn epoch_that_a_stale_controller_confirmed_supersedes_nothing() {
 }
 
 #[tokio::test]
+async fn rebooted_old_disks_wait_for_the_later_nodes_that_their_map_lists() {
+    let mut cluster = TestCluster::start();
+    cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
+    cluster.add_nodes(3).unwrap();
+    save_disk_copies(&cluster);
+    cluster.run_admin(&["drain-node", "0", "1", "2", "--wait", "2m"]);
+    let mut conversation = Conversation::create(&cluster).await;
+    conversation.send_messages(20).await;
+    let (first_nodes, current_nodes) = cluster.nodes().split_at(3);
+    kill_nodes(current_nodes);
+    restore_disk_copies(first_nodes);
+    start_nodes(first_nodes);
+
+    cluster.wait_for_advice("waits for node 3, which may have a newer map");
+    let replicas = (0..3).flat_map(|index| cluster.get_node_state(index).unwrap().shards);
+    assert_eq!(replicas.filter(|it| it.range.is_some() && it.replica.leader.is_none()).count(), 3 * 6);
+    start_nodes(current_nodes);
+    wait_until("the old replicas to be removed", || {
+        // Only the controller has resumed, so only its replicas can have a conflict.
+        cluster.run_admin(&["discard-history", "0", "1", "2", "--shards", "controller"]);
+        (0..3).all(|index| cluster.get_node_state(index).is_some_and(|node| node.shards.is_empty()))
+    });
+    assert_rejoined(&cluster, conversation).await;
+}
+
+#[tokio::test]
 async fn removed_nodes_with_old_disks_exit() {
     let mut cluster = TestCluster::start();
     save_disk_copies(&cluster);
