@@ -22,6 +22,7 @@ is a fault if it loses data or answers wrongly although a running node or device
 | A removed node that joined another bootstrap ignored its removal | The notice | It counts if the controller has confirmed the sender's map |
 | With more than about 10 former nodes, one served until its turn | Every current node has its address | Each is contacted within 600 ms, and more active nodes share the work |
 | `restore` left a child empty beside a serving one | The parent's backup | It splits the backup, with the salvage's code |
+| After a repeated term, 1 in 4,096, replicas differed without noticing | Their branches have different random IDs | Each entry names its branch, and each reading of the clock the last 8. That costs 10 bytes and one more copy for each entry |
 
 Each has a regression test.
 

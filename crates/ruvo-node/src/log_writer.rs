@@ -6,7 +6,7 @@ use bytes::Bytes;
 use prost::Message;
 use rand::RngExt;
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
-use ruvo_replication::ProposeError;
+use ruvo_replication::{MAX_ENTRY_BYTES, ProposeError};
 use ruvo_shard::format::{AdvanceClock, Command, LogEntry, command};
 use ruvo_shard::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
 
@@ -15,6 +15,8 @@ use crate::retention::{MIN_TIME_ENTRY_INTERVAL, convert_to_ms};
 
 /// A leader whose wall clock moves this far between two ticks may have been resumed from a snapshot of its machine.
 const MAX_CLOCK_STEP_MS: u64 = 2_000;
+/// The branches that a reading of the clock names. Two histories may differ only in a term that has ended.
+const COMPARED_BRANCH_COUNT: usize = 8;
 
 /// The volatile state of one replica.
 pub struct LogWriter {
@@ -62,7 +64,8 @@ impl Node {
     /// Proposes `commands` to a shard that this node leads, after the branch of its term.
     pub(crate) fn propose_commands(&mut self, shard_id: ShardId, commands: Bytes) -> Result<(), ProposeError> {
         self.start_branch(shard_id)?;
-        self.replication.propose(shard_id, commands).map(drop)
+        let branch_ids = Vec::from_iter(self.replicas[&shard_id].log_writer.own_branch.map(|(_, id)| id));
+        self.replication.propose(shard_id, append_branch_ids(commands, branch_ids)).map(drop)
     }
 
     pub(crate) fn submit_time_entries(&mut self) {
@@ -122,7 +125,9 @@ impl Node {
         };
         // Never through the submission queue, which may pass it to a later leader. It would then date envelopes that are
         // younger than the reading, and they would expire early.
-        self.replication.propose(shard_id, encode_entry([command::Kind::AdvanceClock(reading)]))?;
+        let entry = encode_entry([command::Kind::AdvanceClock(reading)]);
+        let branch_ids = shard.list_branch_ids().take(COMPARED_BRANCH_COUNT).collect();
+        self.replication.propose(shard_id, append_branch_ids(entry, branch_ids))?;
         writer.logged_retention = Some(retention);
         writer.next_time_entry_at =
             now + (retention / PERIODS_PER_RETENTION).clamp(MIN_TIME_ENTRY_INTERVAL, MAX_CLOCK_INTERVAL);
@@ -131,7 +136,14 @@ impl Node {
 }
 
 pub fn encode_entry(kinds: impl IntoIterator<Item = command::Kind>) -> Bytes {
-    LogEntry { commands: kinds.into_iter().map(|kind| Command { kind: Some(kind) }).collect() }.encode_to_vec().into()
+    let commands = kinds.into_iter().map(|kind| Command { kind: Some(kind) }).collect();
+    LogEntry { commands, branch_ids: Vec::new() }.encode_to_vec().into()
+}
+
+/// Adds `branch_ids` to the encoded `entry`, unless it would then exceed [`MAX_ENTRY_BYTES`].
+fn append_branch_ids(entry: Bytes, branch_ids: Vec<u64>) -> Bytes {
+    let suffix = LogEntry { commands: Vec::new(), branch_ids }.encode_to_vec();
+    if entry.len() + suffix.len() > MAX_ENTRY_BYTES { entry } else { [&entry[..], &suffix].concat().into() }
 }
 
 #[cfg(test)]

@@ -5,8 +5,8 @@
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::NodeId;
-use ruvo_shard::format::{CheckPosition, command};
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_shard::format::{CheckPosition, DestinationPosition, command};
 
 use crate::node::Node;
 use crate::peer_wire::{PositionCheck, peer_message};
@@ -44,6 +44,19 @@ impl Node {
         self.send_to_leader(key, peer_message::Kind::PositionCheck(PositionCheck { first_hash, positions }));
     }
 
+    /// Gives the leader the proof that it lacks this replica's entries. The replica is copied to a file, and rejoins.
+    pub(crate) fn handle_divergence(&mut self, shard_id: ShardId) {
+        tracing::error!(%shard_id, "the leader has other entries at this replica's log positions");
+        let replica = &self.replicas[&shard_id];
+        let key = replica.get_route_key();
+        let positions =
+            vec![DestinationPosition { epoch: replica.shard.epoch(), position: replica.shard.history_position() }];
+        self.send_to_leader(key, peer_message::Kind::PositionCheck(PositionCheck { first_hash: key.0, positions }));
+        self.replication.discard_replica(shard_id);
+        self.update_replica_status(shard_id);
+        self.redirect_shard_connections(shard_id);
+    }
+
     /// Logs a position only if it seems lost, so that an idle shard writes nothing. Applying the entry decides.
     pub(crate) fn handle_position_check(&mut self, source: NodeId, check: PositionCheck) {
         let key = self.find_route_key(check.first_hash);
@@ -54,6 +67,62 @@ impl Node {
         for position in positions.filter(|&position| shard.has_lost_answer(position)) {
             let check = CheckPosition { shard_hash: check.first_hash, answer: Some(position) };
             self.submissions.submit(key, command::Kind::CheckPosition(check), self.now.instant);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_controller::{ClusterMap, Policy};
+    use ruvo_protocol::{ClusterId, Now};
+    use ruvo_replication::is_recovered_epoch;
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+    use crate::grid::tests::build_nodes;
+    use crate::log_writer::encode_entry;
+    use crate::{Effect, NodeConfig};
+
+    /// Runs `nodes` for 10 s of virtual time, without faults.
+    fn run_nodes(nodes: &mut [Node], now: &mut Now) {
+        for source in (0..nodes.len()).cycle().take(2_000) {
+            *now = Now { instant: now.instant + Duration::from_millis(5), wall_time_ms: now.wall_time_ms + 5 };
+            nodes[source].handle_timeout(*now);
+            nodes[source].flush(*now).unwrap();
+            while let Some(effect) = nodes[source].poll_effect() {
+                match effect {
+                    Effect::RunJob(job) => nodes[source].handle_job_result(job.run(), *now),
+                    Effect::SendToPeer { node_id, frame } => {
+                        nodes[node_id.0 as usize].handle_peer_frame(NodeId(source as u32), frame, *now);
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn replica_with_another_branch_at_the_same_log_position_starts_an_epoch_and_rejoins() {
+        let (mut now, shard_id) = (Now { instant: Instant::now(), wall_time_ms: 1 << 40 }, ShardId(0));
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(86_400));
+        let map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let mut nodes = [0, 1, 2].map(|index| {
+            let config = NodeConfig { node_id: NodeId(index), cluster_map: map.clone(), options: Default::default() };
+            let disk = SimulatedDisk::new(index.into());
+            Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+            Node::open(config, disk.open().unwrap(), now, [index as u8; 32]).unwrap()
+        });
+        run_nodes(&mut nodes, &mut now);
+        let follower = nodes.iter_mut().find(|node| !node.replicas[&shard_id].is_leader).unwrap();
+        follower.get_replica(shard_id).shard.apply_entry(encode_entry([command::Kind::StartBranch(7)])).unwrap();
+        let leader = nodes.iter_mut().find(|node| node.replicas[&shard_id].is_leader).unwrap();
+        leader.propose_commands(shard_id, encode_entry([command::Kind::RequireFeatureVersion(1)])).unwrap();
+        run_nodes(&mut nodes, &mut now);
+
+        for node in &nodes {
+            let shard = &node.replicas[&shard_id].shard;
+            assert!(node.status().ready && is_recovered_epoch(shard.epoch()), "{:?}", node.status());
+            assert_eq!(shard.history_position(), nodes[0].replicas[&shard_id].shard.history_position());
         }
     }
 }

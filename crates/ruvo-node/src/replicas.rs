@@ -252,7 +252,7 @@ impl Node {
         // Most followers have no connections, and only the leader answers other nodes.
         let is_leader = replica.is_leader;
         if !is_leader && replica.devices.is_empty() {
-            events.retain(|event| matches!(event, ShardEvent::RollbackProved));
+            events.retain(|event| matches!(event, ShardEvent::RollbackProved | ShardEvent::Diverged));
         }
         self.prefetch_event_connections(shard_id, &events);
         for event in events.drain(..) {
@@ -277,6 +277,7 @@ impl Node {
                 }
                 ShardEvent::SendMismatched { device } => self.schedule_send_ack(shard_id, device, None),
                 ShardEvent::SendDeferred { device, reason } => self.handle_send_deferred(shard_id, device, reason),
+                ShardEvent::Diverged => self.handle_divergence(shard_id),
                 ShardEvent::RollbackProved => {
                     tracing::warn!(%shard_id, "another shard proved that this one was rolled back; its devices will resync");
                     self.handle_new_epoch(shard_id);

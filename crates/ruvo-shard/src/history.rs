@@ -47,6 +47,21 @@ impl Shard {
         self.history.branches.last().map(|branch| HistoryPosition { branch_id: branch.id, index: self.history.index })
     }
 
+    /// Lists the IDs of the remembered branches, newest first.
+    pub fn list_branch_ids(&self) -> impl Iterator<Item = u64> {
+        self.history.branches.iter().rev().map(|branch| branch.id)
+    }
+
+    /// Returns whether an entry with `branch_ids` continues this history. Raft compares only terms and indexes, which
+    /// a majority on machine snapshots can repeat.
+    pub(crate) fn check_branches(&mut self, branch_ids: &[u64]) -> bool {
+        if !self.has_diverged && self.list_branch_ids().zip(branch_ids).any(|(own_id, &id)| own_id != id) {
+            self.has_diverged = true;
+            self.events.push(ShardEvent::Diverged);
+        }
+        !self.has_diverged
+    }
+
     /// Looks up a position that this shard or its parent reported. Call it after a read-index check.
     pub fn check_position(&self, position: HistoryPosition) -> PositionStatus {
         let branches = &self.history.branches;

@@ -41,6 +41,8 @@ pub struct Shard {
     /// The epoch of the Raft group, if the shard has started another.
     pub(crate) replaced_epoch: Option<u64>,
     pub(crate) history: HistoryRecord,
+    /// Whether it has emitted [`ShardEvent::Diverged`].
+    pub(crate) has_diverged: bool,
     /// Where each destination last applied a batch, by the first hash of its range.
     pub(crate) destination_positions: BTreeMap<u64, DestinationPosition>,
     pub(crate) accounts: AccountCache,
@@ -88,6 +90,8 @@ pub enum ShardEvent {
     ForwardApplied(ForwardAck),
     /// Another shard proved that this one lost committed entries, so it has started a new epoch.
     RollbackProved,
+    /// The log continues another history than this replica has applied. The replica applies no further entry.
+    Diverged,
     /// The leader sends the response to the node.
     RequestCompleted { node_id: NodeId, response: Response },
     /// A device with a push token has a new envelope with a push priority.
@@ -161,6 +165,7 @@ impl Shard {
             events: Vec::new(),
             revoked_mailboxes: Vec::new(),
             is_modified: false,
+            has_diverged: false,
             checkpoint: CheckpointProgress::default(),
             state,
         })
@@ -169,13 +174,16 @@ impl Shard {
     /// Applies a committed entry. Every replica ignores a malformed entry or command alike.
     pub fn apply_entry(&mut self, data: Bytes) -> Result<(), StorageError> {
         self.is_modified = true;
-        self.history.count_entry();
         // The entry arrived rounds ago, and decoding it would miss the cache at each field.
         prefetch(&data[..data.len().min(MAX_PREFETCHED_ENTRY_BYTES)]);
         let entry = LogEntry::decode(data).unwrap_or_else(|error| {
             tracing::error!(%error, "ignoring a malformed log entry");
             LogEntry::default()
         });
+        if !self.check_branches(&entry.branch_ids) {
+            return Ok(());
+        }
+        self.history.count_entry();
         self.prefetch_accounts(&entry);
         for command in entry.commands {
             match command.kind {

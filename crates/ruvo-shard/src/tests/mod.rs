@@ -127,7 +127,9 @@ impl TestShard {
 
     fn apply(&mut self, kind: command::Kind) -> Vec<ShardEvent> {
         self.shard
-            .apply_entry(LogEntry { commands: vec![Command { kind: Some(kind) }] }.encode_to_vec().into())
+            .apply_entry(
+                LogEntry { commands: vec![Command { kind: Some(kind) }], ..LogEntry::default() }.encode_to_vec().into(),
+            )
             .unwrap();
         let mut events = Vec::new();
         self.shard.take_events(&mut events);
