@@ -228,8 +228,14 @@ impl HistorySync {
         self.changed_conversations.append(&mut self.postponed_groups);
         // The outbox may hold an operation for it.
         context.has_more_work = true;
-        // An exchange after every gap would multiply the traffic by the number of accounts with a gap.
-        if is_own || !context.store.gaps().has_repairable()? { self.repeat_incomplete_answers(context) } else { Ok(()) }
+        // An exchange with all requesters after every gap would multiply the traffic by the number of gaps.
+        if is_own || !context.store.gaps().has_repairable()? {
+            self.repeat_incomplete_answers(context)
+        } else if gap.device_index.is_none() {
+            self.repeat_answers_to_authors(context, gap)
+        } else {
+            Ok(())
+        }
     }
 }
 

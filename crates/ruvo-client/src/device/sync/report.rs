@@ -11,6 +11,7 @@ use super::group_suppliers::select_filter;
 use super::member_changes::has_current_members;
 use crate::Result;
 use crate::device::context::Context;
+use crate::store::tables::gaps::GapRow;
 use crate::wire::{MissingMembership, ReportedGaps};
 
 /// The accounts and conversations that fit in one `SyncComplete`.
@@ -36,6 +37,18 @@ impl HistorySync {
     pub(super) fn repeat_incomplete_answers(&mut self, context: &mut Context) -> Result<()> {
         let requesters = context.store.sync_peers().take_incomplete_answers()?;
         requesters.into_iter().try_for_each(|peer| self.schedule_exchange(context, peer).map(drop))
+    }
+
+    /// Starts an exchange with the recorded devices of the closed `gap`'s account that may lack that account's
+    /// operations. No answer that reported `gap` has supplied those, and another gap of this device may never close.
+    pub(super) fn repeat_answers_to_authors(&mut self, context: &mut Context, gap: GapRow) -> Result<()> {
+        for peer in context.store.sync_peers().list_incomplete_answers(gap.account_id)? {
+            let (answered_at, reported_gaps) = context.store.sync_peers().load_answer(peer)?;
+            if answered_at <= gap.opened_at || reported_gaps.includes(gap.account_id) {
+                self.schedule_exchange(context, peer)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -186,4 +199,36 @@ fn report_to_correspondent(
         group_ids.push(id.to_bytes());
     }
     Ok(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_protocol::DeviceIndex;
+
+    use super::*;
+    use crate::GapCause;
+    use crate::device::tests::ScriptedDevice;
+    use crate::store::tables::sync_peers::RequestState;
+
+    #[test]
+    fn closed_gap_repeats_answers_to_its_recovering_authors_although_another_gap_stays() {
+        let (mut scripted, mut sync) = (ScriptedDevice::new(), HistorySync::default());
+        let context = &mut scripted.device.context;
+        let peers = [(2, 1), (2, 2), (3, 1)]
+            .map(|(byte, index)| DeviceAddress { account_id: AccountId([byte; 16]), device_index: DeviceIndex(index) });
+        let [complete_peer, recovering_peer, _] = peers;
+        let build_gap = |peer: DeviceAddress| GapRow::new(peer.account_id, GapCause::Expiry, 10);
+        for peer in peers {
+            sync.open_gap(context, build_gap(peer)).unwrap();
+            let table = context.store.sync_peers();
+            table.schedule_request(peer, 11, RequestState::Sent).unwrap();
+            let account_ids = Vec::from_iter((peer != complete_peer).then(|| peer.account_id.to_bytes()));
+            assert!(table.record_answer(peer, 11, &ReportedGaps { account_ids, ..Default::default() }).unwrap());
+            sync.record_incomplete_answer(context, peer).unwrap();
+        }
+
+        sync.close_gap(context, build_gap(complete_peer)).unwrap();
+        let due_requests = context.store.sync_peers().list_due_requests().unwrap();
+        assert_eq!(due_requests.iter().map(|request| request.0).collect::<Vec<_>>(), [recovering_peer]);
+    }
 }

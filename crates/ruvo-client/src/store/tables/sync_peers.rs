@@ -161,6 +161,11 @@ impl PeerTable<'_> {
         self.0.execute(sql, bind_address(peer)).map(drop)
     }
 
+    pub fn list_incomplete_answers(&self, account_id: AccountId) -> Result<Vec<DeviceAddress>> {
+        let sql = "SELECT account_id, device_index FROM incomplete_answers WHERE account_id = ?";
+        self.0.query_all(sql, [account_id.0], read_address)
+    }
+
     pub fn take_incomplete_answers(&self) -> Result<Vec<DeviceAddress>> {
         self.0.query_all("DELETE FROM incomplete_answers RETURNING account_id, device_index", (), read_address)
     }
