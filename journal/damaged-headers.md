@@ -90,5 +90,5 @@ a development build at a load average of 115, so the noise exceeds any differenc
 from format 5 has no copy, and can still be lost in this way.
 
 With both changes and header damage in every seed, 1 of seeds 3,000,000 to 3,004,999 failed (3,002,608), with a false gap in a conversation
-without damage. The requester's last answers from its peer predate the end of that peer's own gap, so it probably waits for the daily retry.
+without damage. Its cause was an [answer that was not repeated](membership-races.md#an-answer-and-the-end-of-a-gap).
 Header damage is now a feature of 15% of the seeds.

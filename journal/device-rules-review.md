@@ -99,7 +99,7 @@ These break a rule:
 | 2, 3 | The operator deletes the only admin of a group with a 0.1.0 device. The successor changes the members | That device sends to removed members, and added ones miss its messages without a gap. Only its upgrade can help |
 | 1, 2 | The relay and every store that had a removal are lost or restored, and all members answer | No device has [evidence](lost-removals.md). The hold ends, and the removed member reads later messages. All show a gap |
 | 5 | A relay restore reverts an admin's deletion, and the successor adds an account | That account and the former admin list the old members, with a gap, until the operator repeats the deletion |
-| 2 | One device adds an account while another device of its own account leaves | The add is voided. The added account's messages can reach the former member before they fail. Seen only in the simulator |
+| 2 | One device adds an account while another device of its own account leaves | The added account's messages can reach the former member [until the adding device or an admin syncs](membership-races.md#an-add-and-its-authors-leaving) |
 
 Rule 2 requires these holds, although they resemble a dead end. Each is visible, and a release ends it:
 

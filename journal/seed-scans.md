@@ -41,7 +41,6 @@ The causes are in [simulator.md](simulator.md) and [device-simulator.md](device-
 | Check | Failure | What is known |
 |---|---|---|
 | `watch_prints_changes_reconnects_and_lets_other_commands_run` | Once at a load average of about 115; its output was not kept | One cause is fixed, but may not be that run's. The test kills the nodes just as `watch` reconnects. An end of the stream during the WebSocket upgrade printed rustls's text about `close_notify`, which the test forbids. A mock node reproduced that; 110 runs on one core and 231 kills of real nodes did not |
-| Device seed 3002608 at 683cce7, with `--damage-headers` | `false_gap` in a conversation without damage | The peer may have answered just before its own gap closed. Not confirmed |
 | Device seed 3501815, shortly before 8f46d8e, with `--all-features --only membership,block,device-restore,expiry,relay-restore,clock` | `endless_hold` | Not diagnosed. It passes at 1e15a2c, where the other three of that scan [failed](lost-removals.md#saved-send-ids-are-the-only-evidence) |
 | A restore of a local cluster, beside other local clusters | A stopped node could not bind its port again | Another process probably took the port meanwhile. The next run passed |
 

@@ -4,6 +4,7 @@ mod apply;
 mod create;
 mod damage;
 mod holes;
+mod inherited_state;
 mod maintenance;
 mod migration;
 mod outbox;

@@ -13,12 +13,12 @@ mod graph;
 mod rescan;
 mod withholding;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock};
 
 pub use cache::MembershipCache;
 pub(crate) use changes::{Author, MemberChange};
-use confirmations::UnconfirmedGrant;
+use confirmations::{UnconfirmedGrant, list_confirmed_grants};
 use evaluation::Evaluation;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
@@ -27,7 +27,7 @@ pub(crate) use graph::{list_action_roles, list_new_roles};
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
-use crate::{Header, Lane, MembershipId, Payload, Role, VersionVector, View};
+use crate::{Action, Header, Lane, MembershipId, Payload, Role, VersionVector, View};
 
 /// The evaluated membership operations of one group. It is empty for a direct conversation.
 #[derive(Debug, Default)]
@@ -70,6 +70,8 @@ struct Grant {
     removal_indexes: Vec<usize>,
     /// For an admin grant that its holder gave up, the valid operations of other accounts that confirm that.
     witness_indexes: Vec<usize>,
+    /// For an ended member grant of the local account, the buffered confirmations of other accounts that list it.
+    buffered_confirmations: Vec<Arc<Header>>,
 }
 
 /// Whether an operation's author was allowed to create it.
@@ -156,20 +158,25 @@ impl Membership {
     /// The operations whose grant of `role` to `account_id` is not ended. It includes voided ones, which a later
     /// removal may restore.
     pub fn list_unended_grants(&self, account_id: AccountId, role: Role) -> Vec<MembershipId> {
-        let grants = self.list_grants(account_id, role).filter(|grant| !self.is_ended(grant, &self.current));
+        let grants = self.list_grants(account_id, role).filter(|grant| !self.current.ends_grant(grant));
         grants.map(|grant| self.get_id(grant)).collect()
     }
 
-    /// The accounts that would be members if their add were not voided. Each comes with the latest timestamp of that
-    /// add and of the removals of its author. An admin `observer` gets all, and another account those that it added.
-    pub fn list_voided_members(&self, observer: AccountId) -> Vec<(AccountId, u64)> {
-        if self.current.is_effective.iter().all(|&is_effective| is_effective) {
+    /// The accounts that may not know of the removal of the admin that added them, each with the latest timestamp of
+    /// both operations. An admin `observer` gets those whose add is voided. Another account gets those that it added, also
+    /// while no confirmation has decided on the add.
+    pub fn list_uninformed_accounts(&self, observer: AccountId) -> Vec<(AccountId, u64)> {
+        if self.heads.len() == 1 && self.current.is_effective.iter().all(|&is_effective| is_effective) {
             return Vec::new();
         }
         let is_admin = self.is_admin(observer);
-        let find_voiding_timestamp = |account_id| {
-            let adds = self.list_grants(account_id, Role::Member).filter(|grant| {
-                !self.is_ended(grant, &self.current) && (is_admin || self.nodes[grant.node_index].author() == observer)
+        let find_timestamp = |account_id| {
+            let is_member = self.members.binary_search(&account_id).is_ok();
+            let adds = self.list_published_adds(account_id).filter(|add| {
+                let is_undecided = !is_admin && self.heads.contains(&self.get_id(add));
+                !self.current.ends_grant(add)
+                    && (is_admin || self.nodes[add.node_index].author() == observer)
+                    && (!is_member || is_undecided)
             });
             let node_indexes = adds.flat_map(|add| {
                 let author_grants = self.grants.get(&self.nodes[add.node_index].payload().identity.author);
@@ -178,8 +185,7 @@ impl Membership {
             let copies = node_indexes.flat_map(|&index| self.nodes[index].list_published_copies());
             Some((account_id, copies.map(|copy| copy.placement.timestamp).max()?))
         };
-        let account_ids = self.grants.keys().filter(|account_id| self.members.binary_search(account_id).is_err());
-        account_ids.copied().filter_map(find_voiding_timestamp).collect()
+        self.grants.keys().copied().filter_map(find_timestamp).collect()
     }
 
     /// Whether `account_id` is in every audience that includes `other_id`: it was a member at each add of that account,
@@ -239,6 +245,23 @@ impl Membership {
         })
     }
 
+    /// Whether the conversation state `write` was not sent to a member, and neither its add nor a no-op named it for that
+    /// member. It is false while the view of `write` is incomplete.
+    pub fn is_unrevealed(&self, write: &Header) -> bool {
+        let Some(audience) = self.list_audience(&write.payload.audience) else { return false };
+        let (withheld_ids, mut account_ids) = (self.list_withheld_accounts(write), self.members.to_vec());
+        account_ids.retain(|id| audience.binary_search(id).is_err() || withheld_ids.binary_search(id).is_ok());
+        let copies = self.nodes.iter().flat_map(Node::list_published_copies);
+        for Header { payload, .. } in copies.filter(|copy| copy.placement.current_state.contains(write.dot())) {
+            let informed_ids: BTreeSet<_> = match &payload.action {
+                Action::ChangeMembers { add_members, .. } => add_members.iter().copied().collect(),
+                _ => self.list_audience(&payload.audience).unwrap_or_default().iter().copied().collect(),
+            };
+            account_ids.retain(|id| !informed_ids.contains(id));
+        }
+        !account_ids.is_empty()
+    }
+
     /// Decides on an operation that is not a membership operation.
     pub fn check_authority(&self, header: &Header) -> Authority {
         let payload = &header.payload;
@@ -270,18 +293,23 @@ impl Membership {
     }
 
     /// Whether `account_id` may receive a control operation: as a member, or as a former member if the operation's
-    /// author did not know of what ended its membership. State that was overwritten before its add is excluded.
+    /// author did not know of what ended its membership, or confirms that end. State that was overwritten before its add
+    /// is excluded.
     pub fn may_read_control(&self, header: &Header, account_id: AccountId) -> bool {
-        let is_omitted = |(omitted, is_effective): (&VersionVector, _)| is_effective && omitted.contains(header.dot());
+        let is_member = self.list_published_adds(account_id).any(|add| self.is_live(add, &self.current));
+        // A removed admin must not be able to keep state from a member.
+        let is_omitted = |(omitted, is_effective): (&VersionVector, _)| {
+            (is_effective || !is_member) && omitted.contains(header.dot())
+        };
         if !header.payload.is_membership_operation() && self.list_omitted_state(account_id).any(is_omitted) {
             return false;
         }
         // The missing part of its view may remove the account.
         let has_complete_view = header.payload.audience.iter().flatten().all(|id| self.contains(id));
-        if matches!(header.payload.action, crate::Action::SetState { .. }) && !has_complete_view {
+        if matches!(header.payload.action, Action::SetState { .. }) && !has_complete_view {
             return false;
         }
-        if self.list_published_adds(account_id).any(|add| self.is_live(add, &self.current)) {
+        if is_member {
             return true;
         }
         if self.is_withheld(header, account_id) {
@@ -295,21 +323,8 @@ impl Membership {
             is_member_in(&view)
                 || self.precedes_removals(payload, account_id)
                 || self.precedes_add(header, account_id)
-                || self.confirms_removal_again(payload, account_id)
+                || (self.was_added(account_id) && list_confirmed_grants(payload, account_id).next().is_some())
         }
-    }
-
-    /// Whether `payload` confirms the removal of `account_id`, which may read all of its view. A complete cutoff can
-    /// void operations that the first confirmation had spared.
-    fn confirms_removal_again(&self, payload: &Payload, account_id: AccountId) -> bool {
-        let is_readable = |id| {
-            self.node_indexes
-                .get(id)
-                .is_some_and(|&index| self.precedes_removals(self.nodes[index].payload(), account_id))
-        };
-        payload.action.is_confirmation()
-            && payload.action.list_member_removals().any(|removal| removal.account_id == account_id)
-            && payload.audience.iter().flatten().all(is_readable)
     }
 
     /// Whether `header` is an ancestor of an add of `account_id`, which cannot apply the add without it.
@@ -394,7 +409,7 @@ impl Membership {
 
     /// Whether only an admin that outranks the admin `grant` can remove its account.
     fn prevents_removal(&self, grant: &Grant) -> bool {
-        !self.is_ended(grant, &self.current) && self.has_rank(grant.node_index, &self.current)
+        !self.current.ends_grant(grant) && self.has_rank(grant.node_index, &self.current)
     }
 
     fn collect_members(&self, evaluations: &[Arc<Evaluation>]) -> Arc<[AccountId]> {

@@ -154,6 +154,8 @@ pub struct Placement {
     pub is_cutoff_complete: bool,
     /// For an add, the overwritten conversation state, which the added accounts do not get.
     pub omitted: VersionVector,
+    /// Current conversation state: what an add has sent to its accounts, or what a no-op reveals to the members.
+    pub current_state: VersionVector,
     /// The relay's time at upload if `timestamp` is ahead of it, or else 0.
     pub time_ms: u64,
     /// For a pending copy, whether its views must stay because an earlier copy may have been sent.
@@ -394,6 +396,7 @@ impl Placement {
             withheld: Bytes::new(),
             is_cutoff_complete: false,
             omitted: VersionVector::default(),
+            current_state: VersionVector::default(),
             time_ms: 0,
             keeps_views: false,
             keeps_payload: false,

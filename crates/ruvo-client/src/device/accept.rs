@@ -99,8 +99,9 @@ pub fn apply_operations(context: &mut Context, operations: Vec<AuthenticOperatio
         context.history.mark_control_operation();
     }
     context.history.run(&context.store, |history| history.apply(&operations))?;
-    for header in operations.iter().map(|it| &it.operation().header).filter(|it| it.placement.is_cutoff_complete) {
-        context.history.run(&context.store, |history| history.report_cutoff_dots(header))?;
+    let headers = operations.iter().map(|it| &it.operation().header);
+    for header in headers.filter(|it| it.placement.is_cutoff_complete || !it.placement.current_state.is_empty()) {
+        context.history.run(&context.store, |history| history.report_named_dots(header))?;
     }
     for operation in &operations {
         record_shared_failure(context, &operation.operation().header.payload)?;

@@ -184,6 +184,13 @@ impl History<'_> {
         if let (Subject::Message(.., identity), true) = (subject, is_display_changed) {
             self.changes.messages.push((conversation_id, *identity));
         }
+        if records[old_records.len()..].iter().any(|record| match record.header.payload.action {
+            Action::SetState { .. } => record.header.payload.audience.iter().any(|view| view != old_membership.heads()),
+            Action::ChangeMembers { .. } => true,
+            _ => false,
+        }) {
+            self.edit_conversation(conversation_id)?.may_have_unrevealed_state = true;
+        }
         if let Some(new_membership) = new_membership {
             // Own operations are addressed in order, so only another device's can outdate them.
             self.edit_conversation(conversation_id)?.must_update_pending |=

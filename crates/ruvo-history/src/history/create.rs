@@ -205,9 +205,27 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     fn merge_membership(&mut self, removals: Vec<Removal>) -> Result<(), HistoryError> {
-        self.history.edit_conversation(self.created.conversation_id)?.last_state_view.clear();
-        let action = if removals.is_empty() { Action::NoOp } else { Action::from_removals(removals, false) };
-        let (mut payload, membership) = (self.build_payload(Lane::Control, action), self.load_membership()?);
+        let (conversation_id, membership) = (self.created.conversation_id, self.load_membership()?);
+        let partitions = membership.partition_confirmations(removals);
+        let mut actions: Vec<_> = partitions.map(|removals| Action::from_removals(removals, false)).collect();
+        if actions.is_empty() || self.history.has_unrevealed_state(conversation_id)? {
+            actions.push(Action::NoOp);
+        }
+        let state = self.history.edit_conversation(conversation_id)?;
+        state.last_state_view.clear();
+        state.may_have_unrevealed_state = false;
+        for (index, action) in actions.into_iter().enumerate() {
+            let payload = match index {
+                0 => self.build_payload(Lane::Control, action),
+                _ => self.build_auxiliary_payload(Lane::Control, action),
+            };
+            self.add_merge_operation(payload)?;
+        }
+        Ok(())
+    }
+
+    fn add_merge_operation(&mut self, mut payload: Payload) -> Result<(), HistoryError> {
+        let membership = self.load_membership()?;
         if membership.has_role(payload.identity.author, Role::Member) {
             payload = self.authorize(payload)?;
         } else {

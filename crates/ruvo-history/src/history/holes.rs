@@ -7,7 +7,7 @@ use ruvo_protocol::AccountId;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{ConversationId, Dot, Header, HistoryError, Lane, MembershipId, Record, Status, VersionVector};
+use crate::{Action, ConversationId, Header, HistoryError, Lane, MembershipId, Record, Status, VersionVector};
 
 /// What is missing of, or for, one account's operations in a conversation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,17 +88,22 @@ impl History<'_> {
         Ok(self.load_membership(conversation_id)?.contains(&id))
     }
 
-    /// Records the missing control operations that the cutoff of the applied `confirmation` names as holes. A removed
-    /// account cannot reveal its state to a member whose adder lacked it.
-    pub fn report_cutoff_dots(&mut self, confirmation: &Header) -> Result<(), HistoryError> {
-        let (id, mut dots) = (confirmation.payload.conversation_id, VersionVector::default());
+    /// Records the missing control operations that the applied `header` names as holes: in a complete cutoff, or as
+    /// current state for the local account. Their authors may be unable to reveal them to a member whose adder lacked them.
+    pub fn report_named_dots(&mut self, Header { payload, placement, .. }: &Header) -> Result<(), HistoryError> {
+        let (id, account_id, mut dots) = (payload.conversation_id, self.local_account_id(), VersionVector::default());
         let membership = self.load_membership(id)?;
-        let is_reported = |dot: &&Dot| {
-            dot.stream.lane == Lane::Control
-                && dot.stream.device.account_id != self.local_account_id()
-                && membership.was_added(confirmation.payload.identity.author)
+        let is_addressed = || match &payload.action {
+            Action::ChangeMembers { add_members, .. } if !add_members.contains(&account_id) => false,
+            // An account that is not in the view of its add gets the state before that add.
+            _ => membership.is_in_audience(&payload.audience, account_id) != Some(false),
         };
-        confirmation.placement.cutoff.iter().filter(is_reported).for_each(|&dot| dots.insert_dot(dot));
+        if !placement.current_state.is_empty() && is_addressed() {
+            dots = placement.current_state.clone();
+        }
+        let cutoff = placement.cutoff.iter().filter(|_| placement.is_cutoff_complete);
+        cutoff.filter(|dot| dot.stream.device.account_id != account_id).for_each(|&dot| dots.insert_dot(dot));
+        dots.retain_streams(|stream| stream.lane == Lane::Control && membership.was_added(payload.identity.author));
         self.add_reported_dots(id, None, &dots)
     }
 

@@ -17,6 +17,7 @@ impl History<'_> {
     /// - An admin confirms removals that their authors have not confirmed, and the leaving of other admins.
     /// - An admin names concurrent membership operations, one of which omits a member.
     /// - An admin names a member's leaving, which the relay withholds from the accounts that block that member.
+    /// - An admin names a write of state that raced with an add, because its author may never connect again.
     /// - A member, even a former one, follows its conversation state or its leaving with a no-op if that omits a member that was added concurrently.
     pub fn plan_maintenance(
         &mut self,
@@ -44,7 +45,8 @@ impl History<'_> {
             || (!state_view.is_empty() && state_view != *heads && membership.omits_member(state_view))
             || (heads.len() > 1
                 && membership.is_admin(account_id)
-                && heads.iter().any(|&head| membership.omits_member(vec![head])));
+                && heads.iter().any(|&head| membership.omits_member(vec![head])))
+            || (membership.is_admin(account_id) && self.has_unrevealed_state(conversation_id)?);
         Ok(is_due.then_some(Draft::MergeMembership { conversation_id, removals }))
     }
 

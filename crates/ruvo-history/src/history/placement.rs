@@ -1,6 +1,6 @@
 //! Computes the placement of an own operation: its dot and previous counters at creation, and the rest when it is sealed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,10 +11,9 @@ use super::History;
 use super::state::decode_state;
 use crate::codec::{decode_account_counters, decode_ids, encode_accounts};
 use crate::membership::Authority;
-use crate::merge::{Subject, Winners, resolve};
 use crate::{
     Action, ConversationId, Dot, Header, HistoryError, Lane, MAX_OPERATION_BYTES, OperationHandle, Payload, Placement,
-    Position, Record, Removal, Status, StoreError, VersionVector, compute_short_hash, wire,
+    Position, Record, Removal, StoreError, VersionVector, compute_short_hash, wire,
 };
 
 /// How far other timestamps can push a new one beyond the relay's time: 100 years. Without a limit, a forged timestamp
@@ -26,7 +25,7 @@ const MAX_IMPLICIT_LEAD_MS: u64 = 5_000;
 const LEADING_RATE_DIVISOR: u64 = 1_024;
 /// The least distance between new timestamps. The values between them are for reissues.
 const TIMESTAMP_STEP: u64 = 16;
-/// The size of an operation besides its payload, its cutoff and its omitted dots.
+/// The size of an operation besides its payload, its cutoff and its dots of conversation state.
 const FIXED_BYTES: usize = 256;
 /// The most that one dot, or one range with its stream, adds to an operation.
 const MAX_DOT_BYTES: usize = 60;
@@ -95,10 +94,18 @@ impl History<'_> {
                 placement.time_ms = relay_time_ms;
             }
         }
+        let max_dot_count =
+            (MAX_OPERATION_BYTES - FIXED_BYTES).saturating_sub(header.encoded_payload.len()) / MAX_DOT_BYTES;
+        if *action == Action::NoOp && header.payload.is_membership_operation() {
+            placement.current_state = truncate_dots(&self.list_unrevealed_state(conversation_id)?, max_dot_count);
+        }
         let Action::ChangeMembers { add_members, .. } = action else { return Ok(placement) };
-        let max_dot_count = (MAX_OPERATION_BYTES - FIXED_BYTES - header.encoded_payload.len()) / MAX_DOT_BYTES;
         if !add_members.is_empty() {
-            placement.omitted = self.list_overwritten_state(conversation_id, max_dot_count)?;
+            let state = self.classify_state(conversation_id)?;
+            placement.omitted = truncate_dots(&state.overwritten_dots, max_dot_count);
+            let current_writes =
+                state.current_writes.iter().take(max_dot_count - placement.omitted.list_ranges().count());
+            current_writes.for_each(|write| placement.current_state.insert_dot(write.dot()));
         } else if !header.is_published() {
             placement.cutoff.clear();
             let membership = self.load_membership(conversation_id)?;
@@ -197,44 +204,6 @@ impl History<'_> {
         Ok(cutoff)
     }
 
-    /// Returns up to `max_range_count` ranges with the dots of the sealed conversation state that is not current,
-    /// including what this account never got.
-    fn list_overwritten_state(
-        &mut self,
-        id: ConversationId,
-        max_range_count: usize,
-    ) -> Result<VersionVector, StoreError> {
-        let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
-        let mut subjects = BTreeSet::new();
-        for (stream, _) in self.store.list_streams(id, None)?.into_iter().filter(|entry| entry.0.lane == Lane::Control)
-        {
-            self.scan_stream(id, stream, 1, |_, record| {
-                subjects.insert(Subject::from_payload(&record.header.payload));
-                Ok(())
-            })?;
-        }
-        let mut dots = VersionVector::default();
-        for (omitted, _) in membership.list_omitted_state(account_id).filter(|&(_, is_effective)| is_effective) {
-            omitted.iter().for_each(|(stream, counters)| dots.insert(stream, counters.clone()));
-        }
-        for subject in subjects.iter().filter(|subject| matches!(subject, Subject::Register(..))) {
-            let mut records = self.load_subject(subject)?;
-            records.retain(|record| !record.header.is_pending());
-            let winners = Winners::select(&records);
-            resolve(subject, &mut records, &winners, &membership, account_id);
-            let latest = records.iter().find(|record| record.resolution.status == Status::Latest);
-            let latest_identity = latest.map(|record| record.header.payload.identity);
-            for Record { header, resolution, .. } in &records {
-                if Some(header.payload.identity) != latest_identity && !resolution.status.is_buffered() {
-                    dots.insert_dot(header.dot());
-                }
-            }
-        }
-        let mut omitted = VersionVector::default();
-        dots.list_ranges().take(max_range_count).for_each(|(stream, range)| omitted.insert(stream, [range].into()));
-        Ok(omitted)
-    }
-
     /// Returns a timestamp above all of the conversation's. While a wrong clock has left those ahead of the relay's time,
     /// they advance at a fraction of its rate. Concurrent operations thus keep their order in time, and the lead ends.
     fn issue_timestamp(&mut self, conversation_id: ConversationId, relay_time_ms: u64) -> Result<u64, StoreError> {
@@ -253,4 +222,11 @@ impl History<'_> {
             following.clamp(convert(relay_time_ms), convert(relay_time_ms.saturating_add(MAX_CLOCK_LEAD_MS)));
         Ok(timestamp.min(Position::FIRST_PENDING_TIMESTAMP - 1))
     }
+}
+
+/// Returns the first `max_range_count` ranges of `dots`.
+fn truncate_dots(dots: &VersionVector, max_range_count: usize) -> VersionVector {
+    let mut truncated = VersionVector::default();
+    dots.list_ranges().take(max_range_count).for_each(|(stream, range)| truncated.insert(stream, [range].into()));
+    truncated
 }

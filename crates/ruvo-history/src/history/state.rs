@@ -133,7 +133,7 @@ impl History<'_> {
             membership
         } else {
             let records = self.load_subject(&Subject::Members(id))?;
-            let membership = build_membership(&records);
+            let membership = build_membership(&records, self.local_account_id());
             self.membership_cache.insert(id, membership_hash, membership.clone());
             membership
         };
@@ -147,7 +147,7 @@ impl History<'_> {
         id: ConversationId,
         records: &[Record],
     ) -> Result<Arc<Membership>, StoreError> {
-        let membership = build_membership(records);
+        let membership = build_membership(records, self.local_account_id());
         let hashes: Vec<_> = records.iter().map(|record| record.header.compute_hash()).collect();
         let membership_hash = Bytes::from_owner(compute_short_hash([&id.0[..], hashes.as_flattened()]));
         self.edit_conversation(id)?.membership_hash = membership_hash.clone();
@@ -308,6 +308,9 @@ pub(super) fn decode_state<M: Message + Default>(bytes: Bytes) -> Result<M, Stor
     M::decode(bytes).map_err(StoreError::new)
 }
 
-fn build_membership(records: &[Record]) -> Arc<Membership> {
-    Arc::new(Membership::build(records.iter().map(|record| &record.header)))
+fn build_membership(records: &[Record], local_account_id: AccountId) -> Arc<Membership> {
+    let headers = records.iter().map(|record| &record.header);
+    let mut membership = Membership::build(headers.clone());
+    membership.link_buffered_confirmations(local_account_id, headers);
+    Arc::new(membership)
 }

@@ -159,14 +159,14 @@ impl History<'_> {
         Ok(!has_buffered_add && lanes.iter().all(|&lane| lane == Lane::Control))
     }
 
-    /// Returns the accounts whose add to a group is voided, if the local account is an admin or the add's author. Each
-    /// comes with the relay's time in milliseconds since which it is. The removal was not sent to them, but sync serves it.
-    pub fn list_voided_members(
+    /// Returns the accounts to which this device must supply the removal of the admin that added them concurrently, because
+    /// it was not sent to them. Each comes with the relay's time in milliseconds of the later of both operations.
+    pub fn list_uninformed_accounts(
         &mut self,
         conversation_id: ConversationId,
     ) -> Result<Vec<(AccountId, u64)>, HistoryError> {
         let membership = self.load_membership(conversation_id)?;
-        let members = membership.list_voided_members(self.local_account_id()).into_iter();
+        let members = membership.list_uninformed_accounts(self.local_account_id()).into_iter();
         Ok(members.map(|(account_id, timestamp)| (account_id, timestamp >> Position::LOGICAL_BITS)).collect())
     }
 

@@ -1,9 +1,12 @@
 //! Finds the grants that no longer count but whose holders can still use them, and what an admin does about them.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::{Grant, Membership, Node};
-use crate::{Dot, Header, Lane, Removal, Role};
+use crate::{Dot, Header, Lane, MembershipId, Payload, Removal, Role};
 
 /// How long admins leave the confirmation of a removal to its author.
 const CONFIRMATION_TIMEOUT_MS: u64 = 60_000;
@@ -16,8 +19,8 @@ pub(super) struct UnconfirmedGrant {
     node_index: usize,
     /// The time and the device of the first provisional removal, if its author has yet to confirm it.
     provisional_removal: Option<(u64, DeviceAddress)>,
-    /// Whether it has a confirmation, but none with a complete cutoff.
-    lacks_only_cutoff: bool,
+    /// For a member grant that lacks only a complete cutoff, the index of its first confirmation.
+    confirmation_index: Option<usize>,
     /// Whether its holder has ended it.
     is_given_up: bool,
 }
@@ -35,7 +38,7 @@ impl Membership {
         let outranks = |index| !self.is_successor(author) && self.outranks(&author_grants, index);
         let is_due = |grant: &&UnconfirmedGrant| {
             grant.account_id != author
-                && !(grant.lacks_only_cutoff && has_gap)
+                && !(grant.confirmation_index.is_some() && has_gap)
                 && grant.provisional_removal.is_none_or(|(time_ms, removing_device)| {
                     removing_device == device || time_ms.abs_diff(relay_time_ms) >= CONFIRMATION_TIMEOUT_MS
                 })
@@ -52,6 +55,39 @@ impl Membership {
             grants: vec![self.nodes[node_index].id],
         };
         self.unconfirmed_grants.iter().filter(is_due).map(build_removal).collect()
+    }
+
+    /// Groups `removals` by the first confirmation of their account. The removed accounts read a confirmation, so it must
+    /// not reveal a later removal to them.
+    pub fn partition_confirmations(&self, removals: Vec<Removal>) -> impl Iterator<Item = Vec<Removal>> {
+        let grants = self.unconfirmed_grants.iter();
+        let indexes: BTreeMap<_, _> = grants.filter_map(|it| Some((it.account_id, it.confirmation_index?))).collect();
+        let mut partitions = BTreeMap::<_, Vec<_>>::new();
+        for removal in removals {
+            partitions.entry(indexes.get(&removal.account_id).copied()).or_default().push(removal);
+        }
+        partitions.into_values()
+    }
+
+    /// Lets the buffered confirmations among `headers` limit the ended grants of the local `account_id`. It may not read
+    /// the changes of members that followed its removal, so they can stay buffered forever.
+    pub fn link_buffered_confirmations<'a>(
+        &mut self,
+        account_id: AccountId,
+        headers: impl Iterator<Item = &'a Arc<Header>>,
+    ) {
+        for header in headers.filter(|header| header.payload.identity.author != account_id) {
+            let ids = list_confirmed_grants(&header.payload, account_id);
+            let indexes: Vec<_> = ids.filter_map(|id| self.node_indexes.get(id).copied()).collect();
+            if indexes.is_empty() || self.contains(&header.compute_membership_id()) {
+                continue;
+            }
+            for grant in self.grants.get_mut(&account_id).into_iter().flatten() {
+                if grant.role == Role::Member && indexes.contains(&grant.node_index) && self.current.ends_grant(grant) {
+                    grant.buffered_confirmations.push(header.clone());
+                }
+            }
+        }
     }
 
     /// Returns the grants for which `removal` needs a cutoff, each with the copies of the final removals that already
@@ -167,8 +203,14 @@ impl Membership {
             role,
             node_index,
             provisional_removal: first_removal.filter(|_| !is_final),
-            lacks_only_cutoff: role == Role::Member && is_final,
+            confirmation_index: own.into_iter().chain(others).min().filter(|_| role == Role::Member),
             is_given_up: removals.iter().any(|removal| removal.author() == account_id),
         })
     }
+}
+
+/// Returns the member grants of `account_id` whose end `payload` confirms.
+pub(super) fn list_confirmed_grants(payload: &Payload, account_id: AccountId) -> impl Iterator<Item = &MembershipId> {
+    let removals = payload.action.list_member_removals();
+    removals.filter(move |it| it.account_id == account_id && payload.action.is_confirmation()).flat_map(|it| &it.grants)
 }

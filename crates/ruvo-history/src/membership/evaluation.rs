@@ -25,6 +25,13 @@ pub(super) struct Evaluation {
     pub is_effective: Vec<bool>,
 }
 
+impl Evaluation {
+    /// Whether a removal of `grant` is in force.
+    pub fn ends_grant(&self, grant: &Grant) -> bool {
+        grant.removal_indexes.iter().any(|&index| self.is_in_force[index])
+    }
+}
+
 impl Membership {
     /// Returns `None` if `view` is incomplete.
     pub(super) fn evaluate_view(&self, view: &[MembershipId]) -> Option<Arc<Evaluation>> {
@@ -133,12 +140,14 @@ impl Membership {
 
     /// The copies of the removals whose cutoffs apply to `grant`. An account's own count only if no other account removed it,
     /// because it could otherwise lift its removal by leaving with an unlimited cutoff.
-    pub(super) fn list_deciding_removals(&self, account_id: AccountId, grant: &Grant) -> Vec<&Header> {
+    pub(super) fn list_deciding_removals<'a>(&'a self, account_id: AccountId, grant: &'a Grant) -> Vec<&'a Header> {
         let list_copies = |indexes: Vec<usize>| -> Vec<_> {
             indexes.into_iter().flat_map(|index| self.nodes[index].list_published_copies()).collect()
         };
         let (own, others) = self.split_removals(account_id, grant, &self.current);
-        Some(list_copies(others)).filter(|copies| !copies.is_empty()).unwrap_or_else(|| list_copies(own))
+        let mut copies = list_copies(others);
+        copies.extend(grant.buffered_confirmations.iter().map(Arc::as_ref));
+        Some(copies).filter(|copies| !copies.is_empty()).unwrap_or_else(|| list_copies(own))
     }
 
     /// The indexes of the final removals in force that end `grant` of `account_id`: its own, and those of other accounts.
@@ -153,12 +162,8 @@ impl Membership {
         indexes.partition(|&index| self.nodes[index].author() == account_id)
     }
 
-    pub(super) fn is_ended(&self, grant: &Grant, evaluation: &Evaluation) -> bool {
-        grant.removal_indexes.iter().any(|&index| evaluation.is_in_force[index])
-    }
-
     pub(super) fn is_live(&self, grant: &Grant, evaluation: &Evaluation) -> bool {
-        evaluation.is_effective[grant.node_index] && !self.is_ended(grant, evaluation)
+        evaluation.is_effective[grant.node_index] && !evaluation.ends_grant(grant)
     }
 
     fn is_known_to_any(&self, index: usize, removal_indexes: &[usize]) -> bool {

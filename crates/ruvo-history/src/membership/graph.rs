@@ -84,7 +84,8 @@ impl Membership {
         for (account_id, role) in list_new_roles(payload) {
             let grants = self.grants.entry(account_id).or_default();
             if !grants.last().is_some_and(|last| last.node_index == node_index && last.role == role) {
-                grants.push(Grant { node_index, role, removal_indexes: Vec::new(), witness_indexes: Vec::new() });
+                let (removal_indexes, witness_indexes, buffered_confirmations) = Default::default();
+                grants.push(Grant { node_index, role, removal_indexes, witness_indexes, buffered_confirmations });
             }
         }
     }

@@ -74,14 +74,33 @@ impl Membership {
     fn is_voided_change(&self, index: usize) -> bool {
         let payload = self.nodes[index].payload();
         match list_new_roles(payload).next() {
-            Some(_) => !self.current.is_effective[index],
-            None => payload.action.is_provisional() && !self.current.is_in_force[index],
+            Some(_) => !self.current.is_effective[index] || self.exceeds_buffered_cutoffs(index),
+            None => {
+                payload.action.is_provisional()
+                    && (!self.current.is_in_force[index] || self.exceeds_buffered_cutoffs(index))
+            }
         }
+    }
+
+    /// Whether the operation at `index` is an admin's, and only buffered confirmations have removed that admin. Their
+    /// ancestors are unknown, but include no operation beyond their cutoffs.
+    fn exceeds_buffered_cutoffs(&self, index: usize) -> bool {
+        let node = &self.nodes[index];
+        let covers_copy = |limit: &Dot| {
+            node.copies.iter().any(|copy| copy.dot().stream == limit.stream && copy.dot().counter <= limit.counter)
+        };
+        !node.admin_grant_indexes.is_empty()
+            && self.list_named_grants(node.payload(), Role::Member).all(|grant| {
+                let removals = self.list_deciding_removals(node.author(), grant);
+                !removals.is_empty()
+                    && removals.len() == grant.buffered_confirmations.len()
+                    && !removals.iter().flat_map(|removal| &removal.placement.cutoff).any(covers_copy)
+            })
     }
 }
 
 /// Returns the removals that limit `grant`, or `None` if it authorizes nothing.
-fn find_removals<'a>(membership: &'a Membership, account_id: AccountId, grant: &Grant) -> Option<Vec<&'a Header>> {
+fn find_removals<'a>(membership: &'a Membership, account_id: AccountId, grant: &'a Grant) -> Option<Vec<&'a Header>> {
     Some([membership.list_voiding_removals(grant)?, membership.list_deciding_removals(account_id, grant)].concat())
 }
 

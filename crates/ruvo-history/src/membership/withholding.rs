@@ -49,7 +49,7 @@ impl Membership {
         self.list_withheld_accounts(header).binary_search(&account_id).is_ok()
     }
 
-    fn list_withheld_accounts(&self, header: &Header) -> Vec<AccountId> {
+    pub(super) fn list_withheld_accounts(&self, header: &Header) -> Vec<AccountId> {
         self.decode_withheld_bitmap(&header.payload, &header.placement.withheld)
     }
 }

@@ -4,6 +4,7 @@
 mod convergence;
 mod deletions;
 mod forgery;
+mod former_members;
 mod groups;
 mod messages;
 mod outbox;

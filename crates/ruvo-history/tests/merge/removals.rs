@@ -82,21 +82,6 @@ fn confirmation_with_a_gap_keeps_earlier_timestamps_until_an_admin_completes_it(
 }
 
 #[test]
-fn removed_account_learns_that_a_complete_cutoff_has_voided_its_message() {
-    let ([mut admin, mut removed], id) = create_group(2);
-    let in_flight = removed.send_text(id, "in flight", 10);
-    admin.has_gap = true;
-    assert_eq!(removed.receive(&admin.publish(id, build_removal(1), 20)).voided, []);
-
-    admin.has_gap = false;
-    let draft = admin.open_history().plan_maintenance(id, 30, false).unwrap().unwrap();
-    let handle = admin.create(draft, 30).unwrap().handles[0];
-    let confirmation = admin.seal(handle, 30);
-    assert!(confirmation.recipients.readers.contains(&removed.account_id()));
-    assert_eq!(removed.receive([&confirmation.operation]).voided, [(id, get_id(&in_flight))]);
-}
-
-#[test]
 fn admin_with_a_hole_completes_a_cutoff_only_once_the_hole_is_filled() {
     let ([mut admin, _, mut reader], id) = create_group(3);
     let [missing, received] = ["missing", "received"].map(|text| reader.send_text(id, text, 10));
@@ -430,8 +415,11 @@ fn author_of_a_voided_add_tells_its_account_in_a_group_without_an_admin() {
     let ([mut laptop, added], id) = create_group(1);
     let mut phone = link_device(&laptop, 0);
     laptop.publish(id, Change::AddMembers(vec![added.account_id()]), 10);
-    laptop.receive(&phone.publish(id, build_removal(0), 20));
-    assert_eq!(laptop.open_history().list_voided_members(id).unwrap(), [(added.account_id(), 20)]);
+    assert_eq!(laptop.open_history().list_uninformed_accounts(id).unwrap(), []);
+    for step in phone.publish(id, build_removal(0), 20) {
+        laptop.receive([&step]);
+        assert_eq!(laptop.open_history().list_uninformed_accounts(id).unwrap(), [(added.account_id(), 20)]);
+    }
 }
 
 #[test]

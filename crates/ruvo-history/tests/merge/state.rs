@@ -44,6 +44,19 @@ fn new_members_get_the_current_state_and_no_overwritten_value() {
 }
 
 #[test]
+fn account_whose_add_is_voided_gets_no_overwritten_value() {
+    let ([mut laptop, mut added], id) = create_group(1);
+    laptop.publish(id, build_title("overwritten"), 10);
+    laptop.publish(id, build_title("current"), 20);
+    let mut phone = link_device(&laptop, 0);
+    laptop.publish(id, Change::AddMembers(derive_account_ids([1])), 30);
+    laptop.receive(&phone.publish(id, Change::RemoveMembers(derive_account_ids([0])), 30));
+
+    added.sync_from(&mut laptop);
+    assert_eq!(list_stored_values(&mut added, id), ["current"]);
+}
+
+#[test]
 fn author_reveals_its_state_to_a_member_that_was_added_concurrently() {
     let ([mut admin, mut member, mut added], id) = create_group(2);
     member.publish(id, build_title("concurrent"), 10);
@@ -55,6 +68,32 @@ fn author_reveals_its_state_to_a_member_that_was_added_concurrently() {
     assert!(get_summary(&mut added, id).has_gap);
     added.sync_from(&mut member);
     assert_eq!(get_title(&mut added, id), "concurrent");
+}
+
+#[test]
+fn any_admin_reveals_state_that_raced_with_an_add_if_its_author_never_returns() {
+    for has_adder_received_write in [false, true] {
+        let ([mut adder, mut author, mut added], id) = create_group(2);
+        let mut other_admin = link_device(&adder, 0);
+        let write = author.publish(id, build_title("concurrent"), 10);
+        adder.receive(write.iter().filter(|_| has_adder_received_write));
+        let add = adder.publish(id, Change::AddMembers(derive_account_ids([2])), 10);
+        added.sync_from(&mut adder);
+        other_admin.receive(&write);
+        assert_eq!(run_maintenance(&mut other_admin, id, 20), []);
+        other_admin.receive(&add);
+
+        let no_ops = run_maintenance(&mut other_admin, id, 20);
+        assert_eq!(no_ops.len(), usize::from(!has_adder_received_write));
+        added.receive(&no_ops);
+        no_ops.iter().for_each(|no_op| added.open_history().report_named_dots(&no_op.header).unwrap());
+        assert_eq!(get_summary(&mut added, id).has_gap, !has_adder_received_write);
+        added.sync_from(&mut other_admin);
+        assert_eq!(get_title(&mut added, id), "concurrent");
+        assert!(!get_summary(&mut added, id).has_gap);
+        adder.receive(write.iter().chain(&no_ops));
+        assert_eq!(run_maintenance(&mut adder, id, 30), []);
+    }
 }
 
 #[test]

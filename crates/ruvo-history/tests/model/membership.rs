@@ -6,8 +6,12 @@ use ruvo_history::{Action, Dot, Header, Lane, MembershipId, Payload, Role};
 use ruvo_protocol::AccountId;
 
 /// A set of membership operations that contains its members' parents.
+#[derive(Default)]
 pub struct Membership<'a> {
     nodes: BTreeMap<MembershipId, Node<'a>>,
+    buffered_copies: Vec<&'a Header>,
+    /// The account of the device that stores the set.
+    pub local_account_id: Option<AccountId>,
 }
 
 /// One membership operation.
@@ -37,7 +41,7 @@ impl<'a> Membership<'a> {
         for header in headers.filter(|header| is_membership_operation(header)) {
             buffered.entry(header.compute_membership_id()).or_default().push(header);
         }
-        let mut membership = Self { nodes: BTreeMap::new() };
+        let mut membership = Self::default();
         while let Some((&id, _)) = buffered.iter().find(|(_, copies)| membership.contains_all(list_parents(copies[0])))
         {
             let copies = buffered.remove(&id).expect("id is a key of buffered");
@@ -47,7 +51,7 @@ impl<'a> Membership<'a> {
             let is_valid = membership.is_valid(&node);
             membership.nodes.insert(id, Node { is_valid, ..node });
         }
-        membership
+        Self { buffered_copies: buffered.into_values().flatten().collect(), ..membership }
     }
 
     /// Whether none of `ids` is missing or buffered.
@@ -110,7 +114,10 @@ impl<'a> Membership<'a> {
     }
 
     fn restrict_to_view(&self, view: &[MembershipId]) -> Self {
-        Self { nodes: self.collect_with_ancestors(view).into_iter().map(|id| (id, self.nodes[&id].clone())).collect() }
+        Self {
+            nodes: self.collect_with_ancestors(view).into_iter().map(|id| (id, self.nodes[&id].clone())).collect(),
+            ..Self::default()
+        }
     }
 
     fn collect_with_ancestors<'b>(&self, ids: impl IntoIterator<Item = &'b MembershipId>) -> BTreeSet<MembershipId> {
@@ -264,6 +271,30 @@ impl<'a> Membership<'a> {
         removals
     }
 
+    /// Returns the copies of the deciding removals, including the buffered confirmations that count on this device.
+    fn list_deciding_copies(&self, grant: Grant) -> Vec<&'a Header> {
+        let confirms_removal = |copy: &&Header| {
+            let Action::ChangeMembers { add_members, add_admins, removals, is_provisional: false } =
+                &copy.payload.action
+            else {
+                return false;
+            };
+            add_members.is_empty()
+                && add_admins.is_empty()
+                && self.local_account_id == Some(grant.account_id)
+                && copy.payload.identity.author != grant.account_id
+                && removals.iter().any(|it| {
+                    (it.account_id, it.role, it.role) == (grant.account_id, grant.role, Role::Member)
+                        && it.grants.contains(&grant.source.id)
+                })
+                && !self.list_ending_removals(grant).is_empty()
+        };
+        let buffered: Vec<_> = self.buffered_copies.iter().copied().filter(confirms_removal).collect();
+        let mut removals = self.list_deciding_removals(grant);
+        removals.retain(|removal| buffered.is_empty() || !is_by_grantee(removal, grant));
+        removals.iter().flat_map(|removal| &removal.copies).copied().chain(buffered).collect()
+    }
+
     /// Whether `add` is a missed add that still authorizes `header`.
     fn precedes_voiding(&self, header: &Header, add: &Node) -> bool {
         let grants = [Role::Member, Role::Admin].into_iter().flat_map(|role| self.list_named_grants(add.payload, role));
@@ -271,8 +302,8 @@ impl<'a> Membership<'a> {
         if is_membership_operation(header) || !grants.iter().all(|grant| self.is_effective(grant.source)) {
             return false;
         }
-        let removals: Vec<_> = grants.into_iter().flat_map(|grant| self.list_deciding_removals(grant)).collect();
-        let mut copies = removals.iter().flat_map(|removal| &removal.copies);
+        let removals: Vec<_> = grants.into_iter().flat_map(|grant| self.list_deciding_copies(grant)).collect();
+        let mut copies = removals.iter();
         copies.clone().any(|copy| !copy.placement.is_cutoff_complete)
             && copies.all(|copy| add.copies.iter().any(|add| add.placement.timestamp < copy.placement.timestamp))
             && self.spares_operation(&removals, header)
@@ -282,7 +313,7 @@ impl<'a> Membership<'a> {
         let removals = self.list_deciding_removals(grant);
         let are_own = removals.iter().all(|removal| is_by_grantee(removal, grant));
         if !is_membership_operation(header) {
-            return !self.spares_operation(&removals, header);
+            return !self.spares_operation(&self.list_deciding_copies(grant), header);
         }
         let is_known_to = |removal: &&Node| removal.proper_ancestors.contains(&header.compute_membership_id());
         if !are_own {
@@ -294,8 +325,8 @@ impl<'a> Membership<'a> {
         !is_exempt && !removals.iter().all(is_known_to)
     }
 
-    fn spares_operation(&self, removals: &[&Node], header: &Header) -> bool {
-        let (dot, mut copies) = (header.dot(), removals.iter().flat_map(|removal| &removal.copies));
+    fn spares_operation(&self, removals: &[&Header], header: &Header) -> bool {
+        let (dot, mut copies) = (header.dot(), removals.iter());
         let mut cutoffs = copies.clone().flat_map(|copy| &copy.placement.cutoff);
         cutoffs.any(|cutoff| cutoff.stream == dot.stream && cutoff.counter >= dot.counter)
             || copies.all(|copy| {

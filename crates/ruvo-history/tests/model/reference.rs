@@ -60,7 +60,8 @@ impl<'a> Model<'a> {
         let by_encoding: BTreeMap<_, _> =
             operations.iter().map(|operation| (&operation.header.encoded, &*operation.header)).collect();
         let headers: Vec<_> = by_encoding.into_values().collect();
-        let membership = Membership::new(headers.iter().copied());
+        let mut membership = Membership::new(headers.iter().copied());
+        membership.local_account_id = Some(account_id);
         Self { account_id, operations, headers, membership }
     }
 

@@ -143,6 +143,9 @@ fn account_that_a_removed_admin_adds_learns_that_it_is_no_member() {
     removed_admin.publish_despite_hold(conversation_id, Change::AddMembers(vec![guest.account_id()]));
     admin.send(conversation_id, "after the removal");
 
+    // No other device is online to answer a request of `guest`.
+    guest.sync_once();
+    assert_eq!(guest.send_text(conversation_id, "the removed admin would see it").unwrap_err().code(), "not_member");
     run_sync_rounds(&[&guest, &removed_admin, &admin]);
     assert_eq!(guest.send_text(conversation_id, "nobody would see it").unwrap_err().code(), "not_member");
     assert_converged(&[&guest, &removed_admin], conversation_id, &[""; 0]);

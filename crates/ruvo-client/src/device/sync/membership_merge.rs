@@ -7,6 +7,7 @@ use super::{HistorySync, resolve_peers};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::outbox;
+use crate::store::tables::sync_transfers::ConversationTransfer;
 
 impl HistorySync {
     /// Returns false if it must be called again when a device list has arrived.
@@ -29,15 +30,28 @@ impl HistorySync {
             outbox::add_draft(context, draft, context.relay_time_ms)?;
             context.has_more_work = true;
         }
-        let mut voided_members =
-            context.history.run(&context.store, |history| history.list_voided_members(conversation_id))?;
+        self.supply_concurrent_removals(context, conversation_id)
+    }
+
+    /// Sends an admin's removal to the accounts that it added concurrently. They address that admin until they have it, so
+    /// this does not wait for their request. Returns false while a device list is being fetched.
+    fn supply_concurrent_removals(&mut self, context: &mut Context, conversation_id: ConversationId) -> Result<bool> {
+        let mut accounts =
+            context.history.run(&context.store, |history| history.list_uninformed_accounts(conversation_id))?;
         // A forged time in the future would start an exchange after every change of the conversation.
-        voided_members.retain(|&(_, voided_at)| voided_at <= context.relay_time_ms);
-        for (account_id, voided_at) in voided_members {
-            let Some(devices) = resolve_peers(context, account_id)? else { return Ok(false) };
-            let (mut peers, voided_at) =
-                (context.store.sync_peers().load_all()?, context.progress.read_sync_time(voided_at));
-            self.start_exchanges(context, &mut peers, &devices, |peer| peer.requested_at <= voided_at)?;
+        accounts.retain(|&(_, time_ms)| time_ms <= context.relay_time_ms);
+        let (known, awaited_contents) = Default::default();
+        let transfer = ConversationTransfer { conversation_id, known, awaited_contents, asks_all_authors: false };
+        for (account_id, time_ms) in accounts {
+            let Some(mut devices) = resolve_peers(context, account_id)? else { return Ok(false) };
+            let (peers, changed_at) =
+                (context.store.sync_peers().load_all()?, context.progress.read_sync_time(time_ms));
+            devices.retain(|device| peers.get(device).is_none_or(|peer| peer.requested_at <= changed_at));
+            for device in devices {
+                self.schedule_exchange(context, device)?;
+                context.store.sync_transfers().insert_conversation(device, &transfer)?;
+                self.has_transfers = true;
+            }
         }
         Ok(true)
     }

@@ -1,0 +1,72 @@
+//! The conversation state that precedes a member's add: what the member gets, and what it must not get.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::History;
+use crate::merge::{Subject, Winners, resolve};
+use crate::{ConversationId, Header, Lane, Record, Status, StoreError, VersionVector};
+
+/// The sealed conversation state of a group.
+#[derive(Default)]
+pub(super) struct ClassifiedState {
+    /// One for each register.
+    pub current_writes: Vec<Arc<Header>>,
+    /// It includes the writes that the local account never got.
+    pub overwritten_dots: VersionVector,
+}
+
+impl History<'_> {
+    /// Scans the control lane of the group `id`.
+    pub(super) fn classify_state(&mut self, id: ConversationId) -> Result<ClassifiedState, StoreError> {
+        let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
+        let mut subjects = BTreeSet::new();
+        for (stream, _) in self.store.list_streams(id, None)?.into_iter().filter(|entry| entry.0.lane == Lane::Control)
+        {
+            self.scan_stream(id, stream, 1, |_, record| {
+                subjects.insert(Subject::from_payload(&record.header.payload));
+                Ok(())
+            })?;
+        }
+        let mut state = ClassifiedState::default();
+        for (omitted, _) in membership.list_omitted_state(account_id).filter(|&(_, is_effective)| is_effective) {
+            omitted.iter().for_each(|(stream, counters)| state.overwritten_dots.insert(stream, counters.clone()));
+        }
+        for subject in subjects.iter().filter(|subject| matches!(subject, Subject::Register(..))) {
+            let mut records = self.load_subject(subject)?;
+            records.retain(|record| !record.header.is_pending());
+            let winners = Winners::select(&records);
+            resolve(subject, &mut records, &winners, &membership, account_id);
+            let latest = records.iter().find(|record| record.resolution.status == Status::Latest);
+            let latest_identity = latest.map(|record| record.header.payload.identity);
+            state.current_writes.extend(latest.map(|record| record.header.clone()));
+            for Record { header, resolution, .. } in &records {
+                if Some(header.payload.identity) != latest_identity && !resolution.status.is_buffered() {
+                    state.overwritten_dots.insert_dot(header.dot());
+                }
+            }
+        }
+        Ok(state)
+    }
+
+    /// Returns the dots of the current writes of the group `id` that a member may lack without a gap.
+    pub(super) fn list_unrevealed_state(&mut self, id: ConversationId) -> Result<VersionVector, StoreError> {
+        let (membership, mut dots) = (self.load_membership(id)?, VersionVector::default());
+        let published = membership.exclude_pending_operations();
+        for write in self.classify_state(id)?.current_writes {
+            if published.as_ref().unwrap_or(&membership).is_unrevealed(&write) {
+                dots.insert_dot(write.dot());
+            }
+        }
+        Ok(dots)
+    }
+
+    /// Whether [`Self::list_unrevealed_state`] returns a dot. It scans only after a change that can cause one.
+    pub(super) fn has_unrevealed_state(&mut self, id: ConversationId) -> Result<bool, StoreError> {
+        if self.load_conversation(id)?.state.may_have_unrevealed_state && self.list_unrevealed_state(id)?.is_empty() {
+            self.edit_conversation(id)?.may_have_unrevealed_state = false;
+            self.flush()?;
+        }
+        Ok(self.load_conversation(id)?.state.may_have_unrevealed_state)
+    }
+}

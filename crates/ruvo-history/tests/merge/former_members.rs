@@ -1,0 +1,69 @@
+//! What a removed account learns about its voided operations, and what it must not learn.
+
+use ruvo_history::Sealed;
+
+use super::*;
+
+/// Creates and seals the confirmations of an `admin` without a gap.
+fn seal_confirmations(admin: &mut TestDevice, id: ConversationId, time_ms: u64) -> Vec<Sealed> {
+    admin.has_gap = false;
+    let draft = admin.open_history().plan_maintenance(id, time_ms, false).unwrap().unwrap();
+    let handles = admin.create(draft, time_ms).unwrap().handles;
+    handles.into_iter().map(|handle| admin.seal(handle, time_ms)).collect()
+}
+
+#[test]
+fn removed_account_learns_that_a_complete_cutoff_has_voided_its_message() {
+    for added_numbers in [0..0, 2..4] {
+        let ([mut admin, mut removed], id) = create_group(2);
+        admin.receive([&removed.send_text(id, "delivered", 5)]);
+        let in_flight = removed.send_text(id, "in flight", 10);
+        admin.has_gap = true;
+        let removal = admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 20);
+        assert_eq!(removed.receive(&removal).voided, []);
+        for number in added_numbers {
+            admin.publish(id, Change::AddMembers(derive_account_ids([number])), 25);
+        }
+
+        let (confirmation, mut second_device) =
+            (seal_confirmations(&mut admin, id, 30).remove(0), link_device(&removed, 1));
+        assert!(confirmation.recipients.readers.contains(&removed.account_id()));
+        assert_eq!(removed.receive([&confirmation.operation]).voided, [(id, get_id(&in_flight))]);
+        assert_eq!(second_device.sync_from(&mut admin), 1);
+        for device in [&mut admin, &mut removed, &mut second_device] {
+            assert_texts(device, id, &["delivered"]);
+            assert!(!get_summary(device, id).has_gap);
+        }
+        assert_eq!(list_members(&mut second_device, id), [0]);
+    }
+}
+
+#[test]
+fn removed_admin_learns_of_its_voided_operations_despite_an_add_before_the_first_confirmation() {
+    let ([mut laptop, mut removed], id) = create_group(2);
+    removed.receive(&laptop.publish(id, Change::AddAdmins(derive_account_ids([1])), 5));
+    laptop.receive(&removed.publish(id, Change::AddMembers(derive_account_ids([4])), 6));
+    let [removal, confirmation] = create_steps(&mut laptop, id, Change::RemoveMembers(derive_account_ids([1])));
+    let (removal, mut phone) = (laptop.seal(removal, 10).operation, TestDevice::new(0, 2));
+    phone.sync_from(&mut laptop);
+    laptop.receive(&phone.publish(id, Change::AddMembers(derive_account_ids([2])), 15));
+    let message = removed.send_text(id, "in flight", 16);
+    let add = removed.publish(id, Change::AddMembers(derive_account_ids([3])), 17).remove(0);
+
+    let confirmation = laptop.seal(confirmation, 20).operation;
+    assert_eq!(removed.receive([&confirmation]).voided, [], "a buffered confirmation ends no membership");
+    assert_eq!(removed.receive([&removal]).voided, [(id, get_id(&add)), (id, get_id(&message))]);
+}
+
+#[test]
+fn repeated_confirmation_reveals_no_later_removal() {
+    let ([mut admin, _, _, _], id) = create_group(4);
+    admin.has_gap = true;
+    admin.publish(id, Change::RemoveMembers(derive_account_ids([1, 2])), 10);
+    admin.publish(id, Change::RemoveMembers(derive_account_ids([3])), 20);
+    let mut expected_readers = [derive_account_ids([0, 1, 2]), derive_account_ids([0, 3])];
+    expected_readers.iter_mut().for_each(|readers| readers.sort());
+    let confirmations = seal_confirmations(&mut admin, id, 30);
+    assert_eq!(confirmations.iter().map(|it| it.recipients.readers.to_vec()).collect::<Vec<_>>(), expected_readers);
+    assert_eq!(run_maintenance(&mut admin, id, 40), []);
+}
