@@ -119,8 +119,8 @@ impl Oracle<'_> {
     }
 
     /// Whether `removal` is a leaving during a block, which does not hold it, and that block may have withheld the add of
-    /// the window's account; or whether it voided such an add that another device of its author was uploading. That
-    /// account has no sign of the leaving until a device that knows both reveals it.
+    /// the window's account; or whether it voided such an add that another device of its author was uploading, and
+    /// that device has not synced since. That account has no sign of the leaving until a device that knows both reveals it.
     fn may_omit_device(&self, removal: &Operation, window: &Window) -> bool {
         let account = self.record.devices[window.device].account;
         let is_withheld = |add: &Operation| {
@@ -137,6 +137,9 @@ impl Oracle<'_> {
             (add.account == removal.account && add.device != removal.device)
                 && add.compute_earliest_upload_time() <= removal.settled_at
                 && (removal.compute_earliest_upload_time()..NEVER).contains(&add.failed_at)
+                && !self.record.observations.iter().any(|it| {
+                    it.device == add.device && removal.acknowledged_at < it.synced_at && it.time <= window.removal_time
+                })
         };
         let has_revealed_leaving = |observation: &Observation| {
             let knows_both = |view: &View| {
