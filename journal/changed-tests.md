@@ -566,3 +566,7 @@ awaits its absent correspondent, unless both members happen to answer late enoug
 
 The exemption of `endless_hold` for a lost counted change ended when the restored outbox sent or cancelled its own copy, because both have one ID.
 It now requires that the change was acknowledged before the restore, and was on no other remaining device when that outbox last held it.
+## A voided add's exemption
+
+`leak` and `wrong_members` excused the added account until an admin or the leaving device knew both operations. The exemption now also ends
+when the adding device has synced. The reference model counts a buffered confirmation on the removed account's devices, as the merge rules do.

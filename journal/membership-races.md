@@ -43,3 +43,6 @@ Testing that found another leak: sync served overwritten state to an account who
 In seed 3002608 at 683cce7, the stores confirmed the guess. A peer answered a recovering device while it had a gap for that device's account.
 A sibling's answer then closed the gap, but answers were repeated only after the last gap, and one for a third account never closed.
 The end of an account's gap now repeats the answers to that account's recovering devices, which is at most one exchange per device and gap.
+
+With that rule the seed passed, but in another scenario, in which the gap was right. Enabled only for the seed's last day, the rule left the
+earlier trace unchanged and closed the gap.
