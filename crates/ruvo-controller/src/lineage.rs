@@ -3,7 +3,7 @@
 //! A new epoch gives a map or a shard's configuration a version above all others, so versions cannot decide that. The
 //! controller records what it knew instead. A map refutes it by having a group that runs without the nodes of that recovery.
 
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, extract_generation};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterMap;
@@ -28,6 +28,8 @@ pub struct ControllerMembers {
     pub voters: Vec<NodeId>,
     /// A lower bound of the version that made them the voters.
     pub move_version: u64,
+    /// The `move_version` of the configuration in the map's row of the controller.
+    pub row_move_version: u64,
 }
 
 impl ClusterMap {
@@ -44,11 +46,15 @@ impl ClusterMap {
 
     /// Describes a recovery from this map, by a controller with `members`.
     pub(crate) fn describe_recovery(&self, recovery_id: u64, members: ControllerMembers) -> ControllerRecovery {
-        let (row, ControllerMembers { voters, move_version }) = (&self.controller, members);
+        let (row, ControllerMembers { voters, move_version, row_move_version }) = (&self.controller, members);
         // The row follows a move only after a report, and it may have been lost or be from a fork.
         let is_ahead_of_row =
             voters.iter().all(|&id| row.has_node(id)) && voters.iter().any(|id| !row.replicas.contains(id));
-        let configuration_version = move_version.max(row.configuration_version + u64::from(is_ahead_of_row));
+        // An epoch raises the row's version without a move. The replicas order voters by their moves, so the map must too.
+        let has_row_missed_move = row_move_version < move_version
+            && extract_generation(row.configuration_version) > extract_generation(move_version);
+        let configuration_version =
+            move_version.max(row.configuration_version + u64::from(is_ahead_of_row || has_row_missed_move));
         let last_node_id = self.nodes.last().expect("a map has a node").node_id;
         ControllerRecovery { recovery_id, voters, configuration_version, last_node_id }
     }

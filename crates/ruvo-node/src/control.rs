@@ -7,13 +7,14 @@ use bytes::Bytes;
 use prost::Message as _;
 use rand::RngExt;
 use ruvo_controller::{
-    CONTROLLER_SHARD_ID, Command, CommandError, ConfigurationReport, Controller, ControllerMembers, MapGossip, Message,
-    NodeReport, Outbox, Reporter, ShardReport, decode_json, encode_json,
+    CONTROLLER_SHARD_ID, ClusterMap, Command, CommandError, ConfigurationReport, Controller, ControllerMembers,
+    MapGossip, Message, NodeReport, Outbox, Reporter, ShardReport, decode_json, encode_json,
 };
 use ruvo_protocol::{FEATURE_VERSION, HashRange, NodeId, Now, ShardId};
 use ruvo_replication::{Configuration, Event, Replication};
 use ruvo_storage::StorageError;
 
+use crate::build_configuration;
 use crate::map_store::decode_stored_delta;
 use crate::node::Node;
 use crate::peer_wire::{DiskLevel, peer_message};
@@ -171,7 +172,7 @@ impl Node {
         let Some(replica) = &mut self.control.replica else { return };
         let Some(controller) = replica.get_controller() else { return };
         if is_recovery {
-            let members = describe_members(&self.replication);
+            let members = describe_members(&self.replication, &self.cluster_map);
             let recovery_id = controller.record_shard_recovery(members, self.rng.random());
             if self.cluster_map.find_recoveries_through(recovery_id).is_none() {
                 return;
@@ -325,7 +326,7 @@ impl Node {
             if let Some(leader_id) = self.cluster_map.controller_leader.filter(|&id| id != self.node_id) {
                 self.replication.notify_non_member(CONTROLLER_SHARD_ID, leader_id);
             }
-            let members = describe_members(&self.replication);
+            let members = describe_members(&self.replication, &self.cluster_map);
             // A node without a map may have adopted an ID from its peers, which would take any other for a conflict.
             let bootstrap_id = self.output.bootstrap_id.unwrap_or_else(|| self.rng.random());
             let controller =
@@ -391,9 +392,13 @@ fn request_read(last_read_id: &mut u64, replication: &mut Replication) -> u64 {
     *last_read_id
 }
 
-fn describe_members(replication: &Replication) -> ControllerMembers {
+fn describe_members(replication: &Replication, map: &ClusterMap) -> ControllerMembers {
     let configuration = replication.configuration(CONTROLLER_SHARD_ID);
-    ControllerMembers { voters: configuration.list_voters().collect(), move_version: configuration.move_version() }
+    ControllerMembers {
+        voters: configuration.list_voters().collect(),
+        move_version: configuration.move_version(),
+        row_move_version: build_configuration(map, &map.controller).map_or(0, |it| it.move_version()),
+    }
 }
 
 fn build_shard_report(
