@@ -184,7 +184,7 @@ Scans of 32,000 to 65,000 seeds ran between the fixes. Almost every failure had 
 | A forced recovery of the controller never gets a leader | The best log ended with an uncommitted epoch of former voters, which had returned to their tombstones | That replica is discarded. Letting it campaign among the present voters could overwrite intact ones |
 | An epoch changes after one reboot, with no disk lost | A node that had missed two splits destroyed its replica of the parent. While the child's record was being written, the map created the grandchild as `lost` | A child that is not open yet counts as an ancestor |
 | A login waits for 30 s on a silent connection | A paused node's challenge took 7.4 s, and the timeout is four times the latency | A late challenge at most doubles the timeout, as a missing one does. Repeated timeouts still reach 32 s |
-| A recovery gives half of an intact range to a child with old data | The child was from an abandoned history, and the map still had its row | A row does not count if its parent has reached its version, in the same generation, and still has its hashes. A child that has since passed that version still counts |
+| A recovery gives half of an intact range to a child with old data | The child was from an abandoned history, and the map still had its row | The parent's version is compared with that of the split ([forked-maps.md](forked-maps.md)) |
 | A listed child never gets its replicas | With IDs that depend on the version, another fork's child had the same range, and counted as an ancestor that had yet to split | An ancestor has a lower first hash |
 | Two controllers change the map forever | Each leader's first delta restarted the other before it recorded a report, so the former voters never saw the later configuration | A starting leader sends its configuration to the map's previous leader, if that is no member. Rewriting the row at each start would let a stale leader erase the evidence of the move |
 | A removed node with an old disk never exits | The notices omitted the recoveries, which it had known before, and its request for them was ignored | Each new connection lists them again |
@@ -197,10 +197,5 @@ heard of an intermediate configuration, and then ignored the conflict notices of
 
 ## Open
 
-- Seed 8,122,036 at `5381fd7`: after all six disks were wiped and some rolled back, `status` alternates between a forced recovery of
-  the controller and the discard of the nodes that ran it. The third discard takes a shard's majority, whose files stay in the quarantine.
-  The likely cause is a controller replica of an abandoned history, whose recovery the map refutes each time. That is not verified.
 - The oracle follows no move while a range is at risk, since it cannot tell the sides of a fork apart. If a majority of the new voters is
   damaged before that risk ends, it would demand sends that no disk has. [One seed](changed-tests.md#a-risk-without-a-fork) did, after a false risk.
-- A child of an abandoned history whose version has passed its parent's still counts as the next shard, so a recovery of the parent cedes
-  those hashes to it. No seed has shown that.

@@ -130,6 +130,9 @@ pub struct ShardInfo {
     /// Until the shard exists: the only `configuration_version` at which the shard that owns its range may create it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub parent_version: Option<u64>,
+    /// The version that the split which creates this shard gives its parent, or 0 if there is none or it is unknown.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub split_version: u64,
     /// Earlier IDs of this row, whose splits did not happen or were lost. Any replicas of them are superseded.
     #[serde(default, skip_serializing_if = "is_default")]
     pub retired_ids: Vec<ShardId>,
@@ -326,6 +329,7 @@ impl ShardInfo {
             target_version: 0,
             is_splitting: false,
             parent_version: None,
+            split_version: 0,
             retired_ids: Vec::new(),
             version: 0,
         }

@@ -165,6 +165,7 @@ impl MapDelta {
         self.add_group(ShardInfo {
             is_splitting: true,
             parent_version: Some(parent.configuration_version),
+            split_version: parent.configuration_version + 1,
             retired_ids,
             ..ShardInfo::new(child_id, first_hash, parent.list_nodes().collect())
         });

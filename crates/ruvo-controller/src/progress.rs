@@ -58,7 +58,7 @@ fn record_children(map: &ClusterMap, report: &ShardReport, delta: &mut MapDelta)
         if (shard_id == *child_id || row.parent_version.is_some())
             && let Some(child) = update_row(map, row, configuration)
         {
-            delta.add_group(ShardInfo { shard_id, ..child });
+            delta.add_group(ShardInfo { shard_id, split_version: configuration.version, ..child });
         }
     }
 }

@@ -179,13 +179,19 @@ impl Node {
 pub fn find_next_shard(map: &ClusterMap, shard_id: ShardId) -> Option<(ShardId, u64)> {
     let mut rows = map.shards.iter().skip_while(|row| row.shard_id != shard_id);
     let parent = build_configuration(map, rows.next()?).unwrap_or_default();
-    // In the shard's own history, a child's version exceeds that of every configuration which still has its hashes.
+    let is_covered = |row: &ShardInfo| parent.range().is_some_and(|range| range.contains(row.first_hash));
+    // A shard that has reached the version of a split and still has those hashes lacks that split in its history,
+    // whatever the child has done since.
     let is_from_fork = |row: &ShardInfo| {
-        parent.range().is_some_and(|range| range.contains(row.first_hash))
-            && row.configuration_version <= parent.version()
-            && extract_generation(row.configuration_version) == extract_generation(parent.version())
+        // A controller of version 0.1.0 records no `split_version`.
+        let split_version = if row.split_version > 0 { row.split_version } else { row.configuration_version };
+        split_version <= parent.version() && extract_generation(split_version) == extract_generation(parent.version())
     };
-    rows.find(|row| row.parent_version.is_none() && !is_from_fork(row)).map(|row| (row.shard_id, row.first_hash))
+    let mut rows = rows.filter(|row| row.parent_version.is_none()).peekable();
+    // The later rows in the shard's range are from that child's fork too, unless the shard's next version creates them.
+    let has_fork = rows.peek().is_some_and(|row| is_from_fork(row));
+    rows.find(|row| !has_fork || !is_covered(row) || row.split_version == parent.version() + 1)
+        .map(|row| (row.shard_id, row.first_hash))
 }
 
 fn build_shard_confirmation(map: &ClusterMap, shard: &ShardInfo) -> Confirmation {
@@ -209,15 +215,21 @@ mod tests {
     use crate::grid::tests::build_nodes;
 
     #[test]
-    fn next_shard_is_no_child_that_an_equally_recent_parent_still_covers() {
+    fn next_shard_descends_from_no_split_that_the_parent_has_passed() {
         let nodes = build_nodes(3, |index| index);
         let mut map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
-        let unsplit_range = HashRange { first: 0, last: map.shards[2].first_hash - 1 };
+        let unsplit_range = HashRange { first: 0, last: map.shards[3].first_hash - 1 };
         map.shards[0].configuration = Configuration::new(Some(unsplit_range), &map.shards[0].replicas).encode_to_vec();
-        for (child_version, expected_index) in [(2, 1), (1, 2)] {
-            map.shards[1].configuration_version = child_version;
+        (map.shards[2].split_version, map.shards[2].configuration_version) = (9, 9);
+        let recovered_version = 1 << ruvo_protocol::GENERATION_SHIFT;
+        for (split_version, child_version, expected_index) in
+            [(2, 9, 1), (1, 1, 3), (1, 9, 3), (1, recovered_version, 3), (0, 2, 1), (0, 1, 3)]
+        {
+            (map.shards[1].split_version, map.shards[1].configuration_version) = (split_version, child_version);
             let expected_row = &map.shards[expected_index];
             assert_eq!(find_next_shard(&map, ShardId(0)), Some((expected_row.shard_id, expected_row.first_hash)));
         }
+        map.shards[2].split_version = 2;
+        assert_eq!(find_next_shard(&map, ShardId(0)), Some((map.shards[2].shard_id, map.shards[2].first_hash)));
     }
 }

@@ -49,9 +49,20 @@ fn report_of_the_parent_completes_both_rows_even_if_the_controller_lost_them() {
     let (planned_map, last_hash) = plan_split();
     for mut map in [planned_map, build_map(3, 3, 1)] {
         report_parent(&mut map, 2, MIDDLE - 1, vec![(CHILD_ID, build_configuration(2, MIDDLE, last_hash))]);
-        assert_eq!(map.find_shard(MIDDLE).shard_id, CHILD_ID);
+        assert_eq!((map.find_shard(MIDDLE).shard_id, map.find_shard(MIDDLE).split_version), (CHILD_ID, 2));
         assert!(map.shards.iter().all(|shard| shard.is_settled() && shard.parent_version.is_none()));
     }
+}
+
+#[test]
+fn child_keeps_its_split_version_if_only_it_reports() {
+    let (mut map, last_hash) = plan_split();
+    let configuration = build_configuration(9, MIDDLE, last_hash);
+    let report = ShardReport { shard_id: CHILD_ID, configuration, children: Vec::new(), load: None, stored_bytes: 0 };
+    let mut delta = MapDelta::start(&map);
+    record_progress(&map, &map.shards[1], &report, &mut delta);
+    map.apply_delta(delta);
+    assert_eq!((map.shards[1].split_version, map.shards[1].configuration_version), (2, 9));
 }
 
 #[test]

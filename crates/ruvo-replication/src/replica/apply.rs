@@ -80,11 +80,17 @@ impl Replica {
     /// Applies committed entries, whether or not they are durable here. Returns false if the budget ran out first.
     pub(super) fn apply_committed_entries(&mut self, context: &mut Context) -> bool {
         let is_paused = self.is_apply_paused || self.snapshot_receiver.is_installing();
+        let splits = self.find_configuration(self.commit_index()).splits().iter();
+        let repeated_split_indexes = Vec::from_iter(splits.filter(|it| it.is_repeated).map(|it| it.position.index));
         while self.applied.position.index < self.commit_index() && !is_paused && !self.is_splitting() {
             if context.budgets.apply_bytes == 0 {
                 return false;
             }
             let index = self.applied.position.index + 1;
+            // The child is from another history, so it may lack what this one has committed for its hashes.
+            if repeated_split_indexes.contains(&index) && !self.preserve_state_at(self.applied.position, context) {
+                break;
+            }
             let replayed_entry = self.replayed_entries.pop_front().map(|data| self.log().build_entry(index, data));
             let Some(entry) = replayed_entry.or_else(|| self.log().get_cached_entry(index)) else {
                 if !std::mem::replace(&mut self.is_replay_read_running, true) {

@@ -1,4 +1,5 @@
-//! A replica whose history has been superseded copies its state to a file, before a snapshot or its removal deletes it.
+//! A replica whose history has been superseded copies its state to a file, before a snapshot, its removal or a repeated
+//! split deletes any of it.
 
 use ruvo_storage::JobQueue;
 
@@ -44,7 +45,12 @@ impl Replica {
 
     /// Returns whether a file has every committed entry. Otherwise it takes the next step toward that: call it again.
     pub(super) fn preserve_state(&mut self, context: &mut Context) -> bool {
-        let (shard, position) = (self.shard, self.committed_position());
+        self.preserve_state_at(self.committed_position(), context)
+    }
+
+    /// Like [`Self::preserve_state`], through `position`. The replica must apply no later entry until it returns true.
+    pub(super) fn preserve_state_at(&mut self, position: LogPosition, context: &mut Context) -> bool {
+        let shard = self.shard;
         if !position.has_entries() || self.preservation == Preservation::Written(position) {
             return true;
         }

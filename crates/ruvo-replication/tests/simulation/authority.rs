@@ -7,7 +7,7 @@ use crate::cluster::Cluster;
 use crate::moves::{set_target, start_sparse_cluster, synchronize_maps};
 use crate::scenarios::{SHARD, restart_and_converge, run_load, start_cluster, wipe_node};
 
-fn count_superseded_files(cluster: &Cluster, node: usize) -> usize {
+pub fn count_superseded_files(cluster: &Cluster, node: usize) -> usize {
     let names = cluster.machines[node].disk.list_file_names();
     names.iter().filter(|name| name.starts_with("superseded-shard-0-")).count()
 }

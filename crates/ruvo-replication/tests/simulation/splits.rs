@@ -5,6 +5,7 @@ use ruvo_replication::{
     Options, RecoveryScope, RecoveryWaitReason, ReplicaCondition, SplitError, restore_backup, write_backup,
 };
 
+use crate::authority::count_superseded_files;
 use crate::checker::BUCKET_SHIFT;
 use crate::cluster::Cluster;
 use crate::moves::{measure_max_stall, set_target, start_sparse_cluster, synchronize_maps};
@@ -250,10 +251,12 @@ fn a_parent_that_lost_two_splits_recovers_its_own_range_beside_its_children() {
     restore_backup(&cluster.machines[1].disk.open().unwrap(), [Ok(&backup[..])]).unwrap();
     (0..3).for_each(|node| cluster.start_node(node));
     cluster.run_for(1000);
+    assert_eq!(count_superseded_files(&cluster, 1), 0);
     for node in 0..3 {
         cluster.force_recovery(node, SHARD, RecoveryScope::OwnRange, false).unwrap().unwrap();
     }
     converge_with_maps(&mut cluster);
+    assert_eq!(count_superseded_files(&cluster, 1), 1, "a file must have the keys of the children's ranges");
     assert_eq!(get_history(&cluster, SHARD).values, expected_values);
     assert_eq!(children.map(|child| get_history(&cluster, child)), expected_histories);
     cluster.run_until(1000, |cluster| count_keys(cluster, 1) == expected_values.len());
