@@ -46,6 +46,7 @@ simulator's own fault with late links, which [changed-tests.md](changed-tests.md
 | `silent_gap` for a backup's held message | It kept a view that lacked an add from before the backup | The view gains the changes that precede the backup's last sync |
 | `lost_read_marker` | The marker covered a reissue, and the first copy arrived later | Reading one copy reads all |
 | `unseen_read` after that fix | A marker covered a withheld copy, and so its reissue | Markers leave withheld copies out |
+| `display_order` after two restores of one backup | Their estimates of the messages' creation differed by 30 ms, and damage left one message only the later estimate | An operation takes the greatest estimate of its copies. Capping it by its successors would need a scan of the stream per seal |
 | `not_held` for a listed operation | A held delete cannot be undone | `not_cancellable` |
 
 Options for the inbox, none of which was timed:
@@ -72,6 +73,5 @@ These failed when this was written, and a seed replays only with the same build:
 |---|---|---|
 | None; a directed test | A longer hold | A recovered admin with an absent correspondent needs two witnesses after a relay restore. A member that answers before it can be one repeats its answer only when its own gaps close, so the hold can last until the next daily request or a release |
 | 20000025 at 060f99d | `failed_but_shown` | A held message is backed up and cancelled, and the backup is restored. The recipient's header of it is damaged meanwhile, and the message is sent |
-| 8017367 at 5381fd7 | `display_order` | One backup is restored twice, and the two estimates of its messages' creation differ by 30 ms. Damage takes one message's copy from the first restore, so it follows the next one, with a gap |
 | 25002285 at 1e15a2c | `endless_hold` | After a relay restore, a recovered admin creates a group with another recovered account and leaves it. The leaving stays held. Not diagnosed |
 | 1013581 at 1b90b36 | `stale_state` | An admin lacks a title because it blocks its author, and adds a member. That add is now [held](sync-gaps.md#a-blocked-members-write-of-state), so it takes a release. That member shows the admin's value without a gap until the author reveals the title or the block ends. Naming the author in the add would reveal the block. A flag in the add would need an answer that ends the gap, which nobody can give once the admin has left a group of two |

@@ -242,6 +242,7 @@ impl History<'_> {
             self.store.erase_header(old.handle)?;
             self.changes.has_erased_content |= header.payload.action == Action::NoOp;
         }
+        self.invalidate_copies(&old.header)?;
         self.store.replace_header(old.handle, subject.key(), &header)?;
         // The subject of a no-op is its own identity, which may be that of an undone edit.
         if let Subject::Message(.., identity) = old_subject

@@ -1,7 +1,8 @@
 //! Derives the positions of restored copies, which a backup's outbox has sent.
 //!
 //! Their author cannot know when the original store sent them, nor what it sent afterwards. Each therefore has the
-//! least position that its first copy can have had. That depends only on records that were uploaded before it.
+//! least position that its first copy can have had. That depends only on the headers of its copies, and on the
+//! positions of records that were uploaded before it.
 
 use std::collections::BTreeSet;
 
@@ -29,13 +30,23 @@ impl History<'_> {
         Ok(())
     }
 
+    /// Makes the next flush update the copies of `header`, which is being replaced.
+    pub(super) fn invalidate_copies(&mut self, header: &Header) -> Result<(), StoreError> {
+        if header.is_restored() {
+            let copies = self.list_copies(header)?;
+            self.working_set.unplaced_handles.extend(copies.iter().map(|copy| copy.handle));
+        }
+        Ok(())
+    }
+
     /// Stores the timestamps that [`Self::invalidate_restored_copies`] has outdated.
     pub(super) fn update_restored_copies(&mut self) -> Result<(), StoreError> {
         let build_key = |record: &Record| (record.header.position(), record.handle);
         let (mut queue, mut subjects) = (BTreeSet::new(), BTreeSet::new());
         for handle in std::mem::take(&mut self.working_set.unplaced_handles) {
             let Some(record) = self.store.get_record(handle)? else { continue };
-            queue.extend(self.list_dependents(&record.header)?.iter().chain([&record]).map(build_key));
+            let copies = self.list_copies(&record.header)?;
+            queue.extend(self.list_dependents(&record.header)?.iter().chain(&copies).chain([&record]).map(build_key));
         }
         while let Some((_, handle)) = queue.pop_first() {
             let Some(record) = self.store.get_record(handle)?.filter(|it| it.header.is_restored()) else { continue };
@@ -57,12 +68,16 @@ impl History<'_> {
     fn compute_restored_timestamp(&self, header: &Header) -> Result<u64, StoreError> {
         let position = header.position();
         let is_earlier = |record: &Record| record.header.position() < position;
-        let earlier_copies = self.list_copies(header)?.into_iter().filter(is_earlier);
+        let copies = self.list_copies(header)?;
+        let earlier_copies = copies.iter().filter(|copy| is_earlier(copy));
         if let Some(first_copy) = earlier_copies.min_by_key(|copy| (copy.header.position(), copy.timestamp)) {
             return Ok(first_copy.timestamp);
         }
         let predecessors = self.list_predecessors(header)?.into_iter().filter(is_earlier);
-        let min_timestamp = predecessors.map(|it| it.timestamp + 1).fold(header.placement.min_timestamp, u64::max);
+        // Each restore of a backup has its own estimates. A predecessor may have only the copy with the greatest one.
+        let estimates = copies.iter().map(|copy| copy.header.placement.min_timestamp);
+        let bounds = predecessors.map(|it| it.timestamp + 1).chain(estimates);
+        let min_timestamp = bounds.fold(header.placement.min_timestamp, u64::max);
         Ok(min_timestamp.min(position.timestamp))
     }
 

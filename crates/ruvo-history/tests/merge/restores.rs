@@ -156,3 +156,25 @@ fn marker_does_not_cover_a_withheld_copy_whose_reissue_is_displayed_later() {
     assert_texts(&mut reader, id, &["displayed", "withheld"]);
     assert_eq!(get_summary(&mut reader, id).unread_count, 1);
 }
+
+#[test]
+fn messages_keep_their_order_if_two_restores_estimate_their_creation_differently() {
+    for estimates_ms in [[20, 50], [50, 20]] {
+        let ([mut author, ..], id) = create_direct_conversation();
+        let handles = create_messages(&mut author, id, ["1", "2", "3"]);
+        let mut copies = Vec::new();
+        for (restore_count, estimate_ms) in (1..).zip(estimates_ms) {
+            let mut restored = TestDevice::with_store(1, 1, author.store.clone());
+            restored.local_device.incarnation += restore_count;
+            handles.iter().for_each(|&handle| restored.open_history().reissue_since(handle, estimate_ms).unwrap());
+            restored.receive(copies.iter().skip(1));
+            assert_texts(&mut restored, id, &["1", "2", "3"]);
+            copies.extend(handles.map(|handle| restored.seal(handle, 100 * restore_count).operation));
+        }
+        for lost_index in 0..copies.len() {
+            let mut operations = copies.clone();
+            operations.remove(lost_index);
+            check_every_order(2, &operations, |device| assert_texts(device, id, &["1", "2", "3"]));
+        }
+    }
+}

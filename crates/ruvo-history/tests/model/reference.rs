@@ -302,8 +302,9 @@ impl<'a> Model<'a> {
             return placement.timestamp;
         }
         let select_earlier = || self.select(|other| other.position() < header.position());
-        let copies = select_earlier()
-            .filter(|it| it.payload.identity == header.payload.identity && get_subject(it) == get_subject(header));
+        let is_copy =
+            |it: &Header| it.payload.identity == header.payload.identity && get_subject(it) == get_subject(header);
+        let copies = select_earlier().filter(|it| is_copy(it));
         if let Some((_, timestamp)) = copies.map(|it| (it.position(), self.compute_display_timestamp(it))).min() {
             return timestamp;
         }
@@ -311,7 +312,8 @@ impl<'a> Model<'a> {
         let is_adjacent = !self.headers.iter().any(|it| previous_dot < it.dot() && it.dot() < header.dot());
         let predecessors = select_earlier().filter(|it| is_adjacent && it.dot() == previous_dot);
         let bounds = predecessors.map(|it| self.compute_display_timestamp(it) + 1);
-        bounds.fold(placement.min_timestamp, u64::max).min(placement.timestamp)
+        let estimates = self.select(is_copy).map(|it| it.placement.min_timestamp);
+        bounds.chain(estimates).fold(placement.min_timestamp, u64::max).min(placement.timestamp)
     }
 
     fn list_members(&self) -> Vec<Member> {
