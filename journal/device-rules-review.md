@@ -95,7 +95,6 @@ These break a rule:
 
 | Rule | Steps | Result |
 |---|---|---|
-| 3 | A pending message is backed up, and an account is added after the backup's last sync. The restored device sends it while the group has a gap | The added member misses it without a gap. Earlier adds are [now included](device-simulator.md) |
 | 2, 3 | The operator deletes the only admin of a group with a 0.1.0 device. The successor changes the members | That device sends to removed members, and added ones miss its messages without a gap. Only its upgrade can help |
 | 1, 2 | The relay and every store that had a removal are lost or restored, and all members answer | No device has [evidence](lost-removals.md). The hold ends, and the removed member reads later messages. All show a gap |
 | 5 | A relay restore reverts an admin's deletion, and the successor adds an account | That account and the former admin list the old members, with a gap, until the operator repeats the deletion |

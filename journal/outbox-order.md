@@ -53,3 +53,17 @@ value, so a rule that read those would diverge.
 The no-op of a message that failed with `not_member` went to no other account. After a re-add, a restored backup found no trace of the
 failure and delivered the message. The no-op now goes to the message's audience, like that of a cancelled one. Failing every restored
 operation whose grant had ended would also have erased messages that were never reported as failed.
+
+## A restored operation whose fate is unknown
+
+A backup has a pending message, and an account is added later. While the group had any gap, the restored device sent the message to the
+old members only, and the new one showed no gap. Seed 20000025 at 060f99d likewise sent a cancelled message, whose no-op was damaged
+on its only recipient. The rejected options were reasoned, not built:
+
+| Option | Assessment |
+|---|---|
+| Send to the current members | If the original sent it before the add, the new member reads a text from before its time, perhaps a deleted one |
+| Compare the add's time with the creation | It relies on the device's clock, and does not tell when the original sent it |
+| Give the new member a gap | Nothing could close it, and in the usual case the message was simply never sent |
+| Hold every restored operation until the device has all of its own | Each first copy that expired or was withheld would need a release, where the second copy now repairs the loss |
+| **Hold it only after an add, or if a header of the device's own stream is damaged** | Chosen. Gaps in other accounts' operations no longer count, because they cannot hide a first copy |

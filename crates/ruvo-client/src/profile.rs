@@ -1,6 +1,6 @@
 //! The stored state that is not in a table of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_protocol::wire::{Cursor, HistoryPosition};
 use ruvo_protocol::{ClientConfig, ClusterId, DeviceAddress};
@@ -113,6 +113,9 @@ pub struct Progress {
     /// Whether `first_handle_of_copy` has replaced that of an earlier copy.
     #[serde(default)]
     pub is_copy_of_copy: bool,
+    /// The held groups whose reason is `HoldReason::RestoredOutbox`.
+    #[serde(default)]
+    pub restored_hold_group_ids: BTreeSet<[u8; 16]>,
     /// Whether a lost or restored device may have written read markers or account state that no device has.
     pub has_lost_private_operations: bool,
     /// Whether the recovery record must be read, and extended with new correspondents.

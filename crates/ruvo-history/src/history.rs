@@ -3,6 +3,7 @@
 mod apply;
 mod create;
 mod damage;
+mod first_copies;
 mod holes;
 mod inherited_state;
 mod maintenance;

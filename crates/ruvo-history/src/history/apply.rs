@@ -191,6 +191,11 @@ impl History<'_> {
         }) {
             self.edit_conversation(conversation_id)?.may_have_unrevealed_state = true;
         }
+        // The original of this restored device may have sent or undone a pending operation.
+        let is_from_original = |it: &Record| !it.header.is_pending() && it.header.device() == self.local_device.address;
+        if conversation_id.is_group() && records[old_records.len()..].iter().any(is_from_original) {
+            self.edit_conversation(conversation_id)?.must_update_pending = true;
+        }
         if let Some(new_membership) = new_membership {
             // Own operations are addressed in order, so only another device's can outdate them.
             self.edit_conversation(conversation_id)?.must_update_pending |=

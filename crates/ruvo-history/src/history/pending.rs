@@ -55,22 +55,6 @@ impl History<'_> {
         Ok(conversation_id.is_group() && self.load_conversation(conversation_id)?.state.must_update_pending)
     }
 
-    /// Declares that the group lacks no operation. The reissued messages, edits and state without another stored copy
-    /// were thus never sent, and go to the members at their upload.
-    pub fn discard_reissued_views(&mut self, conversation_id: ConversationId) -> Result<(), HistoryError> {
-        for Record { handle, header, .. } in self.list_pending_records(conversation_id)? {
-            if header.placement.keeps_views
-                && header.payload.can_be_withheld()
-                && !self.was_sealed(&header)?
-                && !self.was_undone(&header)?
-            {
-                let placement = Placement { keeps_views: false, ..header.placement.clone() };
-                self.save_header(handle, Header::new(header.payload.clone(), placement))?;
-            }
-        }
-        Ok(())
-    }
-
     /// Replaces the pending operation `handle` with a no-op, which must still be uploaded.
     ///
     /// Returns its handle and those of the operations that became no-ops with it. The result is empty if the operation is
@@ -121,7 +105,10 @@ impl History<'_> {
     }
 
     /// Returns the shared operations that follow the last sealed one of their stream, in the order of their creation.
-    fn list_pending_records(&mut self, conversation_id: ConversationId) -> Result<Vec<Record>, HistoryError> {
+    pub(super) fn list_pending_records(
+        &mut self,
+        conversation_id: ConversationId,
+    ) -> Result<Vec<Record>, HistoryError> {
         let mut records = Vec::new();
         for stream in [Lane::Control, Lane::Message].map(|lane| self.local_stream(lane)) {
             let first_counter = self.load_stream(conversation_id, stream)?.last_known_counter() + 1;
@@ -187,45 +174,6 @@ impl History<'_> {
         Ok(Pass { conversation_id, account_id: self.local_account_id(), headers, membership, new_ids, new_payloads })
     }
 
-    /// Returns the copy of `header` that the original of this restored device has sent, if it is stored.
-    fn find_sealed_copy(&self, header: &Header) -> Result<Option<Record>, HistoryError> {
-        let Payload { identity, action, .. } = &header.payload;
-        let may_have_copy = header.placement.keeps_views || action.is_confirmation();
-        if !may_have_copy || header.is_published() || matches!(action, Action::Delete { .. } | Action::NoOp) {
-            return Ok(None);
-        }
-        let classify =
-            |action: &Action| (std::mem::discriminant(action), action.is_provisional(), action.is_confirmation());
-        let copies = self.load_subject(&Subject::from_payload(&header.payload))?.into_iter().filter(|record| {
-            let payload = &record.header.payload;
-            !record.header.is_pending()
-                && !record.resolution.lacks_membership
-                && payload.identity == *identity
-                && classify(&payload.action) == classify(action)
-        });
-        Ok(copies.min_by_key(|record| record.header.position()))
-    }
-
-    /// Whether `header` is published, or another copy of its operation is sealed.
-    fn was_sealed(&self, header: &Header) -> Result<bool, HistoryError> {
-        Ok(header.is_published() || self.find_sealed_copy(header)?.is_some())
-    }
-
-    /// Whether the original of this restored device has sent a no-op in place of the reissued operation `header`.
-    fn was_undone(&self, header: &Header) -> Result<bool, HistoryError> {
-        let payload = &header.payload;
-        if !header.placement.keeps_views || header.is_published() || payload.action == Action::NoOp {
-            return Ok(false);
-        }
-        let mut no_ops =
-            self.load_subject(&Subject::from_payload(&Payload { action: Action::NoOp, ..payload.clone() }))?;
-        no_ops.retain(|Record { header, .. }| {
-            !header.is_pending() && header.payload.identity == payload.identity && header.payload.action == Action::NoOp
-        });
-        // A removal shares its ID with its confirmation, which alone may be a no-op.
-        Ok(no_ops.len() > usize::from(payload.action.is_provisional()))
-    }
-
     fn build_header(&mut self, old: &Header, payload: Payload) -> Result<Header, HistoryError> {
         let Placement { previous_counter, previous_exceptions, .. } =
             self.build_placement(&payload, old.placement.counter)?;
@@ -244,7 +192,7 @@ impl History<'_> {
         check_limit("operation_bytes", header.encoded.len() + content_bytes + SEALING_BYTES, MAX_OPERATION_BYTES)
     }
 
-    fn save_header(&mut self, handle: OperationHandle, header: Header) -> Result<(), HistoryError> {
+    pub(super) fn save_header(&mut self, handle: OperationHandle, header: Header) -> Result<(), HistoryError> {
         // An earlier update may have changed its resolution.
         let record = self.load_record(handle)?;
         if record.has_content && header.payload.action == Action::NoOp {

@@ -8,7 +8,7 @@ use crate::fixture::{TestCluster, run_command};
 use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
 
 /// Flips a bit in the last occurrence of `bytes` in one of the device's files.
-fn damage_file(device: SdkDevice, file_name: &str, bytes: &[u8]) -> SdkDevice {
+pub fn damage_file(device: SdkDevice, file_name: &str, bytes: &[u8]) -> SdkDevice {
     let directory = device.close();
     let mut data = fs::read(directory.join(file_name)).unwrap();
     let index = data.windows(bytes.len()).rposition(|window| window == bytes).unwrap();

@@ -35,6 +35,7 @@ mod push;
 mod relay_clocks;
 mod relay_rollbacks;
 mod removals;
+mod restored_outbox;
 mod restores;
 mod sdk_device;
 mod sync;

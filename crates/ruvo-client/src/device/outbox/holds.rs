@@ -1,10 +1,11 @@
-//! Holds a group's operations while a gap may hide a change of its members, and lets the app release or cancel them.
+//! Holds a group's operations while a gap may hide who may read them, and lets the app release or cancel them.
 
 use ruvo_history::{ConversationId, OperationId};
 
 use super::failures::{FailureReason, record_undone_operation};
 use super::load_header;
 use crate::device::context::Context;
+use crate::store::tables::outbox::OutboxEntry;
 use crate::{Error, Event, Result};
 
 /// Why an operation stays in the outbox although the device is connected.
@@ -14,6 +15,10 @@ pub enum HoldReason {
     /// A gap may hide a change of the group's members. It ends when a device that can know has answered.
     #[error("a gap may hide a change of the group's members, and no device that can know has answered yet")]
     MembershipGap,
+    /// The first held operation is from a restored backup. A gap may hide that the original store has cancelled it, or
+    /// has sent it before a member was added. It ends when the device has all of its own operations of the group.
+    #[error("a restored backup's operation may have been cancelled, or sent before a member was added")]
+    RestoredOutbox,
 }
 
 impl HoldReason {
@@ -21,6 +26,7 @@ impl HoldReason {
     pub fn code(self) -> &'static str {
         match self {
             Self::MembershipGap => "membership_gap",
+            Self::RestoredOutbox => "restored_outbox",
         }
     }
 }
@@ -37,25 +43,40 @@ pub struct HeldOperation {
     pub reason: HoldReason,
 }
 
-/// Holds the group's operations from `position` on.
-pub(super) fn start_hold(context: &mut Context, conversation_id: ConversationId, position: i64) -> Result<()> {
-    if context.store.holds().insert(conversation_id, position)? {
-        report_change(context, conversation_id, Some(HoldReason::MembershipGap))?;
+/// Holds the group's operations from `entry` on.
+pub(super) fn start_hold(context: &mut Context, entry: &OutboxEntry, reason: HoldReason) -> Result<()> {
+    let (id, restored_ids) = (entry.conversation_id, &mut context.progress.restored_hold_group_ids);
+    let is_reason_changed = match reason {
+        HoldReason::MembershipGap => restored_ids.remove(&id.0),
+        HoldReason::RestoredOutbox => restored_ids.insert(id.0),
+    };
+    if context.store.holds().insert(id, entry.position)? || is_reason_changed {
+        report_change(context, id, Some(reason))?;
     }
     Ok(())
 }
 
 pub(super) fn end_hold(context: &mut Context, conversation_id: ConversationId) -> Result<()> {
     report_change(context, conversation_id, None)?;
+    context.progress.restored_hold_group_ids.remove(&conversation_id.0);
     context.store.holds().delete(conversation_id)
 }
 
+/// Returns the reason of the hold of one group, or with `None` of any.
 pub fn find_hold_reason(context: &Context, group_id: Option<ConversationId>) -> Result<Option<HoldReason>> {
-    let is_held = match group_id {
-        Some(id) => context.store.holds().find_position(id)?.is_some(),
-        None => !context.store.holds().list_groups()?.is_empty(),
+    let held_id = match group_id {
+        Some(id) => context.store.holds().find_position(id)?.map(|_| id),
+        None => context.store.holds().list_groups()?.pop(),
     };
-    Ok(is_held.then_some(HoldReason::MembershipGap))
+    Ok(held_id.map(|id| get_hold_reason(context, id)))
+}
+
+/// Returns the reason of the held group `id`.
+pub(super) fn get_hold_reason(context: &Context, id: ConversationId) -> HoldReason {
+    match context.progress.restored_hold_group_ids.contains(&id.0) {
+        true => HoldReason::RestoredOutbox,
+        false => HoldReason::MembershipGap,
+    }
 }
 
 /// Returns the held operations of one group or of all, each group's in creation order.
@@ -64,7 +85,11 @@ pub fn list_held_operations(context: &mut Context, group_id: Option<Conversation
     for conversation_id in group_id.map_or_else(|| context.store.holds().list_groups(), |id| Ok(vec![id]))? {
         for handle in context.store.holds().list_handles(conversation_id)? {
             let operation_id = load_header(context, handle)?.payload.identity.id;
-            operations.push(HeldOperation { conversation_id, operation_id, reason: HoldReason::MembershipGap });
+            operations.push(HeldOperation {
+                conversation_id,
+                operation_id,
+                reason: get_hold_reason(context, conversation_id),
+            });
         }
     }
     operations.dedup();

@@ -101,6 +101,9 @@ impl Outbox {
         let first_entry = held_handles.first().map(|&handle| context.store.outbox().find_entry(handle)).transpose()?;
         let first_entry = first_entry.flatten().ok_or(Error::NotHeld { conversation_id, operation_id: None })?;
         self.mailbox_checks.invalidate(first_entry.position);
+        if holds::get_hold_reason(context, conversation_id) == HoldReason::RestoredOutbox {
+            context.history.run(&context.store, |history| history.discard_reissued_views(conversation_id))?;
+        }
         holds::end_hold(context, conversation_id)?;
         context.store.holds().release_entries(conversation_id)?;
         sync.accept_members(context, conversation_id)?;

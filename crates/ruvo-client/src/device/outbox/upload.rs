@@ -12,7 +12,7 @@ use ruvo_protocol::AccountId;
 
 use super::key_waits::AwaitedAccounts;
 use super::sealing::Sealer;
-use super::{Outbox, failures, holds};
+use super::{HoldReason, Outbox, failures, holds};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::sync::HistorySync;
@@ -155,7 +155,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             return Ok(Membership::Current);
         }
         if self.context.history.run(&self.context.store, |history| history.lacks_membership(entry.handle))? {
-            return holds::start_hold(self.context, conversation_id, position).map(|()| Membership::Held);
+            return holds::start_hold(self.context, entry, HoldReason::MembershipGap).map(|()| Membership::Held);
         }
         let is_held = self.context.store.holds().find_position(conversation_id)?.is_some();
         if prerequisite == Prerequisite::EarlierOperations && !is_held {
@@ -164,9 +164,9 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         let are_blocks_checked = self.sync.is_ready() && self.sync.check_blocks(self.context, self.uplink, entry)?;
         if self.outbox.mailbox_checks.covers(position) && are_blocks_checked {
             if prerequisite == Prerequisite::Membership
-                && self.sync.may_hide_member_change(self.context, conversation_id, Some(entry.handle))?
+                && let Some(reason) = self.check_hold(entry)?
             {
-                return holds::start_hold(self.context, conversation_id, position).map(|()| Membership::Held);
+                return holds::start_hold(self.context, entry, reason).map(|()| Membership::Held);
             }
             // The no-op of a cancelled operation says nothing about the hold of the later ones.
             if !is_held || entry.is_no_op {
@@ -181,12 +181,27 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         Ok(if is_held { Membership::Held } else { Membership::Unchecked })
     }
 
+    /// Returns why `entry` must be held. A restored operation that turns out to be unsent gets the current members.
+    fn check_hold(&mut self, entry: &OutboxEntry) -> Result<Option<HoldReason>> {
+        let (context, id) = (&mut *self.context, entry.conversation_id);
+        if self.sync.may_hide_member_change(context, id, Some(entry.handle))? {
+            return Ok(Some(HoldReason::MembershipGap));
+        }
+        if context.history.run(&context.store, |history| history.needs_first_copy(entry.handle))? {
+            if !self.sync.has_own_operations(context, id)? {
+                return Ok(Some(HoldReason::RestoredOutbox));
+            }
+            context.history.run(&context.store, |history| history.discard_reissued_views(id))?;
+        }
+        Ok(None)
+    }
+
     fn update_pending_operations(&mut self, id: ConversationId) -> Result<()> {
         let context = &mut *self.context;
         if !context.history.run(&context.store, |history| history.must_update_pending_operations(id))? {
             return Ok(());
         }
-        if self.sync.has_all_operations(context, id)? {
+        if self.sync.has_own_operations(context, id)? {
             context.history.run(&context.store, |history| history.discard_reissued_views(id))?;
         }
         failures::update_pending_operations(context, id)

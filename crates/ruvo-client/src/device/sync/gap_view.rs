@@ -39,6 +39,18 @@ impl HistorySync {
             && !context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap)
     }
 
+    /// Whether the conversation `id` has everything that the own account wrote, also from another copy of this store.
+    pub(in crate::device) fn has_own_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
+        let view = GapView::load(context)?;
+        context.history.run(&context.store, |history| {
+            let has_own_hole = history.get_conversation(id)?.has_gap
+                && history.list_holes(id)?.iter().any(|hole| hole.account_id == view.own_account_id);
+            Ok(!(has_own_hole
+                || view.unrecoverable_conversations.contains(&id)
+                || view.may_lack_own_operations(history, id)?))
+        })
+    }
+
     /// Whether a gap may affect the conversation `id`. It ignores the holes that the history itself shows.
     pub(in crate::device) fn may_lack_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
         // A block may have begun and ended while the device was offline.

@@ -1,0 +1,94 @@
+//! What the original of a restored device did with a group's reissued operations: it sent them, undid them, or neither.
+
+use super::History;
+use crate::merge::Subject;
+use crate::{Action, ConversationId, Header, HistoryError, Lane, OperationHandle, Payload, Placement, Record};
+
+impl History<'_> {
+    /// Whether the pending operation `handle` is from a backup, and a first copy that is not stored would decide who may
+    /// read it: an account was added since the backup, or damage may have removed the no-op that cancelled it.
+    pub fn needs_first_copy(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
+        let header = self.load_record(handle)?.header;
+        if !header.is_restored() || header.placement.reserved_timestamp != 0 || !self.lacks_first_copy(&header)? {
+            return Ok(false);
+        }
+        let (payload, address) = (&header.payload, self.local_device.address);
+        let damaged_dots = self.list_damaged_dots(payload.conversation_id)?;
+        // A member gets the current conversation state whether or not it is in its audience.
+        Ok(damaged_dots.iter().any(|(stream, _)| (stream.device, stream.lane) == (address, payload.lane))
+            || payload.lane == Lane::Message && self.omits_added_member(&header)?)
+    }
+
+    /// Declares that the group lacks no operation of this device. The reissued messages, edits and state without another
+    /// stored copy were thus never sent, and go to the members at their upload.
+    pub fn discard_reissued_views(&mut self, conversation_id: ConversationId) -> Result<(), HistoryError> {
+        for Record { handle, header, .. } in self.list_pending_records(conversation_id)? {
+            if self.lacks_first_copy(&header)? {
+                self.edit_conversation(conversation_id)?.must_update_pending = true;
+                let placement = Placement { keeps_views: false, ..header.placement.clone() };
+                self.save_header(handle, Header::new(header.payload.clone(), placement))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the copy of `header` that the original of this restored device has sent, if it is stored.
+    pub(super) fn find_sealed_copy(&self, header: &Header) -> Result<Option<Record>, HistoryError> {
+        let Payload { identity, action, .. } = &header.payload;
+        let may_have_copy = header.placement.keeps_views || action.is_confirmation();
+        if !may_have_copy || header.is_published() || matches!(action, Action::Delete { .. } | Action::NoOp) {
+            return Ok(None);
+        }
+        let classify =
+            |action: &Action| (std::mem::discriminant(action), action.is_provisional(), action.is_confirmation());
+        let copies = self.load_subject(&Subject::from_payload(&header.payload))?.into_iter().filter(|record| {
+            let payload = &record.header.payload;
+            !record.header.is_pending()
+                && !record.resolution.lacks_membership
+                && payload.identity == *identity
+                && classify(&payload.action) == classify(action)
+        });
+        Ok(copies.min_by_key(|record| record.header.position()))
+    }
+
+    /// Whether `header` is published, or another copy of its operation is sealed.
+    pub(super) fn was_sealed(&self, header: &Header) -> Result<bool, HistoryError> {
+        Ok(header.is_published() || self.find_sealed_copy(header)?.is_some())
+    }
+
+    /// Whether the original of this restored device has sent a no-op in place of the reissued operation `header`.
+    pub(super) fn was_undone(&self, header: &Header) -> Result<bool, HistoryError> {
+        let payload = &header.payload;
+        if !header.placement.keeps_views || header.is_published() || payload.action == Action::NoOp {
+            return Ok(false);
+        }
+        let mut no_ops =
+            self.load_subject(&Subject::from_payload(&Payload { action: Action::NoOp, ..payload.clone() }))?;
+        no_ops.retain(|Record { header, .. }| {
+            !header.is_pending() && header.payload.identity == payload.identity && header.payload.action == Action::NoOp
+        });
+        // A removal shares its ID with its confirmation, which alone may be a no-op.
+        Ok(no_ops.len() > usize::from(payload.action.is_provisional()))
+    }
+
+    /// Whether `header` is a reissued message, edit or state of which neither a sealed copy nor a no-op is stored.
+    fn lacks_first_copy(&self, header: &Header) -> Result<bool, HistoryError> {
+        Ok(header.placement.keeps_views
+            && header.payload.can_be_withheld()
+            && !self.was_sealed(header)?
+            && !self.was_undone(header)?)
+    }
+
+    /// Whether the restored message or edit `header` omits a member that it would address if it were created now.
+    fn omits_added_member(&mut self, header: &Header) -> Result<bool, HistoryError> {
+        let Payload { conversation_id, audience, action, .. } = &header.payload;
+        let membership = self.load_membership(*conversation_id)?;
+        let view = membership.extend_view(audience.last().cloned().unwrap_or_default(), header.placement.min_timestamp);
+        let addressed_ids = membership.list_audience(&[view]).unwrap_or_default();
+        let target_ids = membership.list_audience(&audience[..1]).filter(|_| matches!(action, Action::Edit { .. }));
+        Ok(self.list_published_members(*conversation_id)?.iter().any(|member| {
+            addressed_ids.binary_search(&member.account_id).is_err()
+                && target_ids.as_ref().is_none_or(|ids| ids.binary_search(&member.account_id).is_ok())
+        }))
+    }
+}

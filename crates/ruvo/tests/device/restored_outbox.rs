@@ -1,0 +1,71 @@
+//! A backup's operation is held while a gap hides what the original store did with it, if that decides who reads it.
+
+use ruvo_client::{Change, ConversationId, HoldReason};
+
+use crate::damage::damage_file;
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+
+/// Returns a restored admin with a pending message, the only other founder, two members that were added after the backup
+/// and have answered, and their group. If `is_sent`, the original store sent the message before the add.
+fn restore_before_add(cluster: &TestCluster, is_sent: bool) -> ([SdkDevice; 4], ConversationId) {
+    let [admin, founder, first, second] = [(); 4].map(|()| SdkDevice::create_account(cluster));
+    let group_id = admin.upload(admin.create_group(&[founder.account_id()])).conversation_id;
+    let unsent_backup = admin.copy(cluster);
+    let original = if is_sent { &admin } else { &unsent_backup };
+    original.send_text(group_id, "pending").unwrap();
+    let restored = original.copy(cluster);
+    admin.publish(group_id, Change::AddMembers(vec![first.account_id(), second.account_id()]));
+    // An operation that only the lost copy has keeps the count of operations from proving anything.
+    admin.send(admin.open_conversation(&admin), "note");
+    admin.sync_once();
+
+    run_sync_rounds(&[&restored, &first, &second]);
+    assert_eq!(restored.get_conversation(group_id).unwrap().hold_reason, Some(HoldReason::RestoredOutbox));
+    assert!(first.read_texts(group_id).is_empty());
+    ([restored.restart(), founder, first, second], group_id)
+}
+
+#[test]
+fn added_members_get_a_restored_message_unless_a_founder_has_its_first_copy() {
+    let cluster = TestCluster::start();
+    for is_sent in [false, true] {
+        let ([restored, founder, first, second], group_id) = restore_before_add(&cluster, is_sent);
+        run_sync_rounds(&[&founder, &restored, &first, &second]);
+        assert_eq!(restored.sync_once().held_count, 0);
+        assert_converged(&[&founder], group_id, &["pending"]);
+        assert_converged(&[&first, &second], group_id, (!is_sent).then_some("pending").as_slice());
+    }
+}
+
+#[test]
+fn release_sends_a_restored_message_to_the_added_members() {
+    let cluster = TestCluster::start();
+    let ([restored, _, first, second], group_id) = restore_before_add(&cluster, false);
+    restored.upload(restored.release_held_operations(group_id));
+    run_sync_rounds(&[&first, &second, &restored]);
+    assert_converged(&[&first, &second], group_id, &["pending"]);
+}
+
+#[test]
+fn backup_does_not_send_a_cancelled_message_whose_no_op_is_damaged() {
+    let cluster = TestCluster::start();
+    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[author.account_id()])).conversation_id;
+    run_sync_rounds(&[&author, &admin]);
+    let author = author.lose_mailbox(&cluster, group_id);
+    let receipt = author.send_text(group_id, "cancelled").unwrap();
+    assert_eq!(author.sync(TIMEOUT).unwrap().held_count, 1);
+    let restored = author.copy(&cluster);
+    author.cancel_held_operations(group_id, None).unwrap();
+    run_sync_rounds(&[&author, &admin]);
+    let admin = damage_file(admin, "headers", &receipt.operation_id.0);
+
+    run_sync_rounds(&[&restored, &admin]);
+    assert!(admin.read_texts(group_id).is_empty());
+    assert_eq!(restored.list_held_operations(group_id).unwrap()[0].reason, HoldReason::RestoredOutbox);
+    restored.cancel_held_operations(group_id, None).unwrap();
+    restored.send(group_id, "later");
+    admin.sync_once();
+    assert_eq!(admin.read_texts(group_id), ["later"]);
+}
