@@ -50,3 +50,16 @@ device, which replace an incarnation that has sent nothing. Two faults followed:
 In 3501344 and 3500185 the counted change is really lost, and the restored outbox has sent a second copy. The count cannot show that both are
 one operation, because the other copy of the store may have cancelled it and made another change. A checksum of the changes' IDs in the send ID
 could, but would take the bits that detect a clone. That hold stays, and the [oracle](changed-tests.md) now recognizes the loss.
+
+## A count that is older than the group
+
+In seed 25002285, an admin lost all devices, and a relay restore took the only copies of its changes of members. Its recovered device had saved
+their count, and then created a group. The count held that group for every member, although the lost changes preceded it.
+
+| Option | Assessment |
+|---|---|
+| Exempt an unsealed creation from the gap of a relay restore | Not built. Another copy of the store may have uploaded it and removed a member, and the relay has lost the evidence |
+| Let the oracle count an admin whose leaving is held | Not built. It would accept a hold that the device can rule out |
+| **Ignore a count that the device had saved before it created the group** | Chosen. The group's ID did not exist then. All members must still answer, and any later unmatched send ID holds again |
+
+Only the creating device knows that order. The count still holds a later group of another creator in which the account is an admin.

@@ -86,6 +86,9 @@ pub struct Progress {
     /// comparison has found.
     #[serde(default)]
     pub unmatched_send_ids: BTreeMap<u32, BTreeMap<u64, u64>>,
+    /// The sync clock when `unmatched_send_ids` last gained a send ID.
+    #[serde(default)]
+    pub send_ids_saved_at: u64,
     /// The sync clock when the relay last lost envelopes of unknown senders, or 0.
     #[serde(default)]
     pub unknown_senders_at: u64,

@@ -17,7 +17,7 @@ impl Device {
                 let is_new_group = matches!(draft, Draft::CreateGroup { .. });
                 let receipt = outbox::add_draft(&mut device.context, draft, wall_time_ms)?;
                 if is_new_group {
-                    device.sync.record_new_group(&device.context, receipt.conversation_id)?;
+                    device.sync.record_new_group(&mut device.context, receipt.conversation_id)?;
                 }
                 Ok(receipt)
             };

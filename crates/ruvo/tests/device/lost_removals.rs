@@ -134,6 +134,28 @@ fn hold_ends_once_a_change_returns_that_the_backup_had_counted_as_missing() {
 }
 
 #[test]
+fn lost_removal_does_not_hold_a_group_that_was_created_after_its_count_was_saved() {
+    let cluster = TestCluster::start();
+    let (devices, old_group_id) = create_group(&cluster);
+    let restored = devices.each_ref().map(|device| device.copy(&cluster));
+    devices[0].publish(old_group_id, Change::RemoveMembers(vec![devices[2].account_id()]));
+    trim_mailboxes(&cluster, &devices, old_group_id);
+    restored[0].sync_once();
+
+    let [admin, member, other_member] = &restored;
+    let group_id = admin.upload(admin.create_group(&[member.account_id(), other_member.account_id()])).conversation_id;
+    back_up_relay(&cluster);
+    restore_relay(&cluster);
+    admin.send_text(group_id, "in the new group").unwrap();
+    admin.sync_once();
+    assert_eq!(admin.get_conversation(group_id).unwrap().hold_reason, Some(HoldReason::MembershipGap));
+
+    run_sync_rounds(&restored.each_ref());
+    assert_eq!(other_member.read_texts(group_id), ["in the new group"]);
+    assert_held_until_release(admin, &restored.each_ref(), old_group_id);
+}
+
+#[test]
 fn lost_message_of_an_admin_does_not_hold_the_group() {
     let cluster = TestCluster::start();
     let (devices, group_id) = create_group(&cluster);

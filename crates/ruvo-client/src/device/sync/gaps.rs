@@ -126,8 +126,9 @@ impl HistorySync {
     }
 
     /// Exempts a group that this device has just created from the gaps that precede its upload.
-    pub(in crate::device) fn record_new_group(&self, context: &Context, id: ConversationId) -> Result<()> {
-        context.store.group_checks().add_unpublished(id)
+    pub(in crate::device) fn record_new_group(&self, context: &mut Context, id: ConversationId) -> Result<()> {
+        let created_at = advance_sync_clock(context);
+        context.store.group_checks().add_unpublished(id, created_at)
     }
 
     /// Records that operations of any author may be missing.

@@ -78,7 +78,7 @@ impl HistorySync {
                 || !(is_witnessed(context, id, &all_members, &peers, suspect)?
                     || is_exhausted(context, id, &members, &peers, suspect)?)
             {
-                let lacks_counted_changes = lacks_counted_changes(context, &peers, suspect.gap);
+                let lacks_counted_changes = lacks_counted_changes(context, id, &peers, suspect.gap)?;
                 tracing::debug!(%id, account_id = %suspect.gap.account_id, is_change_missing, lacks_counted_changes, "a gap holds the group");
                 return self.ask_witnesses(context, &mut peers, id, &all_members, opened_at).map(|()| true);
             }
@@ -267,12 +267,13 @@ fn lacks_named_change(
 }
 
 /// Whether the relay has counted a change of members by the account of `gap` that its answering devices lack. It may
-/// be in any group.
-fn lacks_counted_changes(context: &Context, peers: &Peers, gap: GapRow) -> bool {
+/// be in the group `id`, unless this device had saved the count before it created that group.
+fn lacks_counted_changes(context: &Context, id: ConversationId, peers: &Peers, gap: GapRow) -> Result<bool> {
     if gap.account_id == context.account_id() {
-        return context.progress.own_gap.lacks_counted_changes;
+        return Ok(context.progress.own_gap.lacks_counted_changes
+            && context.store.group_checks().load(id)?.created_at <= context.progress.send_ids_saved_at);
     }
-    gap.list_answers(peers, gap.account_id).any(|peer| peer.reported_gaps.lacks_counted_changes)
+    Ok(gap.list_answers(peers, gap.account_id).any(|peer| peer.reported_gaps.lacks_counted_changes))
 }
 
 /// Whether answers have supplied every change that `suspect` may hide, or have shown that no device can.
@@ -365,7 +366,7 @@ fn is_exhausted(
         && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?)
         && (members.len() == 1
             || witnesses.is_empty()
-            || !(suspect.may_concern_others && lacks_counted_changes(context, peers, gap))
+            || !(suspect.may_concern_others && lacks_counted_changes(context, id, peers, gap)?)
                 && confirms_members(context, id, &witnesses, suspect)?))
 }
 

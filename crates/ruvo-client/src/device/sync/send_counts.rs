@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruvo_protocol::DeviceIndex;
 use ruvo_protocol::wire::{IncarnationEnd, Incarnations, ListIncarnations, request};
 
-use super::HistorySync;
+use super::{HistorySync, advance_sync_clock};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::uplink::{Purpose, Uplink};
@@ -108,6 +108,7 @@ impl HistorySync {
         (state.is_awaited, self.must_review) = (false, true);
         let Some(counts) = state.stored_counts.take() else { return };
         let progress = &mut context.progress;
+        let old_send_ids = progress.unmatched_send_ids.clone();
         // A relay that has lost data may have lost sends too.
         let has_all_sends = progress.unknown_senders_at == 0;
         for (devices, is_complete) in
@@ -122,10 +123,16 @@ impl HistorySync {
                 ends.into_iter().for_each(|end| save_send_id(progress, index, end));
             }
         }
+        let mut has_new_send_id = false;
         for (&index, send_ids) in &mut progress.unmatched_send_ids {
             send_ids.retain(|&incarnation, &mut accepted_send_id| {
                 counts.lacks_changes(DeviceIndex(index), IncarnationEnd { incarnation, accepted_send_id })
             });
+            let find_old_send_id = |incarnation| old_send_ids.get(&index)?.get(incarnation);
+            has_new_send_id |= send_ids.iter().any(|(incarnation, id)| find_old_send_id(incarnation) != Some(id));
+        }
+        if has_new_send_id {
+            context.progress.send_ids_saved_at = advance_sync_clock(context);
         }
         state.stored_counts = Some(counts);
     }
@@ -156,6 +163,7 @@ pub(in crate::device) fn record_replaced_copy(context: &mut Context, last_send_i
     let end = IncarnationEnd { incarnation: context.progress.incarnation.id, accepted_send_id: last_send_id };
     let own_index = context.address().device_index;
     save_send_id(&mut context.progress, own_index, end);
+    context.progress.send_ids_saved_at = advance_sync_clock(context);
     let incarnation = &context.progress.incarnation;
     let copy = ReplacedCopy { incarnation: incarnation.id, last_send_id, detected_at_ms: context.relay_time_ms };
     (!context.progress.own_gap.is_restored && incarnation.epoch.is_some()).then_some(copy)

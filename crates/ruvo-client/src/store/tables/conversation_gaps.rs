@@ -26,6 +26,7 @@ pub struct HoleRow {
 pub struct GroupCheck {
     pub complete_at: u64,
     pub confirmed_at: u64,
+    pub created_at: u64,
 }
 
 pub struct HoleTable<'a>(&'a Store);
@@ -79,18 +80,20 @@ impl GroupCheckTable<'_> {
     }
 
     pub fn load(&self, id: ConversationId) -> Result<GroupCheck> {
-        let sql = "SELECT complete_at, confirmed_at FROM group_checks WHERE conversation_id = ?";
-        let (complete_at, confirmed_at) = self.0.query_optional(sql, [id.0], |row| row.try_into())?.unwrap_or_default();
-        Ok(GroupCheck { complete_at, confirmed_at })
+        let sql = "SELECT complete_at, confirmed_at, created_at FROM group_checks WHERE conversation_id = ?";
+        let (complete_at, confirmed_at, created_at) =
+            self.0.query_optional(sql, [id.0], |row| row.try_into())?.unwrap_or_default();
+        Ok(GroupCheck { complete_at, confirmed_at, created_at })
     }
 
     pub fn save(&self, id: ConversationId, check: GroupCheck) -> Result<()> {
-        let sql = "REPLACE INTO group_checks (conversation_id, complete_at, confirmed_at) VALUES (?, ?, ?)";
-        self.0.execute(sql, (id.0, check.complete_at, check.confirmed_at)).map(drop)
+        let sql =
+            "REPLACE INTO group_checks (conversation_id, complete_at, confirmed_at, created_at) VALUES (?, ?, ?, ?)";
+        self.0.execute(sql, (id.0, check.complete_at, check.confirmed_at, check.created_at)).map(drop)
     }
 
-    pub fn add_unpublished(&self, id: ConversationId) -> Result<()> {
-        self.save(id, GroupCheck { complete_at: UNPUBLISHED, ..GroupCheck::default() })
+    pub fn add_unpublished(&self, id: ConversationId, created_at: u64) -> Result<()> {
+        self.save(id, GroupCheck { complete_at: UNPUBLISHED, confirmed_at: 0, created_at })
     }
 
     pub fn list_unpublished(&self) -> Result<Vec<ConversationId>> {

@@ -46,7 +46,9 @@ CREATE TABLE group_checks (
     -- Gaps through this time hide none of its operations.
     complete_at INTEGER NOT NULL,
     -- Gaps through this time hold none of its operations.
-    confirmed_at INTEGER NOT NULL
+    confirmed_at INTEGER NOT NULL,
+    -- The sync clock when this device created the group, or 0 if another device did.
+    created_at INTEGER NOT NULL DEFAULT 0
 ) WITHOUT ROWID;
 
 -- The groups that an account has reported as complete, although its device's latest answer no longer does.
