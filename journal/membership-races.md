@@ -46,3 +46,10 @@ The end of an account's gap now repeats the answers to that account's recovering
 
 With that rule the seed passed, but in another scenario, in which the gap was right. Enabled only for the seed's last day, the rule left the
 earlier trace unchanged and closed the gap.
+
+## A buffered confirmation of a removed admin
+
+A review found that unmodified clients could hide an acknowledged message. A removed admin that had not synced removed a member, with an add
+between the two steps. That member sent a message and left. Its leaving ended the grant, so the buffered confirmation replaced its own cutoff:
+it hid the message and reported a failure, without a gap, while the members displayed it. A device now ignores a buffered confirmation that
+the operations which it has would void. One that lacks the confirmation of the admin's removal still cannot tell.

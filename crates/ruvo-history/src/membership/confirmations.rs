@@ -79,7 +79,10 @@ impl Membership {
         for header in headers.filter(|header| header.payload.identity.author != account_id) {
             let ids = list_confirmed_grants(&header.payload, account_id);
             let indexes: Vec<_> = ids.filter_map(|id| self.node_indexes.get(id).copied()).collect();
-            if indexes.is_empty() || self.contains(&header.compute_membership_id()) {
+            if indexes.is_empty()
+                || self.contains(&header.compute_membership_id())
+                || self.has_voided_authorization(&header.payload)
+            {
                 continue;
             }
             for grant in self.grants.get_mut(&account_id).into_iter().flatten() {
@@ -88,6 +91,17 @@ impl Membership {
                 }
             }
         }
+    }
+
+    /// Whether the admin grants that the buffered `payload` names are known, and each is not in force or has a confirmed
+    /// end. A buffered operation is no ancestor of that confirmation, so it would not be in force either.
+    fn has_voided_authorization(&self, payload: &Payload) -> bool {
+        payload.authorization.iter().all(|id| self.contains(id))
+            && self.list_named_grants(payload, Role::Admin).all(|grant| {
+                !self.current.is_in_force[grant.node_index]
+                    || !grant.witness_indexes.is_empty()
+                    || !self.split_removals(payload.identity.author, grant, &self.current).1.is_empty()
+            })
     }
 
     /// Returns the grants for which `removal` needs a cutoff, each with the copies of the final removals that already

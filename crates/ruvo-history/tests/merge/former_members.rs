@@ -67,3 +67,32 @@ fn repeated_confirmation_reveals_no_later_removal() {
     assert_eq!(confirmations.iter().map(|it| it.recipients.readers.to_vec()).collect::<Vec<_>>(), expected_readers);
     assert_eq!(run_maintenance(&mut admin, id, 40), []);
 }
+
+#[test]
+fn buffered_confirmation_of_a_removed_admin_hides_no_message_of_a_member_that_left() {
+    let ([mut creator, mut laptop, mut member], id) = create_group(3);
+    let promotion = creator.publish(id, Change::AddAdmins(derive_account_ids([1])), 5);
+    laptop.receive(&promotion);
+    member.receive(&promotion);
+    let earlier_message = member.send_text(id, "earlier", 6);
+    laptop.receive([&earlier_message]);
+    member.receive(&creator.publish(id, Change::RemoveMembers(derive_account_ids([1])), 8));
+
+    let [removal, confirmation] = create_steps(&mut laptop, id, Change::RemoveMembers(derive_account_ids([2])));
+    let (removal, mut phone) = (laptop.seal(removal, 10).operation, TestDevice::new(1, 2));
+    phone.sync_from(&mut laptop);
+    let add = phone.publish(id, Change::AddMembers(derive_account_ids([3])), 15).remove(0);
+    laptop.receive([&add]);
+    let confirmation = laptop.seal(confirmation, 20).operation;
+    let message = member.send_text(id, "concurrent", 21);
+    let leaving = member.publish(id, Change::RemoveMembers(derive_account_ids([2])), 22);
+    creator.receive([&earlier_message, &removal, &add, &confirmation, &message]);
+    creator.receive(&leaving);
+
+    assert_eq!(member.receive([&removal, &confirmation]).voided, []);
+    assert_texts(&mut member, id, &["earlier", "concurrent"]);
+    member.sync_from(&mut creator);
+    for device in [&mut creator, &mut member] {
+        assert_texts(device, id, &["earlier", "concurrent"]);
+    }
+}

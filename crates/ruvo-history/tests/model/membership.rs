@@ -273,6 +273,11 @@ impl<'a> Membership<'a> {
 
     /// Returns the copies of the deciding removals, including the buffered confirmations that count on this device.
     fn list_deciding_copies(&self, grant: Grant) -> Vec<&'a Header> {
+        let is_usable = |admin_grant: Grant| {
+            self.is_in_force(admin_grant.source)
+                && self.list_final_removals_by_others(admin_grant).is_empty()
+                && self.list_witnesses(admin_grant).is_empty()
+        };
         let confirms_removal = |copy: &&Header| {
             let Action::ChangeMembers { add_members, add_admins, removals, is_provisional: false } =
                 &copy.payload.action
@@ -288,6 +293,8 @@ impl<'a> Membership<'a> {
                         && it.grants.contains(&grant.source.id)
                 })
                 && !self.list_ending_removals(grant).is_empty()
+                && (copy.payload.authorization.iter().any(|id| !self.nodes.contains_key(id))
+                    || self.list_named_grants(&copy.payload, Role::Admin).any(is_usable))
         };
         let buffered: Vec<_> = self.buffered_copies.iter().copied().filter(confirms_removal).collect();
         let mut removals = self.list_deciding_removals(grant);
