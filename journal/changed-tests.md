@@ -570,3 +570,13 @@ It now requires that the change was acknowledged before the restore, and was on 
 
 `leak` and `wrong_members` excused the added account until an admin or the leaving device knew both operations. The exemption now also ends
 when the adding device has synced. The reference model counts a buffered confirmation on the removed account's devices, as the merge rules do.
+
+## Review of the reissue's exemption, the voided add's exemption and buffered confirmations
+
+A model that wrote none of these changes reviewed them.
+
+| Change | Verdict |
+|---|---|
+| `09e2492` | Less strict. It dropped the condition that the uploaded copy can have been lost, so a copy that only waited in a mailbox excused a hold. That condition is back. It is coarse, as before: any lost or restored first device meets it. The exemption is still wider in one case: the first copy returns after the outbox has sent or cancelled its own |
+| `02a7eb2` | Stricter. It adds a condition to an exemption, which has one caller |
+| The reference model in `9e6cb7e` | As strict: devices must still equal it exactly. But it repeats the new rule, so it could not find that the rule [hid an acknowledged message](membership-races.md#a-buffered-confirmation-of-a-removed-admin). Both now ignore a confirmation whose author is known to have lost its role |

@@ -136,8 +136,12 @@ impl Oracle<'_> {
     /// Whether some device is certain to have `operation`, or to get it.
     fn is_durable(&self, operation: &Operation) -> bool {
         let is_held_again = operation.is_restored && operation.settled_at == NEVER;
-        operation.discarded_at == NEVER && !is_held_again
-            || !self.record.may_be_undelivered(operation) && !self.has_lost_account()
+        operation.discarded_at == NEVER && !is_held_again || !self.may_lose_uploaded_copy(operation)
+    }
+
+    /// Whether the recipients of `operation` may never get its uploaded copy, or may have lost it.
+    fn may_lose_uploaded_copy(&self, operation: &Operation) -> bool {
+        self.record.may_be_undelivered(operation) || self.has_lost_account()
     }
 
     /// Whether any account has lost what all of its devices had.

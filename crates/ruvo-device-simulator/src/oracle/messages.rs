@@ -156,6 +156,7 @@ impl Oracle<'_> {
             change.account == account
                 && change.action.changes_members()
                 && (matches!(change.earlier_copy, EarlierCopy::Missing | EarlierCopy::Replaced)
+                    && self.may_lose_uploaded_copy(change)
                     || change.compute_earliest_upload_time() <= change.discarded_at
                         && !self.is_durable(change)
                         && devices.clone().all(|device| !device.stored_headers.contains(&change.number)))
