@@ -10,6 +10,9 @@ pub const MAX_ENTRY_BYTES: usize = 6 << 20;
 /// The largest message of [`crate::Event::SendToPeer`].
 pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + (1 << 20);
 
+/// The default of [`Options::tick_interval`], from which a node derives its own timeouts.
+pub const DEFAULT_TICK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The settings of one node. The defaults suit production; simulations shrink the limits to reach them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
@@ -45,7 +48,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            tick_interval: Duration::from_millis(100),
+            tick_interval: DEFAULT_TICK_INTERVAL,
             max_deferring_requests_per_tick: 20,
             max_cached_bytes: 32 * MIB,
             max_uncommitted_bytes: 8 * MIB,

@@ -15,7 +15,11 @@ use crate::position::extract_generation;
 
 /// For this long after it hears from its leader, a follower ignores candidates. A leader that has not heard from a
 /// quorum for this long steps down.
-pub(crate) const LEASE_TICKS: usize = 10;
+pub const LEASE_TICKS: usize = 10;
+/// The random part of the wait before a campaign is below this.
+const JITTER_TICKS: usize = 2;
+/// Of three voters, both followers campaign within this time after their leader's last message.
+pub const MAX_CAMPAIGN_DELAY_TICKS: usize = LEASE_TICKS + 1 + JITTER_TICKS;
 /// The wait between campaigns without a leader, before backoff.
 const RETRY_TICKS: usize = 2;
 /// The wait doubles with each term that has no leader, up to this many times, so that slow disks still elect one.
@@ -47,7 +51,7 @@ impl Replica {
         }
         self.raft.increment_election_ticks();
         // Candidates start in order of preference, so that they rarely split the vote.
-        let stagger_ticks = self.find_rank(self.leader()) + context.random.random_range(0..2);
+        let stagger_ticks = self.find_rank(self.leader()) + context.random.random_range(0..JITTER_TICKS);
         let timeout_ticks = if self.election_timer.is_leader_missing {
             let exponent = self.election_timer.leaderless_term_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
             (RETRY_TICKS + stagger_ticks) << exponent

@@ -30,7 +30,7 @@ use ruvo_storage::{JobQueue, Storage, StorageError};
 
 pub(crate) use self::apply::EntryReader;
 use self::election::ElectionTimer;
-pub(crate) use self::election::LEASE_TICKS;
+pub use self::election::{LEASE_TICKS, MAX_CAMPAIGN_DELAY_TICKS};
 use self::leader::Leadership;
 use self::membership::Membership;
 use self::persistence::Persistence;
