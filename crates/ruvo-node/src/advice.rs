@@ -8,7 +8,8 @@ use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, HashRange, NodeId, ShardId};
 use ruvo_replication::{RecoveryScope, RecoveryWaitReason};
 
-use crate::{BootstrapConflict, NodeStatus, ShardStatus, build_configuration};
+use crate::control::{BootstrapConflict, build_configuration};
+use crate::status::{NodeStatus, ShardStatus};
 
 /// A cluster's map, and the status of each node that has answered.
 pub struct RecoveryAdvisor<'a> {

@@ -1,13 +1,11 @@
 //! A node's settings.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use ruvo_controller::ClusterMap;
 use ruvo_protocol::NodeId;
 use serde::{Deserialize, Serialize};
-
-use crate::RateLimits;
-use crate::Routing;
 
 /// Everything that a node needs to know at start.
 #[derive(Clone, Debug)]
@@ -100,6 +98,55 @@ impl Default for NodeOptions {
             rate_limits: RateLimits::default(),
             load_balancer_address: None,
             replication: ruvo_replication::Options::default(),
+        }
+    }
+}
+
+/// How a node reaches those with which it shares no shard. Nodes with different settings work together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Routing {
+    /// The better one for the cluster's size.
+    #[default]
+    Auto,
+    /// One hop, over a connection that is opened on demand. A busy node has one to every other node.
+    Direct,
+    /// Two hops, over connections to about 2√N nodes.
+    Grid,
+}
+
+/// What one account may submit to one node. Above a limit, its sends or requests are refused until it has waited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RateLimits {
+    /// False lifts all limits.
+    pub is_enabled: bool,
+    /// The recipient accounts of its sends, and at least one per send.
+    pub recipients_per_second: NonZeroU32,
+    /// The recipient accounts that an idle account may address at once.
+    pub recipient_burst: u32,
+    /// The size of its requests and sends, with a send's body once per recipient account.
+    pub bytes_per_second: NonZeroU32,
+    /// The bytes that an idle account may submit at once.
+    pub byte_burst: u32,
+    /// Its requests, such as for device lists and prekeys.
+    pub requests_per_second: NonZeroU32,
+    /// The requests that an idle account may make at once.
+    pub request_burst: u32,
+}
+
+impl Default for RateLimits {
+    /// The bursts admit the import of a long history, and the first message to a group of 5,000.
+    fn default() -> Self {
+        let build_rate = |rate| NonZeroU32::new(rate).expect("the rate is not 0");
+        Self {
+            is_enabled: true,
+            recipients_per_second: build_rate(1_000),
+            recipient_burst: 1_000_000,
+            bytes_per_second: build_rate(1 << 20),
+            byte_burst: 1 << 30,
+            requests_per_second: build_rate(100),
+            request_burst: 50_000,
         }
     }
 }

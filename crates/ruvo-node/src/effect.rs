@@ -2,12 +2,9 @@
 
 use bytes::Bytes;
 use ruvo_protocol::wire::MailboxSenders;
-use ruvo_protocol::{DeviceAddress, NodeId};
-use ruvo_shard::{Page, WakeUp};
+use ruvo_protocol::{AccountId, DeviceAddress, NodeId};
+use ruvo_shard::{Page, Peek, WakeUp};
 use ruvo_storage::Job;
-
-use crate::peeks::PendingPeek;
-use crate::queries::QuerySource;
 
 /// A device connection. The runtime chooses the number and never reuses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,4 +42,18 @@ pub(crate) enum JobOutput {
     MailboxSenders { source: QuerySource, senders: MailboxSenders },
     MapStored,
     BootstrapIdStored(u64),
+}
+
+/// Who made a query.
+#[derive(Clone, Copy)]
+pub struct QuerySource {
+    pub node_id: NodeId,
+    pub request_id: u64,
+    pub account_id: Option<AccountId>,
+}
+
+/// A peek that waits for a page of the store.
+pub struct PendingPeek {
+    pub source: QuerySource,
+    pub peek: Peek,
 }

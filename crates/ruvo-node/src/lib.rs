@@ -1,77 +1,56 @@
 //! A relay node without I/O: it turns frames, disk results and time into frames and disk jobs.
 //!
-//! The server and the simulator drive the same [`Node`]. One send takes this path:
+//! The server and the simulator drive the same [`Node`]. A module imports only those below it:
 //!
-//! 1. `sends` admits it and submits it to its home shard's leader (`submissions`, `router`).
-//! 2. `replicas` applies the committed entry, which appends to local mailboxes and to the outbox.
-//! 3. `forwarding` submits the outbox to each destination shard, which applies it and answers.
-//! 4. `delivery` writes new envelopes to connected recipients, and `sends` acknowledges once every destination has.
+//! | Module | Job |
+//! |---|---|
+//! | `node` | The public API. It orders the steps of a round and of a tick, and dispatches messages and events |
+//! | `devices` | Connections, logins, sends, requests, delivery and redirects |
+//! | `control` | The cluster map, the controller's replica, confirmations of recoveries, and conflicts |
+//! | `shards` | The local replicas: submissions, applying, forwarding, queries, checkpoints and splits |
+//! | `routing` | The leader of each shard, and the path to each node |
+//! | `context` | What all of them share: the time, the options, the map, the Raft groups and the output |
+//! | `timing` | The durations that depend on each other or on the Raft tick |
+//!
+//! Each of the four components has a struct with private state, such as `Shards`, and a short-lived view, such as
+//! `ShardsView`, which borrows that state together with the layers below it. A component calls a lower one directly.
+//! What concerns a higher one is a return value, which `node` passes on.
+//!
+//! One send takes this path:
+//!
+//! 1. `devices::sends` admits it, and `shards::submissions` hands it to its home shard's leader.
+//! 2. `shards::replicas` applies the committed entry, which appends to local mailboxes and to the outbox.
+//! 3. `shards::forwarding` submits the outbox to each destination shard, which applies it and answers.
+//! 4. `devices::delivery` writes new envelopes to connected recipients, and `devices::sends` acknowledges once every
+//!    destination has answered.
 
-mod account_state;
-mod admission;
 mod advice;
-mod catch_up;
-mod checkpoints;
-mod cluster_clock;
 mod config;
-mod confirmations;
-mod conflicts;
-mod connection;
+mod context;
 mod control;
-mod delivery;
-mod disk;
+mod devices;
 mod effect;
-mod former_nodes;
-mod forwarding;
-mod grid;
-mod held_logins;
-mod log_writer;
-mod login;
-mod map_store;
-mod migration;
+mod error;
 mod node;
-mod output;
-mod paths;
-mod peeks;
-mod peers;
-mod position_checks;
-mod push;
-mod queries;
-mod rate_limits;
-mod read_checks;
-mod reconciliation;
-mod replicas;
-mod requests;
-mod retention;
-mod router;
 mod routing;
 mod salvage;
-mod sends;
-mod shutdown;
-mod splits;
-mod stale_recoveries;
+mod shards;
 mod status;
-mod submissions;
-mod timers;
-mod traces;
+mod timing;
 
-pub use account_state::AccountStateChange;
 pub use advice::{HistoryConflict, RecoveryAdvisor, RecoveryWait};
-pub use config::{IgnoredSetting, NodeConfig, NodeOptions};
-pub use conflicts::{BootstrapConflict, DiscardedHistory};
+pub use config::{IgnoredSetting, NodeConfig, NodeOptions, RateLimits, Routing};
+pub use context::{Counters, MAX_PEER_FRAME_BYTES};
+pub use control::{BootstrapConflict, DiscardedHistory, build_configuration, write_restored_map};
+pub use devices::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
 pub use effect::{ConnectionId, Effect, JobResult};
-pub use map_store::write_restored_map;
-pub use node::{Node, NodeError};
-pub use output::MAX_PEER_FRAME_BYTES;
-pub use rate_limits::RateLimits;
-pub use reconciliation::build_configuration;
-pub use routing::Routing;
+pub use error::NodeError;
+pub use node::Node;
 pub use ruvo_shard::format::AccountState;
-pub use ruvo_shard::split_state;
-pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp};
+pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp, split_state};
 pub use salvage::{collect_member_configurations, salvage_disk};
-pub use status::{AccountStatus, Counters, MailboxStatus, NodeStatus, ShardStatus};
-pub use traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
+pub use shards::AccountStateChange;
+pub use status::{AccountStatus, MailboxStatus, NodeStatus, ShardStatus};
 
 /// The messages between nodes. The simulator decodes them to aim its faults.
 #[allow(missing_docs, clippy::large_enum_variant)]

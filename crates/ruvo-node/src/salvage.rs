@@ -8,9 +8,11 @@ use ruvo_replication::{Configuration, SalvageOutcome, SalvageRequest, SalvagedRe
 use ruvo_storage::{DamagedDisk, Storage};
 
 use crate::config::NodeConfig;
-use crate::map_store::{MAP_KEY, decode_stored_delta, is_other_history, set_map_confirmed, write_restored_map};
-use crate::node::NodeError;
-use crate::reconciliation::{build_configuration, is_orphan};
+use crate::control::{
+    MAP_KEY, build_configuration, decode_stored_delta, is_orphan, is_other_history, set_map_confirmed,
+    write_restored_map,
+};
+use crate::error::NodeError;
 
 /// Gives each shard without data in `storage` what `source` has for its range. A state that is not completely readable
 /// is loaded only for `incomplete_shards`. The replicas start as lost, like those of a restored backup.

@@ -1,0 +1,24 @@
+//! The totals in a node's status.
+
+use serde::{Deserialize, Serialize};
+
+/// Events on this node's connections.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// Completed logins.
+    pub login_count: u64,
+    /// Connections that a follower redirected to a leader that had returned.
+    pub migrated_connection_count: u64,
+    /// Messages that the node passed on between two others.
+    pub relayed_message_count: u64,
+    /// Sends that consumed their sequence.
+    pub accepted_send_count: u64,
+    /// Retryable refusals of sends.
+    pub refused_send_count: u64,
+    /// Sends and requests that were refused for a rate limit.
+    pub rate_limited_count: u64,
+    /// Envelopes written to devices.
+    pub delivered_envelope_count: u64,
+    /// `ResyncRequired` messages.
+    pub resync_required_count: u64,
+}

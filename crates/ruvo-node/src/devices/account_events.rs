@@ -1,0 +1,93 @@
+//! Passes the applied changes of an account to its connections.
+
+use ruvo_protocol::wire::{DeviceListChanged, server_message};
+use ruvo_protocol::{AccountId, DeviceAddress, ShardId};
+use ruvo_shard::{ShardEvent, build_revoked_error, build_superseded_error};
+use ruvo_storage::StorageError;
+use smallvec::SmallVec;
+
+use super::DevicesView;
+use super::connection::ConnectionState;
+
+impl DevicesView<'_> {
+    /// Makes the account's connections deliver their new envelopes.
+    pub fn schedule_deliveries(&mut self, shard_id: ShardId, account_id: AccountId, is_bulk: bool) {
+        for &(_, connection_id) in self.state.registry.get(shard_id).by_account.get(&account_id).into_iter().flatten() {
+            if is_bulk {
+                self.state.connections.schedule_bulk_write(connection_id);
+            } else {
+                self.state.connections.schedule_write(connection_id);
+            }
+        }
+    }
+
+    /// Each pass makes one step from an account to its connections, so that the cache misses of a step overlap.
+    pub fn prefetch_event_connections(&self, shard_id: ShardId, events: &[ShardEvent]) {
+        let devices = &self.state.registry.get(shard_id).by_account;
+        let accounts = events.iter().filter_map(|event| match event {
+            ShardEvent::MailboxesExtended { account_id, .. } => devices.get(account_id),
+            ShardEvent::SendAccepted { device, .. } | ShardEvent::SendCompleted { device, .. } => {
+                devices.get(&device.account_id)
+            }
+            _ => None,
+        });
+        let accounts: SmallVec<[_; 128]> = accounts.collect();
+        self.state.connections.prefetch(accounts.into_iter().flatten().map(|&(_, connection_id)| connection_id));
+    }
+
+    pub fn report_changed_blocks(&mut self, shard_id: ShardId, account_id: AccountId) {
+        for (_, connection_id) in
+            self.state.registry.get(shard_id).by_account.get(&account_id).cloned().unwrap_or_default()
+        {
+            let session =
+                self.state.connections.get_session(connection_id).expect("a registered connection has a session");
+            let message = DeviceListChanged { version: session.device_list_version };
+            self.state.connections.queue_message(connection_id, server_message::Kind::DeviceListChanged(message));
+        }
+    }
+
+    /// Closes the connections of revoked and superseded devices, and tells the others of a new device list.
+    pub fn check_account_connections(&mut self, shard_id: ShardId, account_id: AccountId) -> Result<(), StorageError> {
+        for (device_index, connection_id) in
+            self.state.registry.get(shard_id).by_account.get(&account_id).cloned().unwrap_or_default()
+        {
+            let account =
+                self.shards.get_shard_mut(shard_id).load_account(account_id)?.expect("a connected account exists");
+            let session =
+                self.state.connections.get_session(connection_id).expect("a registered connection has a session");
+            match account.find_device(device_index) {
+                None => {
+                    let error = account.require_active(account_id).err();
+                    let error =
+                        error.unwrap_or_else(|| build_revoked_error(DeviceAddress { account_id, device_index }));
+                    self.close_with_error(connection_id, error);
+                }
+                Some(device) if device.sends.incarnation != session.incarnation => {
+                    let error = build_superseded_error(device.sends.incarnation);
+                    self.close_with_error(connection_id, error);
+                }
+                Some(_) => {
+                    let version = account.device_list_version();
+                    if std::mem::replace(&mut session.device_list_version, version) != version {
+                        let message = server_message::Kind::DeviceListChanged(DeviceListChanged { version });
+                        self.state.connections.queue_message(connection_id, message);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Closes all logins of an account that is no longer active. Those that only make requests have no index.
+    pub fn handle_account_state(&mut self, shard_id: ShardId, account_id: AccountId) -> Result<(), StorageError> {
+        let account = self.shards.get_shard_mut(shard_id).load_account(account_id)?.expect("a changed account exists");
+        tracing::info!(%account_id, state = ?account.state(), "the operator set an account's state");
+        let Err(error) = account.require_active(account_id) else { return Ok(()) };
+        let connection_ids = self.state.connections.find_all(|connection| match &connection.state {
+            ConnectionState::LoggedIn(session) => session.device.account_id == account_id,
+            _ => false,
+        });
+        connection_ids.into_iter().for_each(|connection_id| self.close_with_error(connection_id, error.clone()));
+        Ok(())
+    }
+}

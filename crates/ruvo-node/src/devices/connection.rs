@@ -1,0 +1,350 @@
+//! Device connections: their state, the dispatch of their messages, and how they end.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use rand::RngExt;
+use ruvo_protocol::wire::client_message::Kind;
+use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, server_message};
+use ruvo_protocol::{DeviceAddress, PROTOCOL_VERSION, ShardId};
+use ruvo_shard::Device;
+use ruvo_shard::format::{Fence, Origin};
+use ruvo_storage::{StorageError, prefetch};
+use smallvec::SmallVec;
+
+use super::delivery::Delivery;
+use super::held_logins::HeldLogin;
+use super::login::PendingLogin;
+use super::sends::SendTracker;
+use super::{Devices, DevicesView};
+use crate::effect::{ConnectionId, Effect};
+use crate::shards::Shards;
+use crate::timing::LOGIN_TIMEOUT;
+
+/// The messages that wait for one connection's next frame. A device that provokes more is disconnected.
+const MAX_QUEUED_MESSAGE_COUNT: usize = 1_024;
+/// A round writes to this many recipients of large groups, or to as many as other connections if that is more.
+const MIN_BULK_WRITES_PER_ROUND: usize = 32;
+/// The connections that are prefetched together before their frames are built.
+const PREFETCH_COUNT: usize = 16;
+
+/// All device connections, and those with something to write.
+#[derive(Default)]
+pub struct Connections {
+    pub by_id: HashMap<ConnectionId, Box<Connection>>,
+    scheduled_ids: Vec<ConnectionId>,
+    /// The recipients of operations to large groups. Writing to all in one round would delay every other conversation.
+    bulk_ids: VecDeque<ConnectionId>,
+}
+
+pub struct Connection {
+    pub state: ConnectionState,
+    /// Messages for the next frame, other than `SendAck` and delivery, which are built from the shard's state.
+    messages: Vec<server_message::Kind>,
+    is_scheduled: bool,
+    is_bulk_scheduled: bool,
+    /// The socket's buffer is full, so nothing is delivered.
+    pub is_blocked: bool,
+    pub pending_request_count: usize,
+    pub last_frame_at: Instant,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly every connection is logged in")]
+pub enum ConnectionState {
+    Challenged { nonce: [u8; 32] },
+    Held(HeldLogin),
+    LoggingIn(Box<PendingLogin>),
+    LoggedIn(Session),
+}
+
+/// An authenticated device, or with device index 0, a recovery login.
+pub struct Session {
+    pub shard_id: ShardId,
+    pub device: DeviceAddress,
+    pub incarnation: u64,
+    pub is_peek_only: bool,
+    pub device_list_version: u32,
+    pub fence: Fence,
+    pub sends: SendTracker,
+    pub delivery: Delivery,
+}
+
+/// Why a device's message was not handled.
+pub enum MessageError {
+    /// The connection is closed with this error.
+    Rejected(Error),
+    Storage(StorageError),
+}
+
+impl From<Error> for MessageError {
+    fn from(error: Error) -> Self {
+        Self::Rejected(error)
+    }
+}
+
+impl From<StorageError> for MessageError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+impl Session {
+    /// Returns the shard's state of the device. A revocation closes the session unless [`Self::is_requests_only`].
+    pub fn load_device<'a>(&self, shards: &'a mut Shards) -> Result<&'a Device, StorageError> {
+        let account = shards.get_shard_mut(self.shard_id).load_account(self.device.account_id)?;
+        Ok(account.and_then(|it| it.find_device(self.device.device_index)).expect("a connected device is active"))
+    }
+
+    pub fn build_origin(&self) -> Origin {
+        build_origin(self.device, self.incarnation)
+    }
+
+    /// Such a session is not the device's connection: it is not registered with the replica.
+    pub fn is_requests_only(&self) -> bool {
+        self.device.device_index.0 == 0 || self.is_peek_only
+    }
+}
+
+pub fn build_origin(device: DeviceAddress, incarnation: u64) -> Origin {
+    Origin { account_id: device.account_id.to_bytes(), device_index: device.device_index.0, incarnation }
+}
+
+impl Connection {
+    /// Returns the hash of the account that is logging in or logged in.
+    pub fn get_shard_hash(&self) -> Option<u64> {
+        match &self.state {
+            ConnectionState::Challenged { .. } | ConnectionState::Held(_) => None,
+            ConnectionState::LoggingIn(login) => Some(login.device.account_id.shard_hash()),
+            ConnectionState::LoggedIn(session) => Some(session.device.account_id.shard_hash()),
+        }
+    }
+
+    pub fn get_shard_id(&self) -> Option<ShardId> {
+        match &self.state {
+            ConnectionState::Challenged { .. } | ConnectionState::Held(_) => None,
+            ConnectionState::LoggingIn(login) => Some(login.shard_id),
+            ConnectionState::LoggedIn(session) => Some(session.shard_id),
+        }
+    }
+}
+
+impl Connections {
+    pub fn get_session(&mut self, connection_id: ConnectionId) -> Option<&mut Session> {
+        match &mut self.by_id.get_mut(&connection_id)?.state {
+            ConnectionState::LoggedIn(session) => Some(session),
+            _ => None,
+        }
+    }
+
+    pub fn prefetch(&self, connection_ids: impl Iterator<Item = ConnectionId>) {
+        connection_ids.filter_map(|id| self.by_id.get(&id)).for_each(|connection| prefetch(&**connection));
+    }
+
+    /// Makes the next flush write whatever the connection has to send.
+    pub fn schedule_write(&mut self, connection_id: ConnectionId) -> Option<&mut Connection> {
+        let connection = self.by_id.get_mut(&connection_id)?;
+        if !std::mem::replace(&mut connection.is_scheduled, true) {
+            self.scheduled_ids.push(connection_id);
+        }
+        Some(connection)
+    }
+
+    /// Like [`Self::schedule_write`], but the write may wait for several rounds.
+    pub fn schedule_bulk_write(&mut self, connection_id: ConnectionId) {
+        if let Some(connection) = self.by_id.get_mut(&connection_id)
+            && !std::mem::replace(&mut connection.is_bulk_scheduled, true)
+        {
+            self.bulk_ids.push_back(connection_id);
+        }
+    }
+
+    pub fn has_scheduled_writes(&self) -> bool {
+        !self.scheduled_ids.is_empty() || !self.bulk_ids.is_empty()
+    }
+
+    /// Schedules this round's share of the bulk writes.
+    fn promote_bulk_writes(&mut self) {
+        for _ in 0..self.scheduled_ids.len().max(MIN_BULK_WRITES_PER_ROUND) {
+            let Some(connection_id) = self.bulk_ids.pop_front() else { break };
+            if let Some(connection) = self.schedule_write(connection_id) {
+                connection.is_bulk_scheduled = false;
+            }
+        }
+    }
+
+    pub fn queue_message(&mut self, connection_id: ConnectionId, message: server_message::Kind) {
+        if let Some(connection) = self.schedule_write(connection_id) {
+            connection.messages.push(message);
+        }
+    }
+
+    /// Returns the matching connections in a deterministic order.
+    pub fn find_all(&self, is_selected: impl Fn(&Connection) -> bool) -> Vec<ConnectionId> {
+        let mut ids: Vec<_> =
+            self.by_id.iter().filter(|(_, connection)| is_selected(connection)).map(|(&id, _)| id).collect();
+        ids.sort_unstable();
+        ids
+    }
+}
+
+impl Devices {
+    pub fn prefetch_connections(&self, connection_ids: impl Iterator<Item = ConnectionId>) {
+        self.connections.prefetch(connection_ids);
+    }
+
+    pub fn handle_device_blocked(&mut self, connection_id: ConnectionId) {
+        if let Some(connection) = self.connections.by_id.get_mut(&connection_id) {
+            connection.is_blocked = true;
+        }
+    }
+
+    pub fn handle_device_drained(&mut self, connection_id: ConnectionId) {
+        if let Some(connection) = self.connections.schedule_write(connection_id) {
+            connection.is_blocked = false;
+        }
+    }
+}
+
+impl DevicesView<'_> {
+    pub fn handle_device_connected(&mut self, connection_id: ConnectionId) {
+        let nonce: [u8; 32] = self.context.rng.random();
+        let connection = Connection {
+            state: ConnectionState::Challenged { nonce },
+            messages: Vec::new(),
+            is_scheduled: false,
+            is_bulk_scheduled: false,
+            is_blocked: false,
+            pending_request_count: 0,
+            last_frame_at: self.context.now.instant,
+        };
+        self.state.connections.by_id.insert(connection_id, Box::new(connection));
+        self.state.login_deadlines.push_back((self.context.now.instant + LOGIN_TIMEOUT, connection_id));
+        let challenge = Challenge {
+            nonce: Bytes::copy_from_slice(&nonce),
+            cluster_id: self.context.cluster_map.cluster_id.to_bytes(),
+            min_protocol_version: PROTOCOL_VERSION,
+            max_protocol_version: PROTOCOL_VERSION,
+            relay_time_ms: self.context.estimate_cluster_time_ms(),
+        };
+        self.state.connections.queue_message(connection_id, server_message::Kind::Challenge(challenge));
+    }
+
+    pub fn handle_frame(&mut self, connection_id: ConnectionId, frame: Bytes) -> Result<(), StorageError> {
+        let result = self.dispatch_frame(connection_id, frame);
+        self.close_on_rejection(connection_id, result)
+    }
+
+    pub fn handle_device_closed(&mut self, connection_id: ConnectionId) {
+        self.remove_connection(connection_id);
+    }
+
+    pub(super) fn close_on_rejection(
+        &mut self,
+        connection_id: ConnectionId,
+        result: Result<(), MessageError>,
+    ) -> Result<(), StorageError> {
+        match result {
+            Ok(()) => {}
+            Err(MessageError::Rejected(error)) => self.close_with_error(connection_id, error),
+            Err(MessageError::Storage(error)) => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_with_error(&mut self, connection_id: ConnectionId, error: Error) {
+        tracing::debug!(?connection_id, %error, "closing a device connection");
+        self.close_connection(connection_id, server_message::Kind::Error(error));
+    }
+
+    /// Writes one frame to each scheduled connection.
+    pub fn write_scheduled_connections(&mut self) -> Result<(), StorageError> {
+        self.state.connections.promote_bulk_writes();
+        for connection_ids in std::mem::take(&mut self.state.connections.scheduled_ids).chunks(PREFETCH_COUNT) {
+            self.prefetch_mailboxes(connection_ids);
+            connection_ids.iter().try_for_each(|&connection_id| self.write_connection(connection_id))?;
+        }
+        Ok(())
+    }
+
+    /// The first pass loads the connections and the second their accounts, so that the cache misses of a pass overlap.
+    fn prefetch_mailboxes(&self, connection_ids: &[ConnectionId]) {
+        let connections = connection_ids.iter().filter_map(|id| self.state.connections.by_id.get(id)).map(Box::as_ref);
+        let connections: SmallVec<[_; PREFETCH_COUNT]> = connections.inspect(|&it| prefetch(it)).collect();
+        for connection in connections {
+            if let ConnectionState::LoggedIn(session) = &connection.state {
+                self.shards.get_replica(session.shard_id).shard().prefetch_account(session.device.account_id);
+            }
+        }
+    }
+
+    fn write_connection(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
+        let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        connection.is_scheduled = false;
+        for message in std::mem::take(&mut connection.messages) {
+            self.context.output.write_device_message(connection_id, message);
+        }
+        if !connection.is_blocked {
+            self.write_send_ack(connection_id)?;
+            self.write_deliveries(connection_id)?;
+        }
+        self.context.output.finish_device_frame(connection_id);
+        Ok(())
+    }
+
+    fn dispatch_frame(&mut self, connection_id: ConnectionId, frame: Bytes) -> Result<(), MessageError> {
+        let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        connection.last_frame_at = self.context.now.instant;
+        let frame = ruvo_protocol::decode_client_frame(frame)?;
+        for message in frame.messages {
+            let Some(connection) = self.state.connections.by_id.get(&connection_id) else { break };
+            ruvo_shard::check_limit("unread message count", connection.messages.len(), MAX_QUEUED_MESSAGE_COUNT)?;
+            let is_requests_only = match &connection.state {
+                ConnectionState::LoggedIn(session) => Some(session.is_requests_only()),
+                _ => None,
+            };
+            match (message.kind, is_requests_only) {
+                (None, _) => return Err(Error::new(ErrorCode::Malformed, "the message has no known kind").into()),
+                (Some(Kind::Ping(_)), _) => {
+                    let pong = Pong { relay_time_ms: self.context.estimate_cluster_time_ms() };
+                    self.state.connections.queue_message(connection_id, server_message::Kind::Pong(pong));
+                    self.report_accepted_sends(connection_id);
+                }
+                (Some(Kind::Login(login)), _) => self.handle_login(connection_id, login)?,
+                (Some(Kind::Request(request)), _) => self.handle_request(connection_id, request)?,
+                (_, None) => return Err(Error::new(ErrorCode::Unauthenticated, "the message needs a login").into()),
+                (_, Some(true)) => {
+                    return Err(Error::new(ErrorCode::PermissionDenied, "this login only makes requests").into());
+                }
+                (Some(Kind::Send(send)), _) => self.handle_send(connection_id, send)?,
+                (Some(Kind::Ack(ack)), _) => self.handle_ack(connection_id, ack)?,
+                (Some(Kind::Subscribe(subscribe)), _) => self.handle_subscribe(connection_id, subscribe)?,
+                (Some(Kind::CheckMailbox(check)), _) => self.handle_check_mailbox(connection_id, check.check_id),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_connection(&mut self, connection_id: ConnectionId, last_message: server_message::Kind) {
+        let Some(connection) = self.remove_connection(connection_id) else { return };
+        for message in connection.messages.into_iter().chain([last_message]) {
+            self.context.output.write_device_message(connection_id, message);
+        }
+        self.context.output.finish_device_frame(connection_id);
+        self.context.output.effects.push_back(Effect::CloseDevice { connection_id });
+    }
+
+    fn remove_connection(&mut self, connection_id: ConnectionId) -> Option<Box<Connection>> {
+        let mut connection = self.state.connections.by_id.remove(&connection_id)?;
+        if let ConnectionState::LoggedIn(session) = &mut connection.state {
+            let devices = self.state.registry.get_mut(session.shard_id);
+            session.sends.release_through(u64::MAX, &mut devices.send_load);
+            devices.remove_connection(session.device.account_id, connection_id);
+            if devices.by_account.is_empty() {
+                self.context.replication.set_commit_notification(session.shard_id, false);
+            }
+        }
+        Some(connection)
+    }
+}

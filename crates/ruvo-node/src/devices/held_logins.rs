@@ -1,0 +1,80 @@
+//! Holds logins while their shard has no leader, so that a device neither polls nor sleeps through the end of an outage.
+//! See `journal/device-session.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use ruvo_protocol::ShardId;
+use ruvo_protocol::wire::Login;
+
+use super::DevicesView;
+use super::connection::ConnectionState;
+use crate::effect::ConnectionId;
+use crate::timing::MAX_LEADER_WAIT;
+
+/// Bounds the memory of a held login, which is not authenticated yet.
+const MAX_HELD_LOGIN_BYTES: usize = 1_024;
+/// Bounds the length of a round. It is several times the logins that a core completes in a tick.
+const MAX_RELEASES_PER_TICK: usize = 1_024;
+
+pub struct HeldLogin {
+    nonce: [u8; 32],
+    /// Encoded again, since the decoded fields keep their whole frame in memory.
+    encoded_login: Vec<u8>,
+}
+
+/// Each shard's held connections, by deadline.
+pub type HeldLogins = BTreeMap<ShardId, BTreeSet<(Instant, ConnectionId)>>;
+
+impl DevicesView<'_> {
+    /// Holds `login` if it asks for that and the local replica of `shard_hash` has no leader. Returns whether it did.
+    pub(super) fn hold_login(
+        &mut self,
+        connection_id: ConnectionId,
+        nonce: [u8; 32],
+        login: &Login,
+        shard_hash: u64,
+    ) -> bool {
+        if login.leader_wait_ms == 0 || login.encoded_len() > MAX_HELD_LOGIN_BYTES {
+            return false;
+        }
+        let Some(shard_id) =
+            self.shards.find_local_shard(shard_hash).filter(|&id| self.shards.get_replica(id).leader().is_none())
+        else {
+            return false;
+        };
+        let deadline =
+            self.context.now.instant + MAX_LEADER_WAIT.min(Duration::from_millis(login.leader_wait_ms.into()));
+        let encoded_login = Login { leader_wait_ms: 0, ..login.clone() }.encode_to_vec();
+        let connection = self.state.connections.by_id.get_mut(&connection_id).expect("the login's connection is open");
+        connection.state = ConnectionState::Held(HeldLogin { nonce, encoded_login });
+        self.state.held_logins.entry(shard_id).or_default().insert((deadline, connection_id));
+        true
+    }
+
+    /// Handles each held login again whose shard has a leader, or whose deadline has passed.
+    pub fn release_held_logins(&mut self) {
+        let mut released_ids = Vec::new();
+        for (shard_id, logins) in &mut self.state.held_logins {
+            let has_leader = self.shards.find_replica(*shard_id).is_none_or(|replica| replica.leader().is_some());
+            while let Some(&(deadline, connection_id)) = logins.first()
+                && (has_leader || self.state.is_shutting_down || deadline <= self.context.now.instant)
+                && released_ids.len() < MAX_RELEASES_PER_TICK
+            {
+                logins.pop_first();
+                released_ids.push(connection_id);
+            }
+        }
+        self.state.held_logins.retain(|_, logins| !logins.is_empty());
+        for connection_id in released_ids {
+            let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { continue };
+            let ConnectionState::Held(held) = &connection.state else { continue };
+            let login = Login::decode(&held.encoded_login[..]).expect("hold_login encoded it");
+            connection.state = ConnectionState::Challenged { nonce: held.nonce };
+            if let Err(error) = self.handle_login(connection_id, login) {
+                self.close_with_error(connection_id, error);
+            }
+        }
+    }
+}

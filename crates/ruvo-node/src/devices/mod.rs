@@ -1,0 +1,139 @@
+//! Everything that concerns a device's connection: its login, sends, requests, deliveries and redirects.
+
+mod account_events;
+mod admission;
+mod catch_up;
+mod connection;
+mod delivery;
+mod handovers;
+mod held_logins;
+mod login;
+mod migration;
+mod push;
+mod rate_limits;
+mod redirects;
+mod registry;
+mod requests;
+mod sends;
+mod shutdown;
+mod timeouts;
+mod traces;
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use rand::RngExt;
+use ruvo_storage::StorageError;
+
+use self::catch_up::CatchUpQueue;
+use self::connection::Connections;
+use self::handovers::Handover;
+use self::held_logins::HeldLogins;
+use self::push::DeferredWakeUps;
+use self::rate_limits::RateLimiter;
+use self::registry::Registry;
+use self::requests::Requests;
+use self::shutdown::Drain;
+use self::traces::Traces;
+pub use self::traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
+use crate::context::Context;
+use crate::control::Control;
+use crate::effect::ConnectionId;
+use crate::routing::{RouteKey, Routes, RoutingView};
+use crate::shards::{Shards, ShardsView};
+use crate::timing::IDLE_SWEEP_INTERVAL;
+
+pub struct Devices {
+    connections: Connections,
+    registry: Registry,
+    /// Empty outside the handling of a split's events.
+    handovers: Vec<Handover>,
+    login_deadlines: VecDeque<(Instant, ConnectionId)>,
+    /// Logins whose read-index check is complete.
+    checked_logins: VecDeque<ConnectionId>,
+    /// The connections whose logins wait for a leader.
+    held_logins: HeldLogins,
+    /// Connections that have had unaccepted sends since the last tick.
+    sending_connections: Vec<ConnectionId>,
+    requests: Requests,
+    catch_up: CatchUpQueue,
+    next_idle_sweep_at: Instant,
+    rate_limiter: RateLimiter,
+    deferred_wake_ups: DeferredWakeUps,
+    traces: Traces,
+    is_shutting_down: bool,
+    drain: Option<Drain>,
+}
+
+/// The operations on [`Devices`] that need the lower layers.
+pub struct DevicesView<'a> {
+    state: &'a mut Devices,
+    control: &'a Control,
+    shards: &'a mut Shards,
+    routes: &'a mut Routes,
+    context: &'a mut Context,
+}
+
+impl Devices {
+    pub fn new(context: &mut Context) -> Self {
+        let now = context.now.instant;
+        Self {
+            connections: Connections::default(),
+            registry: Registry::default(),
+            handovers: Vec::new(),
+            login_deadlines: VecDeque::new(),
+            checked_logins: VecDeque::new(),
+            held_logins: HeldLogins::new(),
+            sending_connections: Vec::new(),
+            requests: Requests::new(context.rng.random()),
+            catch_up: CatchUpQueue::new(now),
+            next_idle_sweep_at: now + IDLE_SWEEP_INTERVAL,
+            rate_limiter: RateLimiter::new(context.options.rate_limits, now),
+            deferred_wake_ups: DeferredWakeUps::new(),
+            traces: Traces::new(),
+            is_shutting_down: false,
+            drain: None,
+        }
+    }
+
+    pub fn as_view<'a>(
+        &'a mut self,
+        control: &'a Control,
+        shards: &'a mut Shards,
+        routes: &'a mut Routes,
+        context: &'a mut Context,
+    ) -> DevicesView<'a> {
+        DevicesView { state: self, control, shards, routes, context }
+    }
+
+    pub fn connection_count(&self) -> usize {
+        self.connections.by_id.len()
+    }
+
+    /// Whether the next round has work without any input.
+    pub fn has_work(&self) -> bool {
+        self.connections.has_scheduled_writes() || !self.checked_logins.is_empty() || self.catch_up.is_stalled()
+    }
+}
+
+impl DevicesView<'_> {
+    /// Repeats the requests, sends and trims that the shard with `key` may have lost.
+    pub fn repeat_unanswered_commands(&mut self, key: RouteKey) -> Result<(), StorageError> {
+        self.retransmit_requests(key);
+        let replica = self.shards.list_replicas().find(|(_, replica)| replica.get_route_key() == key);
+        let Some((shard_id, _)) = replica else { return Ok(()) };
+        for connection_id in self.state.registry.get(shard_id).list_connections() {
+            self.abandon_unaccepted_sends(connection_id, None);
+            self.resubmit_trim(connection_id)?;
+        }
+        Ok(())
+    }
+
+    fn shards(&mut self) -> ShardsView<'_> {
+        self.shards.as_view(self.routes, self.context)
+    }
+
+    fn routing(&mut self) -> RoutingView<'_> {
+        self.routes.as_view(self.context)
+    }
+}

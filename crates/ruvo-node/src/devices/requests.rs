@@ -1,0 +1,308 @@
+//! Requests of devices and logins: validates each, routes it to the shard that serves it, and returns the response.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use ruvo_protocol::AccountId;
+use ruvo_protocol::limits::{
+    MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES, MAX_LINK_RECORD_BYTES, MAX_ONE_TIME_KEY_COUNT,
+    MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES, MAX_RECOVERY_RECORD_BYTES,
+};
+use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
+use ruvo_shard::format::shard_request::Kind;
+use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
+use ruvo_shard::{ACCOUNT_LOG_FEATURE_VERSION, Account, check_limit};
+use ruvo_storage::StorageError;
+
+use super::DevicesView;
+use super::connection::MessageError;
+use super::rate_limits::Usage;
+use crate::effect::ConnectionId;
+use crate::peer_wire::peer_message;
+use crate::routing::RouteKey;
+use crate::timing::REQUEST_TIMEOUT;
+
+/// The node's unanswered requests, beyond which further ones fail with `OVERLOADED`.
+const MAX_PENDING_BYTES: usize = 16 << 20;
+/// The memory of an unanswered request, apart from its fields.
+const REQUEST_OVERHEAD_BYTES: usize = 512;
+/// What a peek or a list of senders counts toward the rate limit of bytes, since it reads earlier envelopes too.
+const PEEK_COST_BYTES: usize = 256 << 10;
+/// What an `AppendDeviceList` counts toward the rate limit of requests, since each replica verifies its signature.
+const APPEND_REQUEST_COUNT: u32 = 100;
+/// A node of feature version 1 wakes no device that has a longer token.
+const VERSION_1_PUSH_TOKEN_BYTES: usize = 512;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The unanswered requests, oldest first.
+pub struct Requests {
+    pending: BTreeMap<u64, PendingRequest>,
+    pending_bytes: usize,
+    last_id: u64,
+}
+
+struct PendingRequest {
+    connection_id: ConnectionId,
+    requester: Requester,
+    request: ShardRequest,
+    started_at: Instant,
+}
+
+/// Who waits for the response.
+#[derive(Clone, Copy)]
+pub enum Requester {
+    Login,
+    Device { request_id: u64 },
+}
+
+impl Requests {
+    /// `seed` must differ between starts, since the log still has the requests of earlier processes.
+    pub fn new(seed: u64) -> Self {
+        Self { pending: BTreeMap::new(), pending_bytes: 0, last_id: seed >> 1 }
+    }
+
+    /// Returns an ID for a request or a login. It exceeds this process's earlier ones, and differs from any other's.
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn remove(&mut self, request_id: u64) -> Option<PendingRequest> {
+        let pending = self.pending.remove(&request_id)?;
+        self.pending_bytes -= pending.request.encoded_len() + REQUEST_OVERHEAD_BYTES;
+        Some(pending)
+    }
+}
+
+impl DevicesView<'_> {
+    pub(super) fn handle_request(&mut self, connection_id: ConnectionId, request: Request) -> Result<(), MessageError> {
+        let session = self.state.connections.get_session(connection_id);
+        // A revocation does not close such a connection, and only a peek checks that its device is still active. Any
+        // account may read a device list.
+        let is_peek = matches!(request.kind, Some(request::Kind::PeekEnvelope(_)));
+        let reads_list = matches!(request.kind, Some(request::Kind::GetDeviceList(_)));
+        if session.as_ref().is_some_and(|session| session.is_peek_only) && !is_peek && !reads_list {
+            let message = "this login only sends PeekEnvelope and GetDeviceList";
+            return Err(Error::new(ErrorCode::PermissionDenied, message).into());
+        }
+        let (account_id, origin) = session.map(|session| (session.device.account_id, session.build_origin())).unzip();
+        if origin.is_none() && !matches!(request.kind, Some(request::Kind::GetLinkRecord(_))) {
+            return Err(Error::new(ErrorCode::Unauthenticated, "the request needs a login").into());
+        }
+        let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
+        connection.pending_request_count += 1;
+        check_limit("unanswered request count", connection.pending_request_count, MAX_PENDING_REQUEST_COUNT)?;
+        let requester = Requester::Device { request_id: request.request_id };
+        let reads_mailbox = is_peek || matches!(request.kind, Some(request::Kind::ListMailboxSenders(_)));
+        let usage = Usage::build_request(
+            if reads_mailbox { PEEK_COST_BYTES } else { request.encoded_len() },
+            self.compute_request_weight(connection_id, &request)?,
+        );
+        let admission = account_id
+            .map_or(Ok(()), |account_id| self.state.rate_limiter.charge_account(account_id, usage, self.context));
+        match admission.and_then(|()| self.validate_request(request.kind)) {
+            Ok(kind) => self.send_shard_request(connection_id, requester, origin, kind),
+            Err(error) => self.answer_requester(connection_id, requester, Some(response::Kind::Error(error))),
+        }
+        Ok(())
+    }
+
+    /// Returns the number of requests as which `request` counts. One for which the shard rebuilds the account's device
+    /// list counts once per entry.
+    fn compute_request_weight(&mut self, connection_id: ConnectionId, request: &Request) -> Result<u32, StorageError> {
+        let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(1) };
+        let (shard_id, device) = (session.shard_id, session.device);
+        let base_weight = match request.kind {
+            Some(request::Kind::AppendDeviceList(_)) => APPEND_REQUEST_COUNT,
+            _ if device.device_index.0 == 0 => 1,
+            _ => return Ok(1),
+        };
+        let account = self.shards.get_shard_mut(shard_id).load_account(device.account_id)?;
+        Ok(base_weight + account.map_or(0, Account::device_list_version))
+    }
+
+    pub(super) fn send_shard_request(
+        &mut self,
+        connection_id: ConnectionId,
+        requester: Requester,
+        origin: Option<Origin>,
+        kind: Kind,
+    ) {
+        if self.state.requests.pending_bytes >= MAX_PENDING_BYTES {
+            let error = Error::new(ErrorCode::Overloaded, "the node has too many unanswered requests");
+            let error = response::Kind::Error(error.with_retry_delay(RETRY_DELAY));
+            return self.answer_requester(connection_id, requester, Some(error));
+        }
+        let request_id = self.state.requests.allocate_id();
+        // A paused node may pass a request on long after its device has repeated it elsewhere and made a contrary one.
+        let overwrites_value = matches!(kind, Kind::SetBlocked(_) | Kind::SetPushToken(_) | Kind::PutRecoveryRecord(_));
+        let session = self.state.connections.get_session(connection_id);
+        let fence = session.filter(|session| overwrites_value && !session.is_requests_only()).map(|it| it.fence);
+        let (reply_node_id, feature_version) = (self.context.node_id.0, self.context.cluster_map.feature_version);
+        let request = ShardRequest { reply_node_id, request_id, origin, kind: Some(kind), fence, feature_version };
+        self.transmit_request(request.clone());
+        self.state.requests.pending_bytes += request.encoded_len() + REQUEST_OVERHEAD_BYTES;
+        let pending = PendingRequest { connection_id, requester, request, started_at: self.context.now.instant };
+        self.state.requests.pending.insert(request_id, pending);
+    }
+
+    pub fn handle_shard_response(&mut self, response: Response) {
+        let Some(pending) = self.state.requests.remove(response.request_id) else { return };
+        let session = self.state.connections.get_session(pending.connection_id);
+        let has_mailbox_session = session.is_some_and(|session| !session.is_requests_only());
+        match response.kind {
+            // The fence may be out of date, and only a login reads the current one.
+            Some(response::Kind::Error(error))
+                if pending.request.fence.is_some() && error.code() == ErrorCode::Unavailable =>
+            {
+                self.close_with_error(pending.connection_id, error);
+            }
+            // The leader may be from another history than the login. Only a login presents the device's position.
+            Some(response::Kind::Error(error))
+                if error.code() == ErrorCode::DeviceSuperseded && has_mailbox_session =>
+            {
+                let error = Error::new(ErrorCode::Unavailable, "the shard has another incarnation of this device");
+                self.close_with_error(pending.connection_id, error);
+            }
+            kind => self.answer_requester(pending.connection_id, pending.requester, kind),
+        }
+    }
+
+    pub(super) fn retransmit_requests(&mut self, key: RouteKey) {
+        let pending = self.state.requests.pending.values().filter(|pending| {
+            self.shards.find_route_key(pending.request.shard_hash(), &self.context.cluster_map) == key
+        });
+        for request in pending.map(|pending| pending.request.clone()).collect::<Vec<_>>() {
+            self.transmit_request(request);
+        }
+    }
+
+    /// Searches for the leaders of stalled requests, and fails those that timed out.
+    pub fn check_requests(&mut self) {
+        let now = self.context.now.instant;
+        let (mut stalled_keys, mut timed_out) = (Vec::new(), Vec::new());
+        for (&request_id, pending) in &self.state.requests.pending {
+            if now < pending.started_at + self.shards.compute_stall_timeout() {
+                break;
+            }
+            let hash = pending.request.shard_hash();
+            stalled_keys.push((self.shards.find_route_key(hash, &self.context.cluster_map), now - pending.started_at));
+            if now >= pending.started_at + REQUEST_TIMEOUT {
+                let message = format!("shard {} did not answer", self.context.cluster_map.find_shard(hash).shard_id);
+                timed_out.push((request_id, Error::new(ErrorCode::Unavailable, message)));
+            }
+        }
+        stalled_keys.into_iter().for_each(|(key, silence)| self.routing().search_silent_leader(key, silence));
+        for (request_id, error) in timed_out {
+            let pending = self.state.requests.remove(request_id).expect("it was found above");
+            self.answer_requester(pending.connection_id, pending.requester, Some(response::Kind::Error(error)));
+        }
+    }
+
+    fn transmit_request(&mut self, request: ShardRequest) {
+        let key = self.shards.find_route_key(request.shard_hash(), &self.context.cluster_map);
+        if request.is_query() {
+            self.shards().send_to_leader(key, peer_message::Kind::Query(request));
+        } else {
+            self.shards.submit_command(key, command::Kind::Request(request), self.context.now.instant);
+        }
+    }
+
+    fn answer_requester(&mut self, connection_id: ConnectionId, requester: Requester, kind: Option<response::Kind>) {
+        match (requester, kind) {
+            (Requester::Login, Some(response::Kind::Error(error))) => self.resume_login(connection_id, Err(error)),
+            (Requester::Login, _) => self.resume_login(connection_id, Ok(())),
+            (Requester::Device { request_id }, kind) => {
+                if let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) {
+                    connection.pending_request_count -= 1;
+                }
+                self.state
+                    .connections
+                    .queue_message(connection_id, server_message::Kind::Response(Response { request_id, kind }));
+            }
+        }
+    }
+
+    fn validate_request(&self, kind: Option<request::Kind>) -> Result<Kind, Error> {
+        Ok(match kind.ok_or_else(|| Error::new(ErrorCode::Malformed, "the request has no known kind"))? {
+            request::Kind::GetDeviceList(get) => {
+                AccountId::try_from(&get.account_id[..])?;
+                Kind::GetDeviceList(get)
+            }
+            request::Kind::AppendDeviceList(append) => {
+                let entry_size = append.entry.as_ref().map_or(0, Message::encoded_len);
+                check_limit("entry size", entry_size, 2 * MAX_DEVICE_LIST_CHANGE_BYTES)?;
+                append.fallback_key.iter().try_for_each(check_prekey)?;
+                Kind::AppendDeviceList(append)
+            }
+            request::Kind::PublishPrekeys(publish) => {
+                check_limit("one-time key count", publish.one_time_keys.len(), MAX_ONE_TIME_KEY_COUNT)?;
+                publish.one_time_keys.iter().chain(&publish.fallback_key).try_for_each(check_prekey)?;
+                Kind::PublishPrekeys(publish)
+            }
+            request::Kind::ClaimPrekeys(claim) => {
+                AccountId::try_from(&claim.account_id[..])?;
+                check_limit("device count", claim.device_indexes.len(), MAX_DEVICE_COUNT)?;
+                Kind::ClaimPrekeys(claim)
+            }
+            request::Kind::PutLinkRecord(put) => {
+                check_link_id(&put.link_id)?;
+                check_limit("link record size", put.record.len(), MAX_LINK_RECORD_BYTES)?;
+                let lifetime_ms = self.context.cluster_map.retention.max(MIN_LINK_RECORD_LIFETIME).as_millis() as u64;
+                Kind::StoreLinkRecord(StoreLinkRecord {
+                    put: Some(put),
+                    node_time_ms: self.context.estimate_cluster_time_ms(),
+                    lifetime_ms,
+                })
+            }
+            request::Kind::GetLinkRecord(get) => {
+                check_link_id(&get.link_id)?;
+                Kind::GetLinkRecord(get)
+            }
+            request::Kind::PutRecoveryRecord(put) => {
+                check_limit("recovery record size", put.record.len(), MAX_RECOVERY_RECORD_BYTES)?;
+                Kind::PutRecoveryRecord(put)
+            }
+            request::Kind::GetRecoveryRecord(get) => Kind::GetRecoveryRecord(get),
+            request::Kind::SetPushToken(set) => {
+                check_limit("push token size", set.token.len(), MAX_PUSH_TOKEN_BYTES)?;
+                if self.context.cluster_map.feature_version == 1 {
+                    check_limit(
+                        "until the upgrade is finalized, push token size",
+                        set.token.len(),
+                        VERSION_1_PUSH_TOKEN_BYTES,
+                    )?;
+                }
+                Kind::SetPushToken(set)
+            }
+            request::Kind::PeekEnvelope(peek) => Kind::PeekEnvelope(peek),
+            request::Kind::SetBlocked(set) => {
+                AccountId::try_from(&set.account_id[..])?;
+                Kind::SetBlocked(set)
+            }
+            request::Kind::ListBlockedAccounts(list) => Kind::ListBlockedAccounts(list),
+            request::Kind::ListMailboxSenders(_) | request::Kind::ListIncarnations(_)
+                if self.context.cluster_map.feature_version < ACCOUNT_LOG_FEATURE_VERSION =>
+            {
+                let message = format!("the request needs feature version {ACCOUNT_LOG_FEATURE_VERSION}");
+                return Err(Error::new(ErrorCode::Malformed, message));
+            }
+            request::Kind::ListMailboxSenders(list) => Kind::ListMailboxSenders(list),
+            request::Kind::ListIncarnations(list) => Kind::ListIncarnations(list),
+            request::Kind::DeleteAccount(delete) => Kind::DeleteAccount(delete),
+        })
+    }
+}
+
+pub fn check_prekey(prekey: &Prekey) -> Result<(), Error> {
+    check_limit("prekey size", prekey.key.len() + prekey.signature.len(), MAX_PREKEY_BYTES)
+}
+
+fn check_link_id(link_id: &[u8]) -> Result<(), Error> {
+    if link_id.len() != 16 {
+        return Err(Error::new(ErrorCode::Malformed, format!("link_id has {} bytes, expected 16", link_id.len())));
+    }
+    Ok(())
+}

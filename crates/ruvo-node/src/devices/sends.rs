@@ -1,0 +1,277 @@
+//! A connection's sends: admission, submission in order, retransmission and `SendAck`.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use prost::Message;
+use ruvo_protocol::limits::SEND_WINDOW;
+use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, server_message};
+use ruvo_protocol::{DeviceAddress, ShardId};
+use ruvo_shard::format::command;
+use ruvo_shard::{Outbox, Recipients, prepare_send};
+use ruvo_storage::StorageError;
+
+use super::DevicesView;
+use super::admission::{MIN_RETRY_DELAY, SendLoad};
+use super::rate_limits::Usage;
+use crate::effect::ConnectionId;
+use crate::peer_wire::DiskLevel;
+use crate::shards::build_disk_error;
+use crate::timing::{ELECTION_TIMEOUT, RETRANSMIT_TIMEOUT, STALL_TIMEOUT};
+
+/// The submitted sends of one shard that this node waits for.
+const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
+/// A send is refused while this much waits in the outbox for one of its destinations.
+const MAX_DESTINATION_BYTES: u64 = 8 << 20;
+
+/// One connection's sends.
+pub struct SendTracker {
+    accepted_sequence: u64,
+    /// The sizes of the submitted sends after `accepted_sequence`.
+    unaccepted_sizes: VecDeque<u32>,
+    /// When the oldest of them was submitted or its predecessor was accepted; `None` unless the timer knows of them.
+    progressed_at: Option<Instant>,
+    /// Sends beyond the next one were in flight when `Retransmit` went out, and are dropped silently.
+    awaits_retransmission: bool,
+    needs_ack: bool,
+    /// Whether a send was accepted since the last `SendAck`.
+    has_unreported_acceptance: bool,
+    unreported_result_sequences: Vec<u64>,
+}
+
+impl SendTracker {
+    pub fn new(accepted_sequence: u64) -> Self {
+        Self {
+            accepted_sequence,
+            unaccepted_sizes: VecDeque::new(),
+            progressed_at: None,
+            awaits_retransmission: false,
+            needs_ack: false,
+            has_unreported_acceptance: false,
+            unreported_result_sequences: Vec::new(),
+        }
+    }
+
+    /// Counts the submitted sends in the load of a replica that takes over the connection.
+    pub fn add_to_load(&self, load: &mut SendLoad) {
+        load.unaccepted_bytes += self.unaccepted_sizes.iter().map(|&size| size as usize).sum::<usize>();
+        load.unaccepted_count += self.unaccepted_sizes.len();
+    }
+
+    /// Stops waiting for the submitted sends through `sequence`.
+    pub fn release_through(&mut self, sequence: u64, load: &mut SendLoad) {
+        let count = sequence.saturating_sub(self.accepted_sequence).min(self.unaccepted_sizes.len() as u64) as usize;
+        load.unaccepted_bytes -= self.unaccepted_sizes.drain(..count).map(|size| size as usize).sum::<usize>();
+        load.unaccepted_count -= count;
+    }
+
+    fn schedule_ack(&mut self, result_sequence: Option<u64>) {
+        self.needs_ack = true;
+        self.unreported_result_sequences.extend(result_sequence);
+        // A device that never reads gets no `SendAck`. The shard has discarded the results below the window.
+        if self.unreported_result_sequences.len() as u64 > 2 * SEND_WINDOW {
+            self.unreported_result_sequences.retain(|&sequence| sequence + SEND_WINDOW >= self.accepted_sequence);
+        }
+    }
+
+    fn next_sequence(&self) -> u64 {
+        self.accepted_sequence + self.unaccepted_sizes.len() as u64 + 1
+    }
+
+    fn request_retransmission(&mut self, refusal: Option<Error>) -> server_message::Kind {
+        self.awaits_retransmission = true;
+        server_message::Kind::Retransmit(Retransmit { accepted_sequence: self.accepted_sequence, refusal })
+    }
+}
+
+impl DevicesView<'_> {
+    pub(super) fn handle_send(&mut self, connection_id: ConnectionId, mut send: Send) -> Result<(), Error> {
+        if send.send_sequence.saturating_sub(send.confirmed_sequence) > SEND_WINDOW {
+            let message =
+                format!("send_sequence {} is over {SEND_WINDOW} above confirmed_sequence", send.send_sequence);
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(()) };
+        let (shard_id, device, origin) = (session.shard_id, session.device, session.build_origin());
+        let tracker = &mut session.sends;
+        if send.send_sequence <= tracker.accepted_sequence {
+            self.schedule_send_ack(shard_id, device, None);
+            return Ok(());
+        }
+        if send.send_sequence != tracker.next_sequence() {
+            if send.send_sequence > tracker.next_sequence() && !tracker.awaits_retransmission {
+                let message = tracker.request_retransmission(None);
+                self.state.connections.queue_message(connection_id, message);
+            }
+            return Ok(());
+        }
+
+        let unaccepted_count = tracker.unaccepted_sizes.len();
+        let recipient_count = send.recipients.len();
+        if self.context.cluster_map.feature_version < ruvo_shard::ACCOUNT_LOG_FEATURE_VERSION {
+            // A replica of version 0.1.0 would read the flags as an unknown push priority.
+            send.recipients
+                .iter_mut()
+                .for_each(|recipient| (recipient.keeps_members, recipient.writes_state) = (false, false));
+        }
+        let command = prepare_send(origin, send);
+        let size = command.encoded_len();
+        let (replica, load) = (self.shards.get_replica(shard_id), &mut self.state.registry.get_mut(shard_id).send_load);
+        let admission = if self.shards.get_shard_disk_level(shard_id) == DiskLevel::Normal {
+            let recipients = Recipients::new(&command.recipients);
+            admit_send(load, replica.shard().outbox(), recipients, unaccepted_count, self.context.now.instant).and_then(
+                |()| {
+                    let usage = Usage::build_send(recipient_count, size, command.body.len());
+                    self.state.rate_limiter.charge_account(device.account_id, usage, self.context)
+                },
+            )
+        } else {
+            Err(build_disk_error(shard_id))
+        };
+        if let Err(refusal) = admission {
+            let message = tracker.request_retransmission(Some(refusal));
+            self.state.connections.queue_message(connection_id, message);
+            self.context.counters.refused_send_count += 1;
+            return Ok(());
+        }
+        load.unaccepted_count += 1;
+        load.unaccepted_bytes += size;
+        tracker.unaccepted_sizes.push_back(size as u32);
+        tracker.awaits_retransmission = false;
+        if unaccepted_count == 0 && tracker.progressed_at.replace(self.context.now.instant).is_none() {
+            self.state.sending_connections.push(connection_id);
+        }
+        self.shards.submit_command(
+            replica.get_route_key(),
+            command::Kind::AcceptSend(command),
+            self.context.now.instant,
+        );
+        Ok(())
+    }
+
+    pub fn handle_send_accepted(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
+        let devices = self.state.registry.get_mut(shard_id);
+        devices.send_load.accepted_count += 1;
+        let Some(session) = devices.find_connection(device).and_then(|id| self.state.connections.get_session(id))
+        else {
+            return;
+        };
+        let tracker = &mut session.sends;
+        tracker.release_through(send_sequence, &mut devices.send_load);
+        tracker.accepted_sequence = send_sequence;
+        tracker.has_unreported_acceptance = true;
+        tracker.progressed_at = tracker.progressed_at.map(|_| self.context.now.instant);
+        self.context.counters.accepted_send_count += 1;
+    }
+
+    pub fn handle_send_deferred(&mut self, shard_id: ShardId, device: DeviceAddress, reason: &str) {
+        if let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) {
+            self.context.counters.refused_send_count += 1;
+            self.abandon_unaccepted_sends(connection_id, Some(build_overload_error(reason)));
+        }
+    }
+
+    /// Makes the device's next frame include a `SendAck`, with the result of `result_sequence` if one is given.
+    pub fn schedule_send_ack(&mut self, shard_id: ShardId, device: DeviceAddress, result_sequence: Option<u64>) {
+        let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
+        self.state.connections.schedule_write(connection_id);
+        if let Some(session) = self.state.connections.get_session(connection_id) {
+            session.sends.schedule_ack(result_sequence);
+        }
+    }
+
+    /// Tells a device that pings of its sends that are accepted and wait for another shard. Only a completion causes a
+    /// `SendAck` otherwise, and the device would wait for that before it confirms a removal.
+    pub(super) fn report_accepted_sends(&mut self, connection_id: ConnectionId) {
+        let Some(session) = self.state.connections.get_session(connection_id) else { return };
+        if session.sends.has_unreported_acceptance {
+            session.sends.schedule_ack(None);
+            self.state.connections.schedule_write(connection_id);
+        }
+    }
+
+    pub(super) fn write_send_ack(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
+        let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(()) };
+        if !std::mem::take(&mut session.sends.needs_ack) {
+            return Ok(());
+        }
+        session.sends.has_unreported_acceptance = false;
+        let device = session.load_device(self.shards)?;
+        let result_sequences = std::mem::take(&mut session.sends.unreported_result_sequences);
+        let ack = device.sends.build_ack(|sequence| result_sequences.contains(&sequence));
+        self.context.output.write_device_message(connection_id, server_message::Kind::SendAck(ack));
+        Ok(())
+    }
+
+    /// Asks the device for its unaccepted sends again, if it has any. The shard drops those that were not lost.
+    pub(super) fn abandon_unaccepted_sends(&mut self, connection_id: ConnectionId, refusal: Option<Error>) {
+        let Some(session) = self.state.connections.get_session(connection_id) else { return };
+        if !session.sends.unaccepted_sizes.is_empty() {
+            let devices = self.state.registry.get_mut(session.shard_id);
+            session.sends.release_through(u64::MAX, &mut devices.send_load);
+            let message = session.sends.request_retransmission(refusal);
+            self.state.connections.queue_message(connection_id, message);
+        }
+    }
+
+    /// Repairs the connections whose sends have stalled.
+    pub fn check_sending_connections(&mut self) {
+        let now = self.context.now.instant;
+        let mut connection_ids = std::mem::take(&mut self.state.sending_connections);
+        connection_ids.retain(|&connection_id| {
+            let Some(session) = self.state.connections.get_session(connection_id) else { return false };
+            if session.sends.unaccepted_sizes.is_empty() {
+                session.sends.progressed_at = None;
+                return false;
+            }
+            let (shard_id, stall) = (session.shard_id, now - session.sends.progressed_at.unwrap_or(now));
+            if self.shards.get_replica(shard_id).is_unavailable_for(ELECTION_TIMEOUT, now) {
+                self.redirect_connection(connection_id, shard_id, true);
+            } else if stall >= RETRANSMIT_TIMEOUT {
+                self.abandon_unaccepted_sends(connection_id, None);
+            } else if stall >= STALL_TIMEOUT {
+                let key = self.shards.get_replica(shard_id).get_route_key();
+                self.routing().search_leader(key);
+            }
+            true
+        });
+        self.state.sending_connections = connection_ids;
+    }
+
+    /// Adapts the admission window of each replica. Call it at every tick.
+    pub fn update_send_windows(&mut self) {
+        for (shard_id, devices) in self.state.registry.iter_mut() {
+            devices
+                .send_load
+                .update_window(self.shards.get_replica(shard_id).shard().outbox(), self.context.now.instant);
+        }
+    }
+}
+
+/// Refuses a send for now, before it costs a log entry. Its connection already has `unaccepted_count` sends.
+fn admit_send(
+    load: &mut SendLoad,
+    outbox: &Outbox,
+    mut recipients: Recipients<'_>,
+    unaccepted_count: usize,
+    now: Instant,
+) -> Result<(), Error> {
+    if !load.has_capacity(unaccepted_count, outbox.operation_count()) {
+        let error = build_overload_error("too many sends of the shard are in flight");
+        Err(error.with_retry_delay(load.schedule_retry(now)))
+    } else if load.unaccepted_bytes
+        >= if unaccepted_count > 0 { MAX_UNACCEPTED_BYTES / 2 } else { MAX_UNACCEPTED_BYTES }
+    {
+        Err(build_overload_error("too many sends wait for the shard's log"))
+    } else if outbox.total_bytes() >= MAX_DESTINATION_BYTES
+        && recipients.any(|recipient| outbox.get_queued_bytes(recipient.account_id) >= MAX_DESTINATION_BYTES)
+    {
+        Err(build_overload_error("too many sends wait for a recipient's shard"))
+    } else {
+        Ok(())
+    }
+}
+
+fn build_overload_error(reason: &str) -> Error {
+    Error::new(ErrorCode::Overloaded, reason).with_retry_delay(MIN_RETRY_DELAY)
+}

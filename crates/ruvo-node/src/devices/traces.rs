@@ -1,0 +1,153 @@
+//! The latest steps of the sends with a trace ID, as this node applied them while it led their shards.
+
+use std::collections::VecDeque;
+
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, NodeId, ShardId};
+use ruvo_shard::TraceStep;
+use ruvo_storage::StorageError;
+use serde::{Deserialize, Serialize};
+
+use super::DevicesView;
+use crate::error::NodeError;
+
+/// Oldest first.
+pub type Traces = VecDeque<TraceRecord>;
+
+#[derive(Clone, Copy)]
+pub struct TraceRecord {
+    trace_id: u64,
+    wall_time_ms: u64,
+    step: TraceStep,
+}
+
+/// One step of a send.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TraceEntry {
+    /// The node that led the shard.
+    pub node_id: NodeId,
+    /// That node's Unix time.
+    pub time_ms: u64,
+    /// The ID of the step's device, if it has one and the node still has its shard.
+    pub device_id: Option<DeviceId>,
+    /// The step.
+    #[serde(flatten)]
+    pub event: TraceEvent,
+}
+
+/// What happened, and what has become of it since. The latter is `None` if the node no longer has the device's shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum TraceEvent {
+    /// The sender's shard committed the send.
+    Accepted { device: DeviceAddress, send_sequence: u64, stage: Option<SendStage> },
+    /// A recipient's shard committed the envelope.
+    Appended { device: DeviceAddress, sequence: u64, state: Option<EnvelopeState> },
+    /// A recipient has blocked the sender.
+    Blocked { account_id: AccountId },
+    /// A recipient does not exist or was deleted.
+    Undeliverable { account_id: AccountId },
+}
+
+/// How far an accepted send has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SendStage {
+    /// It broke a limit, and reached no mailbox.
+    Refused,
+    /// A recipient's shard has not committed it yet.
+    Forwarding,
+    /// It is in all of its mailboxes.
+    Complete,
+}
+
+/// What has become of an envelope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EnvelopeState {
+    /// The device has not acknowledged it, and is not connected to this node.
+    Waiting,
+    /// The device has not acknowledged it, although it is connected.
+    Unacknowledged,
+    /// The device has stored it, or has confirmed that it expired.
+    Acknowledged,
+    /// It passed the retention period.
+    Expired,
+    /// The device was revoked, or its account was deleted.
+    Revoked,
+}
+
+impl DevicesView<'_> {
+    pub fn trace_sends(&mut self, trace_id: u64) -> Result<Vec<TraceEntry>, NodeError> {
+        let records: Vec<_> = self.state.traces.iter().filter(|record| record.trace_id == trace_id).copied().collect();
+        let mut entries = Vec::new();
+        for TraceRecord { wall_time_ms, step, .. } in records {
+            let event = match step {
+                TraceStep::Accepted { device, send_sequence, is_refused } => {
+                    let stage =
+                        if is_refused { Some(SendStage::Refused) } else { self.find_send_stage(device, send_sequence) };
+                    TraceEvent::Accepted { device, send_sequence, stage }
+                }
+                TraceStep::Appended { device, sequence } => {
+                    TraceEvent::Appended { device, sequence, state: self.find_envelope_state(device, sequence)? }
+                }
+                TraceStep::Blocked { account_id } => TraceEvent::Blocked { account_id },
+                TraceStep::Undeliverable { account_id } => TraceEvent::Undeliverable { account_id },
+            };
+            let device_id = match event {
+                TraceEvent::Accepted { device, .. } | TraceEvent::Appended { device, .. } => {
+                    self.find_device_id(device)?
+                }
+                TraceEvent::Blocked { .. } | TraceEvent::Undeliverable { .. } => None,
+            };
+            entries.push(TraceEntry { node_id: self.context.node_id, time_ms: wall_time_ms, device_id, event });
+        }
+        Ok(entries)
+    }
+
+    pub fn record_trace_step(&mut self, trace_id: u64, step: TraceStep) {
+        if self.state.traces.len() >= self.context.options.trace_capacity && self.state.traces.pop_front().is_none() {
+            return;
+        }
+        self.state.traces.push_back(TraceRecord {
+            trace_id,
+            wall_time_ms: self.context.estimate_cluster_time_ms(),
+            step,
+        });
+    }
+
+    fn find_send_stage(&self, device: DeviceAddress, send_sequence: u64) -> Option<SendStage> {
+        let outbox = self.shards.get_replica(self.find_home_shard(device)?).shard().outbox();
+        Some(if outbox.contains_send(device, send_sequence) { SendStage::Forwarding } else { SendStage::Complete })
+    }
+
+    fn find_envelope_state(
+        &mut self,
+        address: DeviceAddress,
+        sequence: u64,
+    ) -> Result<Option<EnvelopeState>, StorageError> {
+        let Some(shard_id) = self.find_home_shard(address) else { return Ok(None) };
+        let shard = self.shards.get_shard_mut(shard_id);
+        let Some(account) = shard.load_account(address.account_id)? else { return Ok(None) };
+        let Some(device) = account.find_device(address.device_index) else { return Ok(Some(EnvelopeState::Revoked)) };
+        let trimmed_sequence = device.mailbox.trimmed_sequence();
+        Ok(Some(if sequence <= trimmed_sequence {
+            EnvelopeState::Acknowledged
+        } else if sequence <= trimmed_sequence + shard.count_expired_envelopes(address)? {
+            EnvelopeState::Expired
+        } else if self.state.registry.get(shard_id).find_connection(address).is_some() {
+            EnvelopeState::Unacknowledged
+        } else {
+            EnvelopeState::Waiting
+        }))
+    }
+
+    fn find_device_id(&self, device: DeviceAddress) -> Result<Option<DeviceId>, StorageError> {
+        self.find_home_shard(device)
+            .map_or(Ok(None), |shard_id| self.shards.get_replica(shard_id).shard().find_device_id(device))
+    }
+
+    fn find_home_shard(&self, device: DeviceAddress) -> Option<ShardId> {
+        self.shards.find_local_shard(device.account_id.shard_hash())
+    }
+}

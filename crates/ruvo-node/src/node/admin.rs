@@ -1,0 +1,90 @@
+//! An operator's commands, and the runtime's reports about the machine.
+
+use ruvo_controller::{CONTROLLER_SHARD_ID, Command, CommandError};
+use ruvo_protocol::{Now, ShardId};
+use ruvo_replication::{ForceRecoveryError, RecoveryPlan, RecoveryScope};
+
+use super::Node;
+use crate::control::DiscardedHistory;
+use crate::devices::TraceEntry;
+use crate::error::NodeError;
+use crate::shards::AccountStateChange;
+
+impl Node {
+    /// Reports the space of the data directory's file system. Call it about once per second, and when it falls quickly.
+    pub fn handle_disk_space(&mut self, available_bytes: u64, total_bytes: u64) {
+        self.shards().handle_disk_space(available_bytes, total_bytes);
+    }
+
+    /// Submits `change` to the account's shard, and returns false if the node's map has an earlier feature version. The
+    /// submission may be lost.
+    pub fn submit_account_state(&mut self, change: AccountStateChange, now: Now) -> bool {
+        self.context.now = now;
+        self.shards().submit_account_state(change)
+    }
+
+    /// Hands over leadership, and redirects new logins and then the connected devices.
+    pub fn begin_shutdown(&mut self) {
+        self.devices.begin_shutdown();
+        self.context.replication.begin_shutdown();
+    }
+
+    /// Whether the node has handed over its leaderships, and is redirecting its devices or has done so.
+    pub fn is_draining(&self) -> bool {
+        self.devices.is_draining()
+    }
+
+    /// Whether the process can exit without any device noticing.
+    pub fn is_drained(&self) -> bool {
+        self.devices.is_drained()
+    }
+
+    /// Returns the remembered steps of the sends with `trace_id`, oldest first.
+    pub fn trace_sends(&mut self, trace_id: u64) -> Result<Vec<TraceEntry>, NodeError> {
+        self.devices().trace_sends(trace_id)
+    }
+
+    /// Proposes an operator's `command`, and returns false if this node is not the controller's leader.
+    ///
+    /// The proposal can be lost, so repeat the command until a map shows its result.
+    pub fn change_cluster(&mut self, command: &Command, now: Now) -> Result<bool, CommandError> {
+        self.context.now = now;
+        self.control().change_cluster(command)
+    }
+
+    /// Reports the size of the node's store, from which the size of each shard is estimated.
+    pub fn handle_store_size(&mut self, stored_bytes: u64) {
+        self.control.handle_store_size(stored_bytes);
+    }
+
+    /// Gives up those replicas of `shard_ids` that have a conflict or that the map does not list. Without `shard_ids`,
+    /// gives up the whole disk if it conflicts with another bootstrap. The node can then rejoin the others.
+    pub fn discard_conflicting_history(&mut self, shard_ids: &[ShardId]) -> DiscardedHistory {
+        self.control().discard_conflicting_history(shard_ids)
+    }
+
+    /// Ends the wait of a shard that cannot recover safely, at the risk of losing acknowledged operations.
+    pub fn force_recovery(
+        &mut self,
+        shard_id: ShardId,
+        scope: RecoveryScope,
+        dry_run: bool,
+        now: Now,
+    ) -> Result<RecoveryPlan, ForceRecoveryError> {
+        self.control().force_recovery(shard_id, scope, dry_run, now)
+    }
+
+    /// Whether the map or a peer says that this node was removed from the cluster. Its process should then exit.
+    pub fn is_removed(&self) -> bool {
+        self.control.is_removed(&self.context)
+    }
+
+    /// Begins a checkpoint of `shard_id` as soon as none is in progress. Panics if the node has no such replica.
+    pub fn request_checkpoint(&mut self, shard_id: ShardId) {
+        if shard_id == CONTROLLER_SHARD_ID {
+            self.control.request_checkpoint();
+        } else {
+            self.shards.request_checkpoint(shard_id);
+        }
+    }
+}

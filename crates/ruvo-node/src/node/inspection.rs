@@ -1,0 +1,109 @@
+//! Collects the status of the node and of an account from the components.
+
+use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
+use ruvo_protocol::{AccountId, DeviceAddress};
+
+use super::Node;
+use crate::error::NodeError;
+use crate::peer_wire::DiskLevel;
+use crate::status::{AccountStatus, MailboxStatus, NodeStatus, ShardStatus};
+use crate::timing::FOLLOWER_SILENCE_TIMEOUT;
+
+impl Node {
+    /// Returns the node's status.
+    pub fn status(&self) -> NodeStatus {
+        let describe_group = |shard_id, epoch| ShardStatus {
+            shard_id,
+            replica: self.context.replication.replica_status(shard_id),
+            voters: self.context.replication.configuration(shard_id).list_voters().collect(),
+            range: self.context.replication.configuration(shard_id).range(),
+            configuration_version: self.context.replication.configuration(shard_id).version(),
+            is_unlisted: self.control.is_replica_unlisted(shard_id, &self.context),
+            is_splitting: false,
+            epoch,
+            outbox_operation_count: 0,
+            oldest_outbox_position: None,
+            connected_account_count: 0,
+            unstored_bytes: 0,
+        };
+        let shards = self.shards.list_replicas().map(|(shard_id, replica)| ShardStatus {
+            outbox_operation_count: replica.shard().outbox().operation_count(),
+            oldest_outbox_position: replica.shard().outbox().oldest_position(),
+            is_splitting: replica.is_splitting() || self.context.replication.has_unapplied_split(shard_id),
+            connected_account_count: self.devices.count_connected_accounts(shard_id),
+            unstored_bytes: replica.shard().modified_bytes() + replica.shard().checkpoint_bytes(),
+            ..describe_group(shard_id, replica.shard().epoch())
+        });
+        let controller = self.control.find_controller_epoch().map(|epoch| describe_group(CONTROLLER_SHARD_ID, epoch));
+        let shards: Vec<ShardStatus> = shards.chain(controller).collect();
+        let is_ready = |shard: &ShardStatus| {
+            shard.is_available() && !shard.replica.is_commit_stalled && shard.voters.contains(&self.context.node_id)
+        };
+        let has_group = |group: &ShardInfo| match group.parent_version {
+            Some(_) => self.shards.find_local_shard(group.first_hash).is_some(),
+            None => shards.iter().any(|shard| shard.shard_id == group.shard_id),
+        };
+        let is_complete = self.control.is_stored_map_confirmed()
+            && self.context.cluster_map.list_node_groups(self.context.node_id).all(has_group);
+        let list_followers = |is_silent| {
+            let silences = self.context.replication.list_follower_silences();
+            silences
+                .filter(|&(_, silence)| (silence >= FOLLOWER_SILENCE_TIMEOUT) == is_silent)
+                .map(|(id, _)| id)
+                .collect()
+        };
+        NodeStatus {
+            node_id: self.context.node_id,
+            ready: is_complete
+                && !self.control.is_stopped()
+                && !self.control.has_just_rebooted(self.context.now.instant)
+                && shards.iter().all(is_ready),
+            map_version: self.context.cluster_map.version,
+            is_map_unconfirmed: !self.control.is_stored_map_confirmed(),
+            history_id: self.context.cluster_map.find_history_id().or(self.context.output.bootstrap_id),
+            bootstrap_conflict: self.control.describe_conflict(&self.context.cluster_map),
+            awaited_node: self.control.find_awaited_node(&self.context),
+            leader_count: self.shards.count_led_shards(),
+            connection_count: self.devices.connection_count(),
+            is_disk_low: self.shards.get_node_disk_level(self.context.node_id) != DiskLevel::Normal,
+            silent_followers: list_followers(true),
+            responsive_followers: list_followers(false),
+            counters: self.context.counters,
+            replication: self.context.replication.counters(),
+            shards,
+        }
+    }
+
+    /// Returns the account, unless it does not exist or its home shard has no replica on this node.
+    pub fn inspect_account(&mut self, account_id: AccountId) -> Result<Option<AccountStatus>, NodeError> {
+        let Some(shard_id) = self.shards.find_local_shard(account_id.shard_hash()) else { return Ok(None) };
+        let shard = self.shards.get_shard_mut(shard_id);
+        let Some(account) = shard.load_account(account_id)? else { return Ok(None) };
+        let mailboxes = account.devices().iter().map(|device| MailboxStatus {
+            device_index: device.index,
+            device_id: None,
+            trimmed_sequence: device.mailbox.trimmed_sequence(),
+            last_sequence: device.mailbox.last_sequence(),
+            expired_count: 0,
+            waiting_count: device.mailbox.last_sequence() - device.mailbox.trimmed_sequence(),
+            accepted_send_sequence: device.sends.accepted_sequence,
+            pending_send_count: device.sends.pending_sequences.len(),
+            has_push_token: device.push_token.is_some(),
+        });
+        let mut status = AccountStatus {
+            shard_id,
+            state: Some(account.state()),
+            state_change_id: account.state_change_id(),
+            device_list_version: account.device_list_version(),
+            blocked_account_count: account.blocked_account_count(),
+            mailboxes: mailboxes.collect(),
+        };
+        for mailbox in &mut status.mailboxes {
+            let device = DeviceAddress { account_id, device_index: mailbox.device_index };
+            mailbox.device_id = shard.find_device_id(device)?;
+            mailbox.expired_count = shard.count_expired_envelopes(device)?;
+            mailbox.waiting_count -= mailbox.expired_count;
+        }
+        Ok(Some(status))
+    }
+}

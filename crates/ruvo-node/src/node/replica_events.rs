@@ -1,0 +1,158 @@
+//! Dispatches the events of replication, and those of the entries that the shards apply.
+
+use bytes::Bytes;
+use ruvo_controller::CONTROLLER_SHARD_ID;
+use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_replication::{Event, StateReader};
+use ruvo_shard::ShardEvent;
+use ruvo_storage::StorageError;
+
+use super::Node;
+use crate::effect::{Effect, JobOutput, JobResult};
+use crate::peer_wire::peer_message;
+use crate::shards::ReadWaiter;
+
+impl Node {
+    pub(super) fn handle_replication_events(&mut self) -> Result<(), StorageError> {
+        while let Some(event) = self.context.replication.poll_event() {
+            if matches!(
+                event,
+                Event::StateLoaded { .. } | Event::ConfigurationChanged { .. } | Event::ReplicaRemoved { .. }
+            ) {
+                self.control.request_reconciliation();
+            }
+            match event {
+                _ if event.get_shard() == Some(CONTROLLER_SHARD_ID) => self.control().handle_controller_event(event)?,
+                Event::SendToPeer { node, message } => {
+                    self.context.output.send_to_peer(node, peer_message::Kind::Replication(message));
+                }
+                Event::RunJob(job) => {
+                    let job = job.map(|result| JobResult(JobOutput::Replication(result)));
+                    self.context.output.effects.push_back(Effect::RunJob(job));
+                }
+                Event::StateLoaded { shard, state, epoch, range } => {
+                    self.load_replica(shard, range.expect("a shard has a range"), state, epoch)?;
+                }
+                Event::Committed { shard, data, .. } => self.apply_entry(shard, data)?,
+                Event::EpochChanged { shard, epoch } => {
+                    self.shards.apply_epoch(shard, epoch);
+                    self.handle_new_epoch(shard);
+                }
+                Event::StatusChanged { shard } => self.update_replica_status(shard),
+                Event::ReadIndexReached { shard, request_id } => self.resume_read_waiters(shard, request_id)?,
+                Event::CheckpointRequired { shard } => self.shards.request_checkpoint(shard),
+                Event::CheckpointCompleted { shard } => self.shards().complete_checkpoint(shard),
+                Event::ConfigurationChanged { shard } => self.shards().update_replica_nodes(shard),
+                Event::SplitCommitted { shard, child, child_range } => {
+                    self.shards().handle_split_committed(shard, child, child_range)
+                }
+                Event::ReplicaRemoved { shard } => {
+                    self.devices().detach_replica(shard);
+                    self.shards().remove_replica(shard);
+                }
+                Event::ReplicaRequested { shard, requester } => self.control().handle_replica_request(shard, requester),
+                Event::PeersChanged => self.context.output.effects.push_back(Effect::UpdatePeers),
+            }
+        }
+        self.devices().abandon_handovers();
+        Ok(())
+    }
+
+    fn handle_new_epoch(&mut self, shard_id: ShardId) {
+        self.devices().redirect_shard_connections(shard_id);
+        self.shards().reset_streams(shard_id);
+    }
+
+    fn apply_entry(&mut self, shard_id: ShardId, entry: Bytes) -> Result<(), StorageError> {
+        let mut events = std::mem::take(&mut self.shard_events);
+        self.shards.apply_entry(shard_id, entry, &mut events)?;
+        // Most followers have no connections, and only the leader answers other nodes.
+        let is_leader = self.shards.get_replica(shard_id).is_leader();
+        if !is_leader && self.devices.count_connected_accounts(shard_id) == 0 {
+            events.retain(|event| matches!(event, ShardEvent::RollbackProved | ShardEvent::Diverged));
+        }
+        self.devices().prefetch_event_connections(shard_id, &events);
+        for event in events.drain(..) {
+            match event {
+                ShardEvent::MailboxesExtended { account_id, is_bulk } => {
+                    self.devices().schedule_deliveries(shard_id, account_id, is_bulk);
+                }
+                ShardEvent::DevicesChanged { account_id } => {
+                    self.devices().check_account_connections(shard_id, account_id)?
+                }
+                ShardEvent::AccountStateSet { account_id } => {
+                    self.devices().handle_account_state(shard_id, account_id)?
+                }
+                ShardEvent::BlocksChanged { account_id } => self.devices().report_changed_blocks(shard_id, account_id),
+                ShardEvent::SendAccepted { device, send_sequence } => {
+                    self.devices().handle_send_accepted(shard_id, device, send_sequence);
+                }
+                ShardEvent::SendCompleted { device, send_sequence, has_result } => {
+                    self.devices().schedule_send_ack(shard_id, device, has_result.then_some(send_sequence));
+                }
+                ShardEvent::SendMismatched { device } => self.devices().schedule_send_ack(shard_id, device, None),
+                ShardEvent::SendDeferred { device, reason } => {
+                    self.devices().handle_send_deferred(shard_id, device, reason)
+                }
+                ShardEvent::Diverged => {
+                    self.shards().discard_diverged_replica(shard_id);
+                    self.update_replica_status(shard_id);
+                    self.devices().redirect_shard_connections(shard_id);
+                }
+                ShardEvent::RollbackProved => {
+                    tracing::warn!(%shard_id, "another shard proved that this one was rolled back; its devices will resync");
+                    self.handle_new_epoch(shard_id);
+                }
+                ShardEvent::ForwardApplied(ack) if is_leader => {
+                    let node_id = NodeId(ack.header.map_or(0, |header| header.source_node_id));
+                    self.routing().send_to_node(node_id, peer_message::Kind::ForwardAck(ack));
+                }
+                ShardEvent::RequestCompleted { node_id, response } if is_leader => {
+                    self.routing().send_to_node(node_id, peer_message::Kind::Response(response));
+                }
+                ShardEvent::WakeUpRequested(wake_up) if is_leader => self.devices().request_wake_up(shard_id, wake_up),
+                ShardEvent::Traced { trace_id, step } if is_leader => self.devices().record_trace_step(trace_id, step),
+                ShardEvent::ForwardApplied(_)
+                | ShardEvent::RequestCompleted { .. }
+                | ShardEvent::WakeUpRequested(_)
+                | ShardEvent::Traced { .. } => {}
+            }
+        }
+        self.shard_events = events;
+        self.shards().forward_new_items(shard_id);
+        Ok(())
+    }
+
+    fn load_replica(
+        &mut self,
+        shard_id: ShardId,
+        range: HashRange,
+        state: StateReader,
+        epoch: u64,
+    ) -> Result<(), StorageError> {
+        let split = self.shards().find_completed_split(shard_id);
+        if split.is_none() && self.shards.find_replica(shard_id).is_some() {
+            self.devices().detach_replica(shard_id);
+        }
+        self.shards().load_replica(shard_id, range, state, epoch)?;
+        self.devices().attach_replica(shard_id, split);
+        self.update_replica_status(shard_id);
+        Ok(())
+    }
+
+    pub(super) fn update_replica_status(&mut self, shard_id: ShardId) {
+        self.shards().update_replica_status(shard_id);
+        self.devices().schedule_migration(shard_id);
+    }
+
+    fn resume_read_waiters(&mut self, shard_id: ShardId, check_id: u64) -> Result<(), StorageError> {
+        for waiter in self.shards.complete_read_check(shard_id, check_id) {
+            match waiter {
+                ReadWaiter::Login(connection_id) => self.devices.complete_login_check(connection_id),
+                ReadWaiter::Mailbox(connection_id) => self.devices().complete_mailbox_check(connection_id)?,
+                ReadWaiter::Query(node_id, request) => self.shards().answer_query(shard_id, node_id, *request)?,
+            }
+        }
+        Ok(())
+    }
+}

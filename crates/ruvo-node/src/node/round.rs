@@ -1,0 +1,188 @@
+//! The order of the steps in a round and in a tick.
+
+use std::time::Instant;
+
+use ruvo_protocol::Now;
+use ruvo_storage::StorageError;
+
+use super::{Node, check_feature_version};
+use crate::effect::{Effect, JobOutput, JobResult};
+use crate::error::NodeError;
+use crate::timing::TICK_INTERVAL;
+
+impl Node {
+    /// Handles the result of an [`Effect::RunJob`].
+    pub fn handle_job_result(&mut self, result: Result<JobResult, StorageError>, now: Now) {
+        self.context.now = now;
+        match result {
+            Ok(JobResult(JobOutput::Replication(result))) => self.context.replication.handle_job_result(result, now),
+            Ok(JobResult(JobOutput::Page { connection_id, page })) => self.devices.add_page(connection_id, page),
+            Ok(JobResult(JobOutput::PeekPage { pending, page })) => {
+                self.failure = self.failure.take().or_else(|| self.shards().advance_peek(pending, Some(page)).err());
+            }
+            Ok(JobResult(JobOutput::MailboxSenders { source, senders })) => {
+                self.shards().complete_sender_scan(source, senders)
+            }
+            Ok(JobResult(JobOutput::MapStored)) => {}
+            Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
+            Err(error) => self.record_failure(Err(error)),
+        }
+    }
+
+    /// Runs the timers that are due. It may be called early.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.context.now = now;
+        self.context.replication.handle_timeout(now);
+        if now.instant >= self.next_tick_at {
+            self.next_tick_at = now.instant + TICK_INTERVAL;
+            self.run_tick();
+        }
+    }
+
+    /// Returns when the next round is due without input. It is in the past while bounded work remains.
+    pub fn poll_timeout(&self) -> Instant {
+        let has_work = self.devices.has_work()
+            || self.control.is_reconciliation_due(&self.context.cluster_map)
+            || self.shards.can_start_read_check()
+            || !self.context.output.local_messages.is_empty();
+        if has_work {
+            return self.context.now.instant;
+        }
+        let deadline = self.next_tick_at.min(self.context.replication.poll_timeout());
+        [self.shards.find_submission_deadline(), self.context.output.batch_deadline]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Instant::min)
+    }
+
+    /// Proposes the round's input and starts its WAL append, so that the disk works during the rest of the round. Calling
+    /// it before [`Self::flush`] is optional, and its errors are as fatal.
+    pub fn start_append(&mut self, now: Now) -> Result<(), NodeError> {
+        self.begin_flush(now)?;
+        self.route_commands()?;
+        self.context.replication.start_append();
+        Ok(self.handle_replication_events()?)
+    }
+
+    /// Sends the acknowledgements that a job's result has released, without waiting for the next [`Self::flush`], which
+    /// must still follow. Calling it is optional, and its errors are as fatal.
+    pub fn flush_acknowledgements(&mut self, now: Now) -> Result<(), NodeError> {
+        self.begin_flush(now)?;
+        self.context.replication.start_append();
+        self.context.replication.send_messages(now);
+        self.handle_replication_events()?;
+        self.context.output.finish_peer_frames(now.instant);
+        Ok(())
+    }
+
+    /// Ends a round. After an error the process must exit, without running further effects.
+    pub fn flush(&mut self, now: Now) -> Result<(), NodeError> {
+        self.begin_flush(now)?;
+        self.propose_and_apply()?;
+        self.propose_follow_up_commands()?;
+        self.advance_logins()?;
+        self.write_peer_frames()?;
+        Ok(self.write_device_frames()?)
+    }
+
+    /// Returns the next effect of the last flush.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.context.output.effects.pop_front()
+    }
+
+    fn begin_flush(&mut self, now: Now) -> Result<(), NodeError> {
+        self.context.now = now;
+        self.control.check_discard(now.instant)?;
+        self.failure.take().map_or_else(|| check_feature_version(&self.context.cluster_map), |error| Err(error.into()))
+    }
+
+    /// Proposes the queued commands, and applies the entries that have committed.
+    fn propose_and_apply(&mut self) -> Result<(), StorageError> {
+        self.route_commands()?;
+        self.context.replication.flush(self.context.now);
+        self.handle_replication_events()?;
+        self.shards().advance_checkpoints();
+        Ok(())
+    }
+
+    /// Proposes what applying has caused, such as forwards and their answers, so that it leaves in the same round.
+    fn propose_follow_up_commands(&mut self) -> Result<(), StorageError> {
+        self.propose_and_apply()
+    }
+
+    fn advance_logins(&mut self) -> Result<(), StorageError> {
+        self.devices().advance_checked_logins()?;
+        self.handle_replication_events()
+    }
+
+    fn write_peer_frames(&mut self) -> Result<(), StorageError> {
+        self.repeat_lost_messages()?;
+        self.routing().send_probes();
+        self.context.output.finish_peer_frames(self.context.now.instant);
+        Ok(())
+    }
+
+    fn write_device_frames(&mut self) -> Result<(), StorageError> {
+        self.devices().write_scheduled_connections()?;
+        self.devices().advance_catch_up()
+    }
+
+    fn route_commands(&mut self) -> Result<(), StorageError> {
+        while let Some(message) = self.context.output.local_messages.pop_front() {
+            self.handle_peer_message(self.context.node_id, message);
+        }
+        self.reconcile_with_map();
+        self.control().send_control_messages();
+        self.control().advance_controller();
+        self.repeat_lost_messages()?;
+        self.shards().flush_submissions();
+        self.shards().start_read_checks();
+        Ok(())
+    }
+
+    pub(super) fn reconcile_with_map(&mut self) {
+        if self.control().adopt_new_map() {
+            self.routing().update_topology();
+            for shard_id in self.shards().update_destinations() {
+                self.update_replica_status(shard_id);
+            }
+            self.context.output.effects.push_back(Effect::UpdatePeers);
+        }
+        self.control().run_due_reconciliation();
+    }
+
+    /// Sends again whatever is unanswered by a shard whose leader changed or reconnected.
+    fn repeat_lost_messages(&mut self) -> Result<(), StorageError> {
+        while let Some(key) = self.routes.pop_changed_shard() {
+            self.shards().rewind_streams_to(key);
+            self.devices().repeat_unanswered_commands(key)?;
+        }
+        Ok(())
+    }
+
+    fn run_tick(&mut self) {
+        self.devices().update_send_windows();
+        self.devices().check_sending_connections();
+        self.shards().sweep_routes();
+        self.shards().check_streams();
+        self.shards().send_due_position_check();
+        self.devices().check_requests();
+        self.shards.reset_query_usage();
+        self.devices().redirect_from_unavailable_replicas();
+        self.devices().release_held_logins();
+        self.devices().advance_migrations();
+        self.shards().submit_time_entries();
+        self.context.send_due_clock_readings();
+        self.devices().close_expired_connections();
+        self.devices.sweep_rate_limits(self.context.now.instant);
+        let result = self.devices().wake_unresponsive_devices();
+        self.record_failure(result);
+        self.devices().advance_shutdown();
+        self.control().run_control_timers();
+    }
+
+    /// Keeps the first error for the next flush.
+    fn record_failure(&mut self, result: Result<(), StorageError>) {
+        self.failure = self.failure.take().or(result.err());
+    }
+}

@@ -1,0 +1,92 @@
+//! Decides when each shard writes a checkpoint, so that the node's memory stays bounded.
+
+use std::time::Instant;
+
+use ruvo_protocol::ShardId;
+use ruvo_replication::CheckpointPosition;
+
+use super::splits::SplitState;
+use super::{Shards, ShardsView};
+
+/// The accounts that one shard examines for eviction in a round.
+const EVICTION_STEP_COUNT: usize = 512;
+/// One step prepares this fraction of the account cache for a checkpoint's write, which takes about 0.2 ms.
+const CHECKPOINT_STEP_COUNT: usize = 512;
+
+pub enum CheckpointState {
+    Idle { began_at: Instant },
+    Delayed { began_at: Instant, position: CheckpointPosition },
+    Writing { began_at: Instant },
+}
+
+impl Shards {
+    /// Begins a checkpoint of `shard_id` as soon as none is in progress.
+    pub fn request_checkpoint(&mut self, shard_id: ShardId) {
+        self.get_replica_mut(shard_id).is_checkpoint_required = true;
+    }
+}
+
+impl ShardsView<'_> {
+    pub fn advance_checkpoints(&mut self) {
+        let (now, limit) = (self.context.now.instant, self.context.options.checkpoint_bytes);
+        let shards = || self.state.replicas.values().map(|replica| &replica.shard);
+        let modified_bytes: usize = shards().map(|shard| shard.modified_bytes()).sum();
+        let total_bytes = modified_bytes + shards().map(|shard| shard.checkpoint_bytes()).sum::<usize>();
+        // Taking only the largest shard staggers the checkpoints and makes their chunks large.
+        let largest_shard = self.state.replicas.iter().filter(|_| modified_bytes >= limit);
+        let largest_shard = largest_shard.max_by_key(|(_, replica)| replica.shard.modified_bytes()).map(|(&id, _)| id);
+        let is_short_of_memory = total_bytes >= limit * 5 / 2;
+        let step_count = if self.state.is_apply_paused { 1 } else { CHECKPOINT_STEP_COUNT };
+        let step_account_count = self.context.options.account_cache_capacity / step_count + 1;
+
+        for (&shard_id, replica) in &mut self.state.replicas {
+            let (shard, is_splitting) = (&mut replica.shard, replica.split.is_applying_paused());
+            shard.evict_accounts(EVICTION_STEP_COUNT);
+            if let CheckpointState::Idle { began_at } = replica.checkpoint
+                && (largest_shard == Some(shard_id)
+                    || replica.is_checkpoint_required
+                    || shard.has_reclamation_backlog()
+                    || (shard.modified_bytes() > 0 && now >= began_at + self.context.options.max_checkpoint_interval))
+            {
+                replica.is_checkpoint_required = false;
+                let position = self.context.replication.begin_checkpoint(shard_id);
+                if let SplitState::Committed { child_id, child_range } = replica.split {
+                    shard.begin_split_checkpoint(child_range);
+                    replica.split = SplitState::Storing { child_id, index: position.index() };
+                } else {
+                    shard.begin_checkpoint();
+                }
+                replica.checkpoint = CheckpointState::Delayed { began_at: now, position };
+            }
+            if let CheckpointState::Delayed { began_at, .. } = replica.checkpoint
+                && (is_short_of_memory || is_splitting || now >= began_at + self.context.options.checkpoint_delay)
+                && let Some(write) =
+                    shard.prepare_checkpoint_write(if is_splitting { usize::MAX } else { step_account_count })
+                && let CheckpointState::Delayed { position, .. } =
+                    std::mem::replace(&mut replica.checkpoint, CheckpointState::Writing { began_at })
+            {
+                self.context.replication.write_checkpoint(
+                    shard_id,
+                    position,
+                    Box::new(|state, writer| write.write(state, writer)),
+                );
+            }
+        }
+
+        let is_apply_paused = total_bytes >= limit * 3;
+        if is_apply_paused != std::mem::replace(&mut self.state.is_apply_paused, is_apply_paused) {
+            for &shard_id in self.state.replicas.keys() {
+                self.context.replication.set_apply_paused(shard_id, is_apply_paused);
+            }
+        }
+    }
+
+    pub fn complete_checkpoint(&mut self, shard_id: ShardId) {
+        let replica = self.state.get_replica_mut(shard_id);
+        let CheckpointState::Writing { began_at } = replica.checkpoint else {
+            panic!("shard {shard_id} completed a checkpoint that it was not writing");
+        };
+        replica.shard.complete_checkpoint();
+        replica.checkpoint = CheckpointState::Idle { began_at };
+    }
+}

@@ -1,0 +1,188 @@
+//! A leader streams its shard's outbox to each destination. Everything here is volatile: a new leader starts again
+//! from the logged progress, and the destination's watermark drops what it already has.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
+use ruvo_shard::format::{ForwardAck, command};
+
+use super::{Shards, ShardsView};
+use crate::routing::RouteKey;
+use crate::timing::{MAX_STALL_TIMEOUT, MAX_STREAM_RETRY_TIMEOUT, MIN_STREAM_RETRY_TIMEOUT, STALL_TIMEOUT};
+
+/// A batch ends with the item that reaches this size.
+const BATCH_BYTES: usize = 256 << 10;
+/// The stall timeout is at least this multiple of the mean time to an answer, up to [`MAX_STALL_TIMEOUT`].
+const ANSWER_TIME_MULTIPLIER: u32 = 4;
+/// How long an answer waits for other commands to share its entry. It delays `SendAck`, not delivery.
+const PROGRESS_DELAY: Duration = Duration::from_millis(2);
+/// The same while other answers are outstanding, so that an operation's destinations cost one entry instead of one each.
+const PARTIAL_PROGRESS_DELAY: Duration = Duration::from_millis(50);
+
+/// The streams of one source shard, by the first hash of their outbox queue. They end with their queues.
+pub type Streams = BTreeMap<u64, Stream>;
+
+pub struct Stream {
+    destination: RouteKey,
+    /// The node through which the last batch went, if it took two hops.
+    intermediate_node: Option<NodeId>,
+    sent_position: u64,
+    /// The end of the last batch that was answered. The answer may not be logged yet.
+    answered_position: u64,
+    /// The last answer, or the start of the wait for one.
+    silent_since: Instant,
+    /// The logged progress at the last tick, and when it last advanced or the stream started again.
+    progress: u64,
+    progressed_at: Instant,
+    retry_timeout: Duration,
+}
+
+impl Stream {
+    /// Whether it has batches without an answer, or has yet to find a leader for its first.
+    fn is_waiting(&self) -> bool {
+        self.sent_position == 0 || self.answered_position < self.sent_position
+    }
+}
+
+impl Shards {
+    /// Returns the time without an answer after which the node searches for a shard's leader. It grows with the load.
+    pub fn compute_stall_timeout(&self) -> Duration {
+        (self.forward_answer_time * ANSWER_TIME_MULTIPLIER).clamp(STALL_TIMEOUT, MAX_STALL_TIMEOUT)
+    }
+}
+
+impl ShardsView<'_> {
+    /// Sends what the entries just applied added to the shard's outbox.
+    pub fn forward_new_items(&mut self, shard_id: ShardId) {
+        let mut first_hashes = Vec::new();
+        let replica = self.state.get_replica_mut(shard_id);
+        replica.shard.outbox_mut().take_extended_queues(&mut first_hashes);
+        if replica.is_forwarding() {
+            first_hashes.into_iter().for_each(|first_hash| self.send_batches(shard_id, first_hash));
+        }
+    }
+
+    /// Starts every stream from its logged progress if this replica now forwards, and otherwise ends them.
+    pub fn reset_streams(&mut self, shard_id: ShardId) {
+        let replica = self.state.get_replica_mut(shard_id);
+        replica.streams.clear();
+        if replica.is_forwarding() {
+            for first_hash in replica.shard.outbox().list_waiting_queues() {
+                self.send_batches(shard_id, first_hash);
+            }
+        }
+    }
+
+    /// Starts the streams to `destination` again.
+    pub fn rewind_streams_to(&mut self, destination: RouteKey) {
+        self.rewind_streams(|stream| stream.destination == destination);
+    }
+
+    /// Starts the streams again whose last batch went through `intermediate_node`.
+    pub fn rewind_streams_through(&mut self, intermediate_node: NodeId) {
+        self.rewind_streams(|stream| stream.intermediate_node == Some(intermediate_node));
+    }
+
+    /// Starts the selected streams again, from their logged progress.
+    fn rewind_streams(&mut self, is_selected: impl Fn(&Stream) -> bool) {
+        let mut rewound = Vec::new();
+        for (&shard_id, replica) in &mut self.state.replicas {
+            let removed = replica.streams.extract_if(.., |_, stream| is_selected(stream));
+            rewound.extend(removed.map(|(first_hash, _)| (shard_id, first_hash)));
+        }
+        rewound.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
+    }
+
+    /// Submits a destination's answer to the log of its source.
+    pub fn handle_forward_ack(&mut self, ack: ForwardAck) {
+        let Some(header) = ack.header else { return };
+        let Some((source_range, destination_range)) = header.parse_ranges() else { return };
+        let (now, mut delay) = (self.context.now.instant, PROGRESS_DELAY);
+        if let Some(replica) =
+            self.state.find_led_shard(source_range.first).and_then(|id| self.state.replicas.get_mut(&id))
+        {
+            if let Some(stream) = replica.streams.get_mut(&destination_range.first) {
+                let answer_time = MAX_STALL_TIMEOUT.min(now - std::mem::replace(&mut stream.silent_since, now));
+                self.state.forward_answer_time = (self.state.forward_answer_time * 15 + answer_time) / 16;
+                stream.answered_position = stream.answered_position.max(header.last_position);
+            }
+            if replica.streams.values().any(Stream::is_waiting) {
+                delay = PARTIAL_PROGRESS_DELAY;
+            }
+        }
+        self.state.submissions.submit(RouteKey(source_range.first), command::Kind::RecordProgress(ack), now + delay);
+    }
+
+    /// Ends the streams that are complete, and repairs the stalled ones.
+    pub fn check_streams(&mut self) {
+        let (now, stall_timeout) = (self.context.now.instant, self.state.compute_stall_timeout());
+        let (mut rewound, mut stalled_keys) = (Vec::new(), Vec::new());
+        let mut routing = self.routes.as_view(self.context);
+        for (&shard_id, replica) in &mut self.state.replicas {
+            replica.streams.retain(|&first_hash, stream| {
+                let Some(progress) = replica.shard.outbox().find_progress(first_hash) else { return false };
+                let leader = routing.select_leader(stream.destination);
+                if progress != stream.progress {
+                    (stream.progress, stream.progressed_at, stream.retry_timeout) =
+                        (progress, now, MIN_STREAM_RETRY_TIMEOUT);
+                } else if now >= stream.progressed_at + stream.retry_timeout {
+                    if let Some(leader) = leader.filter(|_| stream.is_waiting()) {
+                        routing.avoid_hop(leader, stream.intermediate_node.unwrap_or(leader));
+                    }
+                    stream.retry_timeout = MAX_STREAM_RETRY_TIMEOUT.min(stream.retry_timeout * 2);
+                    (stream.sent_position, stream.answered_position, stream.progressed_at) = (0, 0, now);
+                    rewound.push((shard_id, first_hash));
+                } else if stream.is_waiting() && (leader.is_none() || now >= stream.silent_since + stall_timeout) {
+                    stalled_keys.push((stream.destination, now - stream.silent_since));
+                }
+                true
+            });
+        }
+        stalled_keys.into_iter().for_each(|(key, silence)| self.routing().search_silent_leader(key, silence));
+        rewound.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
+    }
+
+    /// Sends the rest of one queue, if it exists. Admission bounds a queue's size, so a stream needs no window.
+    fn send_batches(&mut self, shard_id: ShardId, first_hash: u64) {
+        let now = self.context.now.instant;
+        let replica = self.state.replicas.get_mut(&shard_id).expect("the source shard is local");
+        let Some(progress) = replica.shard.outbox().find_progress(first_hash) else { return };
+        let stream = replica.streams.entry(first_hash).or_insert_with(|| Stream {
+            destination: RouteKey(self.context.cluster_map.find_shard(first_hash).first_hash),
+            intermediate_node: None,
+            sent_position: 0,
+            answered_position: 0,
+            silent_since: now,
+            progress,
+            progressed_at: now,
+            retry_timeout: MIN_STREAM_RETRY_TIMEOUT,
+        });
+        let (destination, mut routing) = (stream.destination, self.routes.as_view(self.context));
+        let Some(leader) = routing.select_leader(destination) else {
+            return routing.search_leader(destination);
+        };
+        let intermediate_node = Some(routing.select_hop(leader)).filter(|&hop| hop != leader);
+        if !stream.is_waiting() {
+            stream.silent_since = now;
+        } else if intermediate_node != stream.intermediate_node {
+            // The new path may overtake the old one, and the destination ignores a batch that leaves a hole.
+            (stream.sent_position, stream.answered_position) = (0, 0);
+        }
+        stream.intermediate_node = intermediate_node;
+        while let Some(batch) =
+            replica.shard.build_forward_batch(first_hash, stream.sent_position, BATCH_BYTES, self.context.node_id)
+        {
+            let header = batch.header.unwrap_or_default();
+            stream.sent_position = header.last_position;
+            if header.branch_id != 0 {
+                self.state.submissions.submit(
+                    destination,
+                    command::Kind::RequireFeatureVersion(BRANCH_FEATURE_VERSION),
+                    now,
+                );
+            }
+            self.state.submissions.submit(destination, command::Kind::ApplyForward(batch), now);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Answers `PeekEnvelope` and `ListMailboxSenders` on the shard's leader, and reads the store outside the event loop.
+
+use ruvo_protocol::wire::{Error, ErrorCode, MailboxSenders, PeekEnvelope, response};
+use ruvo_protocol::{DeviceAddress, ShardId};
+use ruvo_shard::format::Origin;
+use ruvo_shard::{Page, PeekStatus};
+use ruvo_storage::{Job, JobQueue, StorageError};
+
+use super::ShardsView;
+use crate::effect::{Effect, JobOutput, JobResult, PendingPeek, QuerySource};
+
+/// The peeks and scans of senders that wait for the store. Each holds at most 256 headers or 256 KiB of envelopes, and a page.
+const MAX_READING_PEEK_COUNT: usize = 8;
+
+impl ShardsView<'_> {
+    pub(super) fn start_peek(
+        &mut self,
+        shard_id: ShardId,
+        source: QuerySource,
+        device: DeviceAddress,
+        request: PeekEnvelope,
+    ) -> Result<(), StorageError> {
+        let peek = self.state.replicas[&shard_id].shard.start_peek(device, request);
+        self.advance_peek(Box::new(PendingPeek { source, peek }), None)
+    }
+
+    pub fn advance_peek(&mut self, mut pending: Box<PendingPeek>, page: Option<Page>) -> Result<(), StorageError> {
+        self.state.reading_peek_count -= usize::from(page.is_some());
+        // Without a leader here, the requesting node repeats the request.
+        let Some(shard_id) = self.state.find_led_shard(pending.peek.device().account_id.shard_hash()) else {
+            return Ok(());
+        };
+        let kind = match self.state.get_replica_mut(shard_id).shard.advance_peek(&mut pending.peek, page)? {
+            PeekStatus::Completed(Ok(peeked)) => response::Kind::PeekedEnvelopes(peeked),
+            PeekStatus::Completed(Err(error)) => response::Kind::Error(error),
+            PeekStatus::PageRequired(_) if self.state.reading_peek_count == MAX_READING_PEEK_COUNT => {
+                build_overload_error()
+            }
+            PeekStatus::PageRequired(read) => {
+                self.state.reading_peek_count += 1;
+                let job = Job::new(JobQueue::StoreRead, || read.run());
+                let job = job.map(move |page| JobResult(JobOutput::PeekPage { pending, page }));
+                self.context.output.effects.push_back(Effect::RunJob(job));
+                return Ok(());
+            }
+        };
+        self.send_query_response(pending.source, Some(kind));
+        Ok(())
+    }
+
+    pub(super) fn start_sender_scan(
+        &mut self,
+        shard_id: ShardId,
+        source: QuerySource,
+        origin: &Origin,
+    ) -> Result<(), StorageError> {
+        match self.state.get_replica_mut(shard_id).shard.prepare_sender_scan(origin)? {
+            Err(error) => self.send_query_response(source, Some(response::Kind::Error(error))),
+            Ok(_) if self.state.reading_peek_count == MAX_READING_PEEK_COUNT => {
+                self.send_query_response(source, Some(build_overload_error()));
+            }
+            Ok(scan) => {
+                self.state.reading_peek_count += 1;
+                let job = Job::new(JobQueue::StoreRead, || scan.run());
+                let job = job.map(move |senders| JobResult(JobOutput::MailboxSenders { source, senders }));
+                self.context.output.effects.push_back(Effect::RunJob(job));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn complete_sender_scan(&mut self, source: QuerySource, senders: MailboxSenders) {
+        self.state.reading_peek_count -= 1;
+        self.send_query_response(source, Some(response::Kind::MailboxSenders(senders)));
+    }
+}
+
+fn build_overload_error() -> response::Kind {
+    response::Kind::Error(Error::new(ErrorCode::Overloaded, "too many reads of mailboxes wait for the store"))
+}

@@ -1,0 +1,129 @@
+//! Gives each destination the positions of its last answers, also while nothing is forwarded to it.
+//!
+//! A destination that was rolled back would otherwise hide the loss of acknowledged sends until its next batch.
+
+use std::ops::Bound;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_shard::format::{CheckPosition, DestinationPosition, command};
+
+use super::ShardsView;
+use crate::peer_wire::{PositionCheck, peer_message};
+
+/// A node addresses one destination in this time, so its idle traffic does not grow with the cluster.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+pub struct PositionChecks {
+    /// Excludes the first hash of the last destination.
+    start: Bound<u64>,
+    next_check_at: Instant,
+}
+
+impl PositionChecks {
+    pub fn new(now: Instant) -> Self {
+        Self { start: Bound::Unbounded, next_check_at: now + CHECK_INTERVAL }
+    }
+}
+
+impl ShardsView<'_> {
+    pub fn send_due_position_check(&mut self) {
+        let checks = &mut self.state.position_checks;
+        if self.context.now.instant < checks.next_check_at {
+            return;
+        }
+        checks.next_check_at = self.context.now.instant + CHECK_INTERVAL;
+        let sources = self.state.replicas.values().filter(|replica| replica.is_forwarding());
+        let sources = sources.map(|replica| replica.shard.destination_positions());
+        let find_hash =
+            |start| sources.clone().flat_map(|it| it.range((start, Bound::Unbounded)).next()).map(|it| *it.0).min();
+        let Some(first_hash) = find_hash(checks.start).or_else(|| find_hash(Bound::Unbounded)) else { return };
+        checks.start = Bound::Excluded(first_hash);
+        let positions = sources.flat_map(|positions| positions.get(&first_hash)).copied().collect();
+        let key = self.state.find_route_key(first_hash, &self.context.cluster_map);
+        self.send_to_leader(key, peer_message::Kind::PositionCheck(PositionCheck { first_hash, positions }));
+    }
+
+    /// Gives the leader the proof that it lacks this replica's entries. The replica is copied to a file, and rejoins.
+    pub fn discard_diverged_replica(&mut self, shard_id: ShardId) {
+        tracing::error!(%shard_id, "the leader has other entries at this replica's log positions");
+        let replica = &self.state.replicas[&shard_id];
+        let key = replica.get_route_key();
+        let positions =
+            vec![DestinationPosition { epoch: replica.shard.epoch(), position: replica.shard.history_position() }];
+        self.send_to_leader(key, peer_message::Kind::PositionCheck(PositionCheck { first_hash: key.0, positions }));
+        self.context.replication.discard_replica(shard_id);
+    }
+
+    /// Logs a position only if it seems lost, so that an idle shard writes nothing. Applying the entry decides.
+    pub fn handle_position_check(&mut self, source: NodeId, check: PositionCheck) {
+        let key = self.state.find_route_key(check.first_hash, &self.context.cluster_map);
+        let Some(shard_id) = self.state.find_led_shard(check.first_hash) else {
+            return self.send_leader_hint(source, key);
+        };
+        let shard = &self.state.replicas[&shard_id].shard;
+        // Only a shard with a branch has the feature version of that command.
+        let positions = check.positions.into_iter().filter(|_| shard.history_position().is_some());
+        for position in positions.filter(|&position| shard.has_lost_answer(position)) {
+            let check = CheckPosition { shard_hash: check.first_hash, answer: Some(position) };
+            self.state.submissions.submit(key, command::Kind::CheckPosition(check), self.context.now.instant);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_controller::{ClusterMap, Policy};
+    use ruvo_protocol::{ClusterId, Now};
+    use ruvo_replication::is_recovered_epoch;
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+    use crate::routing::build_nodes;
+    use crate::shards::log_writer::encode_entry;
+    use crate::{Effect, Node, NodeConfig};
+
+    /// Runs `nodes` for 10 s of virtual time, without faults.
+    fn run_nodes(nodes: &mut [Node], now: &mut Now) {
+        for source in (0..nodes.len()).cycle().take(2_000) {
+            *now = Now { instant: now.instant + Duration::from_millis(5), wall_time_ms: now.wall_time_ms + 5 };
+            nodes[source].handle_timeout(*now);
+            nodes[source].flush(*now).unwrap();
+            while let Some(effect) = nodes[source].poll_effect() {
+                match effect {
+                    Effect::RunJob(job) => nodes[source].handle_job_result(job.run(), *now),
+                    Effect::SendToPeer { node_id, frame } => {
+                        nodes[node_id.0 as usize].handle_peer_frame(NodeId(source as u32), frame, *now);
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn replica_with_another_branch_at_the_same_log_position_starts_an_epoch_and_rejoins() {
+        let (mut now, shard_id) = (Now { instant: Instant::now(), wall_time_ms: 1 << 40 }, ShardId(0));
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(86_400));
+        let map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let mut nodes = [0, 1, 2].map(|index| {
+            let config = NodeConfig { node_id: NodeId(index), cluster_map: map.clone(), options: Default::default() };
+            let disk = SimulatedDisk::new(index.into());
+            Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+            Node::open(config, disk.open().unwrap(), now, [index as u8; 32]).unwrap()
+        });
+        run_nodes(&mut nodes, &mut now);
+        let follower = nodes.iter_mut().map(Node::shards).find(|it| !it.state.replicas[&shard_id].is_leader).unwrap();
+        follower.state.get_shard_mut(shard_id).apply_entry(encode_entry([command::Kind::StartBranch(7)])).unwrap();
+        let mut leader = nodes.iter_mut().map(Node::shards).find(|it| it.state.replicas[&shard_id].is_leader).unwrap();
+        leader.propose_commands(shard_id, encode_entry([command::Kind::RequireFeatureVersion(1)])).unwrap();
+        run_nodes(&mut nodes, &mut now);
+
+        let expected_position = nodes[0].shards().state.replicas[&shard_id].shard.history_position();
+        for node in &mut nodes {
+            let (status, shard) = (node.status(), &node.shards().state.replicas[&shard_id].shard);
+            assert!(status.ready && is_recovered_epoch(shard.epoch()), "{status:?}");
+            assert_eq!(shard.history_position(), expected_position);
+        }
+    }
+}

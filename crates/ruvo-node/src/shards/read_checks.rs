@@ -1,0 +1,104 @@
+//! Read-index checks: a waiter resumes once the replica has applied everything that was committed when it asked.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_shard::format::ShardRequest;
+
+use super::{Shards, ShardsView};
+use crate::effect::ConnectionId;
+
+/// The queries that wait in one shard. Further ones are dropped, and their nodes time out.
+const MAX_WAITING_QUERY_COUNT: usize = 16_384;
+/// The unanswered checks of one shard. Later waiters share the next one.
+const MAX_STARTED_CHECK_COUNT: usize = 4;
+
+pub enum ReadWaiter {
+    Login(ConnectionId),
+    Mailbox(ConnectionId),
+    Query(NodeId, Box<ShardRequest>),
+}
+
+/// The checks of one shard. All waiters of a round share one.
+#[derive(Default)]
+pub struct ReadChecks {
+    new_waiters: Vec<ReadWaiter>,
+    started: BTreeMap<u64, Vec<ReadWaiter>>,
+    last_check_id: u64,
+}
+
+impl ReadChecks {
+    pub fn can_start_check(&self) -> bool {
+        !self.new_waiters.is_empty() && self.started.len() < MAX_STARTED_CHECK_COUNT
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.new_waiters.is_empty() || self.started.values().any(|waiters| !waiters.is_empty())
+    }
+
+    /// Removes and returns the connections whose logins wait.
+    pub fn take_logins(&mut self) -> Vec<ConnectionId> {
+        let mut connection_ids = Vec::new();
+        for waiters in self.started.values_mut().chain([&mut self.new_waiters]) {
+            waiters.retain(|waiter| {
+                let &ReadWaiter::Login(connection_id) = waiter else { return true };
+                connection_ids.push(connection_id);
+                false
+            });
+        }
+        connection_ids
+    }
+
+    /// Removes and returns all waiters.
+    pub fn take_waiters(&mut self) -> Vec<ReadWaiter> {
+        self.started.values_mut().chain([&mut self.new_waiters]).flat_map(std::mem::take).collect()
+    }
+}
+
+impl Shards {
+    pub fn request_read_check(&mut self, shard_id: ShardId, waiter: ReadWaiter) {
+        let waiters = &mut self.get_replica_mut(shard_id).read_checks.new_waiters;
+        if !matches!(waiter, ReadWaiter::Query(..)) || waiters.len() < MAX_WAITING_QUERY_COUNT {
+            waiters.push(waiter);
+        }
+    }
+
+    pub fn can_start_read_check(&self) -> bool {
+        self.replicas.values().any(|replica| replica.read_checks.can_start_check())
+    }
+
+    /// Returns the waiters of `check_id`, which the caller resumes.
+    pub fn complete_read_check(&mut self, shard_id: ShardId, check_id: u64) -> Vec<ReadWaiter> {
+        self.get_replica_mut(shard_id).read_checks.started.remove(&check_id).unwrap_or_default()
+    }
+
+    /// Removes and returns all waiters of `shard_id`.
+    pub fn take_read_waiters(&mut self, shard_id: ShardId) -> Vec<ReadWaiter> {
+        self.get_replica_mut(shard_id).read_checks.take_waiters()
+    }
+
+    /// Removes and returns the logins that wait for a replica which has been unavailable for `duration`.
+    pub fn take_stalled_logins(&mut self, duration: Duration, now: Instant) -> Vec<(ConnectionId, ShardId)> {
+        let mut logins = Vec::new();
+        for (&shard_id, replica) in &mut self.replicas {
+            if replica.is_unavailable_for(duration, now) {
+                logins.extend(replica.read_checks.take_logins().into_iter().map(|id| (id, shard_id)));
+            }
+        }
+        logins
+    }
+}
+
+impl ShardsView<'_> {
+    pub fn start_read_checks(&mut self) {
+        for (&shard_id, replica) in &mut self.state.replicas {
+            let checks = &mut replica.read_checks;
+            if checks.can_start_check() {
+                checks.last_check_id += 1;
+                checks.started.insert(checks.last_check_id, std::mem::take(&mut checks.new_waiters));
+                self.context.replication.request_read_index(shard_id, checks.last_check_id);
+            }
+        }
+    }
+}

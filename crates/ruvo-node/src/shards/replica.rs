@@ -1,0 +1,128 @@
+//! The state of one local replica.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ruvo_controller::LoadMeter;
+use ruvo_protocol::NodeId;
+use ruvo_replication::ReplicaStatus;
+use ruvo_shard::Shard;
+
+use super::checkpoints::CheckpointState;
+use super::forwarding::Streams;
+use super::log_writer::LogWriter;
+use super::read_checks::ReadChecks;
+use super::splits::SplitState;
+use crate::routing::RouteKey;
+use crate::timing::FIRST_ELECTION_DELAY;
+
+/// One shard's replica on this node.
+pub struct Replica {
+    pub(super) shard: Shard,
+    /// The shard's voters, in order of preference for leadership.
+    pub(super) nodes: Vec<NodeId>,
+    pub(super) term: u64,
+    pub(super) leader: Option<NodeId>,
+    pub(super) is_leader: bool,
+    pub(super) availability: Availability,
+    /// The nodes that were told that it has no leader, each with the key that it asked for.
+    pub(super) hint_waiters: BTreeMap<NodeId, RouteKey>,
+    pub(super) split: SplitState,
+    pub(super) load_meter: LoadMeter,
+    pub(super) streams: Streams,
+    pub(super) read_checks: ReadChecks,
+    pub(super) checkpoint: CheckpointState,
+    pub(super) is_checkpoint_required: bool,
+    pub(super) log_writer: LogWriter,
+}
+
+/// Whether a replica can serve devices.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Availability {
+    /// It is current, and has a leader.
+    Available,
+    /// It lacks a leader, or is behind.
+    Unavailable { since: Instant },
+    /// It has not been available since its split. That counts only after [`FIRST_ELECTION_DELAY`].
+    AwaitingFirstElection { split_at: Instant },
+}
+
+impl Replica {
+    pub(super) fn new(shard: Shard, read_checks: ReadChecks, now: Instant) -> Self {
+        Self {
+            shard,
+            nodes: Vec::new(),
+            term: 0,
+            leader: None,
+            is_leader: false,
+            availability: Availability::Unavailable { since: now },
+            hint_waiters: BTreeMap::new(),
+            split: SplitState::None,
+            load_meter: LoadMeter::new(now),
+            streams: Streams::new(),
+            read_checks,
+            checkpoint: CheckpointState::Idle { began_at: now },
+            is_checkpoint_required: false,
+            log_writer: LogWriter::new(now),
+        }
+    }
+
+    pub fn shard(&self) -> &Shard {
+        &self.shard
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leader
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.is_leader
+    }
+
+    pub fn has_preferred_leader(&self) -> bool {
+        self.leader == self.nodes.first().copied()
+    }
+
+    pub fn get_route_key(&self) -> RouteKey {
+        RouteKey(self.shard.range().first)
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.availability == Availability::Available
+    }
+
+    pub fn is_forwarding(&self) -> bool {
+        self.is_leader && self.is_available()
+    }
+
+    /// Whether it has a committed split whose checkpoint is not yet written.
+    pub fn is_splitting(&self) -> bool {
+        self.split.is_applying_paused()
+    }
+
+    pub fn has_read_waiters(&self) -> bool {
+        self.read_checks.has_waiters()
+    }
+
+    /// Whether the replica has lacked a leader or been behind for at least `duration`.
+    pub fn is_unavailable_for(&self, duration: Duration, now: Instant) -> bool {
+        match self.availability {
+            Availability::Available => false,
+            Availability::Unavailable { since } => now >= since + duration,
+            Availability::AwaitingFirstElection { split_at } => now >= split_at + FIRST_ELECTION_DELAY + duration,
+        }
+    }
+
+    pub(super) fn set_status(&mut self, status: &ReplicaStatus, now: Instant) {
+        (self.term, self.leader, self.is_leader) = (status.term, status.leader, status.is_leader);
+        if status.is_current && status.leader.is_some() {
+            self.availability = Availability::Available;
+        } else if self.is_available() {
+            self.availability = Availability::Unavailable { since: now };
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Batches commands per shard, and hands each batch to the shard's leader as one log entry.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::NodeId;
+use ruvo_replication::ProposeError;
+use ruvo_shard::format::{Command, command};
+
+use super::{Shards, ShardsView};
+use crate::peer_wire::{Submit, peer_message};
+use crate::routing::RouteKey;
+
+/// The tag of `LogEntry.commands`.
+const COMMANDS_TAG: u32 = 1;
+/// Commands are merged into entries of up to this size. A larger command is an entry by itself.
+const ENTRY_BYTES: usize = 512 << 10;
+/// The commands that wait for one shard's log. Further ones are dropped, and their senders repeat them.
+const MAX_QUEUE_BYTES: usize = 32 << 20;
+/// The buffers that are kept for later batches.
+const MAX_SPARE_BUFFER_COUNT: usize = 8;
+/// The time after which a batch that Raft refused is proposed again.
+const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+/// The commands that have not yet been proposed or sent to a leader.
+#[derive(Default)]
+pub struct Submissions {
+    queues: BTreeMap<RouteKey, Queue>,
+    /// Empty, and kept for their capacity. Growing a new buffer in each round would take new pages from the kernel.
+    spare_buffers: Vec<Vec<u8>>,
+}
+
+struct Queue {
+    /// Batches that Raft refused, which precede `batches`.
+    refused_batches: VecDeque<Bytes>,
+    /// Encoded log entries.
+    batches: VecDeque<Vec<u8>>,
+    total_bytes: usize,
+    deadline: Instant,
+}
+
+impl Submissions {
+    /// Queues a command that may wait until `deadline` for others to share its entry.
+    pub fn submit(&mut self, key: RouteKey, kind: command::Kind, deadline: Instant) {
+        assert!(
+            !matches!(kind, command::Kind::AdvanceTime(_) | command::Kind::AdvanceClock(_)),
+            "a time entry must not wait for a later leader"
+        );
+        let command = Command { kind: Some(kind) };
+        let command_size = command.encoded_len();
+        let size = prost::encoding::key_len(COMMANDS_TAG) + prost::length_delimiter_len(command_size) + command_size;
+        if let Some(batch) = self.reserve(key, size, deadline) {
+            prost::encoding::message::encode(COMMANDS_TAG, &command, batch);
+        }
+    }
+
+    /// Queues the encoded commands of another node.
+    pub fn submit_encoded(&mut self, key: RouteKey, commands: &[u8], now: Instant) {
+        if let Some(batch) = self.reserve(key, commands.len(), now) {
+            batch.extend_from_slice(commands);
+        }
+    }
+
+    /// The time at which the next queue is due.
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.queues.values().map(|queue| queue.deadline).min()
+    }
+
+    fn reserve(&mut self, key: RouteKey, size: usize, deadline: Instant) -> Option<&mut Vec<u8>> {
+        let queue = self.queues.entry(key).or_insert_with(|| Queue {
+            refused_batches: VecDeque::new(),
+            batches: VecDeque::new(),
+            total_bytes: 0,
+            deadline,
+        });
+        if size == 0 || queue.total_bytes >= MAX_QUEUE_BYTES {
+            return None;
+        }
+        queue.deadline = queue.deadline.min(deadline);
+        queue.total_bytes += size;
+        if queue.batches.back().is_none_or(|batch| batch.len() + size > ENTRY_BYTES) {
+            queue.batches.push_back(self.spare_buffers.pop().unwrap_or_default());
+        }
+        let batch = queue.batches.back_mut()?;
+        batch.reserve(size);
+        Some(batch)
+    }
+}
+
+impl Queue {
+    fn pop_batch(&mut self, spare_buffers: &mut Vec<Vec<u8>>) -> Option<Bytes> {
+        let batch = self.refused_batches.pop_front().or_else(|| {
+            let mut buffer = self.batches.pop_front()?;
+            let batch = Bytes::copy_from_slice(&buffer);
+            if spare_buffers.len() < MAX_SPARE_BUFFER_COUNT && buffer.capacity() <= ENTRY_BYTES {
+                buffer.clear();
+                spare_buffers.push(buffer);
+            }
+            Some(batch)
+        })?;
+        self.total_bytes -= batch.len();
+        Some(batch)
+    }
+}
+
+impl Shards {
+    /// Queues a command for the log of any shard. It may wait until `deadline` for others to share its entry.
+    pub fn submit_command(&mut self, key: RouteKey, kind: command::Kind, deadline: Instant) {
+        self.submissions.submit(key, kind, deadline);
+    }
+
+    pub fn find_submission_deadline(&self) -> Option<Instant> {
+        self.submissions.next_deadline()
+    }
+}
+
+impl ShardsView<'_> {
+    pub fn handle_submit(&mut self, source: NodeId, submit: &Submit) {
+        match self.state.find_led_shard(submit.first_hash) {
+            None => self.send_leader_hint(source, RouteKey(submit.first_hash)),
+            Some(shard_id) if submit.commands.len() <= ruvo_replication::MAX_ENTRY_BYTES => {
+                let key = self.state.replicas[&shard_id].get_route_key();
+                self.state.submissions.submit_encoded(key, &submit.commands, self.context.now.instant);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Proposes or sends each queue that is due.
+    pub fn flush_submissions(&mut self) {
+        let mut queues = std::mem::take(&mut self.state.submissions.queues);
+        queues.retain(|&key, queue| queue.deadline > self.context.now.instant || !self.flush_queue(key, queue));
+        self.state.submissions.queues = queues;
+    }
+
+    /// Returns whether the queue is now empty.
+    fn flush_queue(&mut self, key: RouteKey, queue: &mut Queue) -> bool {
+        let led_shard = self.state.find_led_shard(key.0);
+        while let Some(commands) = queue.pop_batch(&mut self.state.submissions.spare_buffers) {
+            let Some(shard_id) = led_shard else {
+                let submit = peer_message::Kind::Submit(Submit { first_hash: key.0, commands });
+                self.send_to_leader(key, submit);
+                continue;
+            };
+            let Some(commands) = self.remove_unstorable_commands(shard_id, commands) else { continue };
+            if let Err(ProposeError::Overloaded) = self.propose_commands(shard_id, commands.clone()) {
+                queue.total_bytes += commands.len();
+                queue.refused_batches.push_front(commands);
+                queue.deadline = self.context.now.instant + PROPOSAL_RETRY_DELAY;
+                return false;
+            }
+        }
+        true
+    }
+}
