@@ -580,3 +580,13 @@ A model that wrote none of these changes reviewed them.
 | `09e2492` | Less strict. It dropped the condition that the uploaded copy can have been lost, so a copy that only waited in a mailbox excused a hold. That condition is back. It is coarse, as before: any lost or restored first device meets it. The exemption is still wider in one case: the first copy returns after the outbox has sent or cancelled its own |
 | `02a7eb2` | Stricter. It adds a condition to an exemption, which has one caller |
 | The reference model in `9e6cb7e` | As strict: devices must still equal it exactly. But it repeats the new rule, so it could not find that the rule [hid an acknowledged message](membership-races.md#a-buffered-confirmation-of-a-removed-admin). Both now ignore a confirmation whose author is known to have lost its role |
+
+## A fan-out that starts during the final drain
+
+Seed 27,020,526 at `f53c724` reported `PartialFanOut`. A device sent an operation and vanished at 22.99 s, behind a segment that was
+delayed by 2.9 s. The frame arrived at 24.651 s, after the outboxes had been found empty and the devices had asked for their last
+`CaughtUp`. The records were checked at 24.750 s, and the last recipient, which had a backlog, gets the envelope at 24.769 s.
+
+An operation with an unknown outcome that is first received during a drain is now optional in that round. Another round follows, which
+waits for empty outboxes and requires it. Every other operation is still required in the first round. Waiting for the devices' channels
+to empty would miss a delayed `Submit` between nodes. The directed test fails with the former check, and also if the shard does not forward.

@@ -205,6 +205,21 @@ impl Devices {
         }
     }
 
+    /// Starts a round of [`Self::drain_mailboxes`]. Every outbox must be empty.
+    pub fn start_drain(&mut self) {
+        tracing::debug!("the drain starts");
+        self.ledger.late_operation_ids.clear();
+        for device in &mut self.devices {
+            device.store.record.is_drained = false;
+            device.process.iter_mut().for_each(|process| process.final_check_id = None);
+        }
+    }
+
+    /// Whether an operation with an unknown outcome has reached its first recipient since [`Self::start_drain`].
+    pub fn has_late_operations(&self) -> bool {
+        !self.ledger.late_operation_ids.is_empty()
+    }
+
     /// Makes every device drain its mailbox. Describes one that has not finished, if there is one.
     pub fn drain_mailboxes(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult<Option<String>> {
         let mut description = None;

@@ -124,21 +124,34 @@ impl Simulation {
             self.wait_until_complete("recovery", |this| Ok(this.cluster.find_busy_node()))?;
             self.devices.reconnect_devices(&mut self.cluster, &mut self.scheduler)?;
         }
-        // The outboxes must be empty too, because they hold the operations of senders that have vanished.
-        self.wait_until_complete("recovery", |this| {
-            Ok(this.cluster.find_busy_node().or_else(|| {
-                this.devices.remove_lost_accounts(&mut this.cluster, &mut this.scheduler);
-                this.devices.find_busy_device()
-            }))
-        })?;
-        self.devices.record_final_accounts(&mut self.cluster);
-        self.wait_until_complete("delivery", |this| {
-            this.devices.drain_mailboxes(&mut this.cluster, &mut this.scheduler)
-        })?;
-        self.devices.check_records(&self.cluster, &mut self.scheduler)?;
+        self.check_deliveries()?;
         self.wait_until_complete("trimming", |this| Ok(this.devices.find_untrimmed_mailbox(&mut this.cluster)))?;
         self.wait_until_complete("cleanup", |this| Ok(this.cluster.find_remnant()))?;
         if self.scheduler.counters.contains_key("clock_jumps") { self.probe_clocks() } else { Ok(()) }
+    }
+
+    /// Drains the mailboxes and checks the records. A vanished sender's delayed frame can start a fan-out after the
+    /// mailbox checks were answered, so a round that first delivers such an operation is followed by another.
+    fn check_deliveries(&mut self) -> CheckResult {
+        loop {
+            // The outboxes must be empty too, because they hold the operations of senders that have vanished.
+            self.wait_until_complete("recovery", |this| {
+                Ok(this.cluster.find_busy_node().or_else(|| {
+                    this.devices.remove_lost_accounts(&mut this.cluster, &mut this.scheduler);
+                    this.devices.find_busy_device()
+                }))
+            })?;
+            self.devices.record_final_accounts(&mut self.cluster);
+            self.devices.start_drain();
+            self.wait_until_complete("delivery", |this| {
+                this.devices.drain_mailboxes(&mut this.cluster, &mut this.scheduler)
+            })?;
+            self.devices.check_records(&self.cluster, &mut self.scheduler)?;
+            if !self.devices.has_late_operations() {
+                return Ok(());
+            }
+            self.scheduler.add_count("repeated_drains", 1);
+        }
     }
 
     fn probe_clocks(&mut self) -> CheckResult {

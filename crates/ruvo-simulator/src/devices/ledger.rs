@@ -39,6 +39,8 @@ pub struct Ledger {
     pub may_serve_fork: bool,
     pub accounts: Vec<AccountModel>,
     pub operations: Vec<OperationModel>,
+    /// The operations with an unknown outcome whose first receipt followed the start of the last drain.
+    pub late_operation_ids: BTreeSet<OperationId>,
     /// The one-time keys that the relay has handed out.
     pub claimed_keys: BTreeSet<Bytes>,
     /// The link records that the relay has confirmed, by ID. Each record equals its ID.
@@ -99,6 +101,8 @@ pub struct OperationModel {
     /// The send breaks a rule, so that the relay must refuse it permanently.
     pub is_invalid: bool,
     pub is_complete: bool,
+    /// Whether any device has received it.
+    pub is_received: bool,
 }
 
 pub struct RecipientModel {
@@ -257,6 +261,10 @@ impl Ledger {
     ) -> CheckResult<OperationId> {
         let stamp = Stamp::parse_body(&envelope.body, &mut Vec::new());
         let operation_id = stamp.ok_or_else(|| format!("envelope {sequence} has a corrupted body"))?.operation_id;
+        let OperationModel { operation, is_received, .. } = &mut self.operations[operation_id as usize];
+        if !std::mem::replace(is_received, true) && operation.outcome == Outcome::Unknown {
+            self.late_operation_ids.insert(operation_id);
+        }
         let OperationModel { sender, recipients, .. } = &self.operations[operation_id as usize];
         let is_named = |recipient: &RecipientModel| {
             recipient.account_index == key.account_index && recipient.header_indexes.contains(&key.device_index)
@@ -289,6 +297,10 @@ impl Ledger {
             let may_source_lose = source.may_have_lost(sent_ms);
             // A complete operation is in its mailboxes, unless its source reused an outbox position unknowingly.
             let depends_on_source = !model.is_complete || source.risk.is_undetectable;
+            // Its fan-out may be in progress, and the next drain checks it.
+            if self.late_operation_ids.contains(&operation_id) {
+                addressees.values_mut().for_each(|obligation| *obligation = Obligation::Optional);
+            }
             for (key, obligation) in &mut addressees {
                 let destination = &self.accounts[key.account_index];
                 let may_destination_lose = destination.may_have_lost(sent_ms);

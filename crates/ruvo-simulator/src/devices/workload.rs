@@ -191,6 +191,7 @@ fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger
         recipients: models,
         is_invalid,
         is_complete: false,
+        is_received: false,
     });
 }
 

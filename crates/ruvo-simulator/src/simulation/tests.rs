@@ -6,6 +6,7 @@ use ruvo_protocol::{FEATURE_VERSION, NodeId};
 use ruvo_replication::{ReplicaCondition, is_recovered_epoch};
 
 use super::*;
+use crate::devices::Activity;
 use crate::faults::Fault;
 use crate::scenario::Severity;
 
@@ -104,4 +105,48 @@ fn shard_starts_an_epoch_while_the_other_nodes_of_one_zone_are_down() {
     simulation.wait_until(|simulation| {
         simulation.count_replicas(|it| it.shard_id == shard.shard_id && is_recovered_epoch(it.epoch)) == 3
     });
+}
+
+/// Returns an idle simulation in which a device has vanished, while the network delays its only send.
+fn start_delayed_send(seed: u64) -> Simulation {
+    let mut simulation = Simulation::new(seed, |random| {
+        let mut scenario = Scenario::generate_with_severity(Severity::Minority, random);
+        scenario.cluster_map.policy.is_balancing_enabled = false;
+        (scenario.account_count, scenario.absent_node_id, scenario.total_store_bytes) = (6, None, 0);
+        (scenario.activity_weights, scenario.activity_interval) = (vec![(Activity::Vanish, 1)], STEP_TIMEOUT);
+        (scenario.peer_latency, scenario.disk_latency) = (Duration::from_millis(5), Duration::from_millis(1));
+        scenario.device_latency = Duration::from_millis(1);
+        scenario
+    });
+    simulation.run_for(Duration::from_secs(5));
+    let Simulation { cluster, devices, scheduler, .. } = &mut simulation;
+    // A device's segment is delayed with a quarter of this probability.
+    cluster.frame_fault_probability = 4.0;
+    devices.run_task(DeviceTask::PerformActivity, cluster, scheduler).unwrap();
+    cluster.frame_fault_probability = 0.0;
+    simulation.run_for(Duration::from_millis(21));
+    simulation.devices.stop_workload(&mut simulation.cluster, &mut simulation.scheduler).unwrap();
+    simulation
+}
+
+#[test]
+fn send_of_a_vanished_device_that_arrives_during_the_drain_is_checked_by_another_drain() {
+    let has_envelope = |it: &Simulation| it.scheduler.counters.contains_key("envelopes");
+    let has_recipient = |&seed: &u64| {
+        let mut simulation = start_delayed_send(seed);
+        simulation.run_for(Duration::from_secs(4));
+        has_envelope(&simulation)
+    };
+    let mut repeated_drain_count = 0;
+    for seed in (0..10).filter(has_recipient) {
+        let mut first_run = start_delayed_send(seed);
+        first_run.wait_until(has_envelope);
+
+        // The replay's drain ends just after the first receipt.
+        let mut replay = start_delayed_send(seed);
+        replay.run_for((first_run.scheduler.now - POLL_INTERVAL).saturating_sub(replay.scheduler.now));
+        assert_eq!(replay.check_deliveries(), Ok(()), "seed {seed}");
+        repeated_drain_count += replay.scheduler.counters.get("repeated_drains").unwrap_or(&0);
+    }
+    assert!(repeated_drain_count > 0, "no send arrived during a drain");
 }
