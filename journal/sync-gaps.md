@@ -199,6 +199,7 @@ An admin that had blocked the author of the current title gave a new member the 
 | `false_gap` after a reissue | A removed member returned the first copy without its withheld content | The content is taken from the stored copy |
 | `not_supplied` in a large group | Only authors and admins were asked for a hole, and the device was both | It asks four members a day |
 | The same, after the admin and an ordinary author had pruned | The device relied on that author's offer, and never asked the four | It asks them once a named supplier has answered, or after the answer timeout. Asking at once would fetch each hole up to four more times |
+| The same (26003932 at f53c724), when 30 of 34 members had lost or pruned the messages | The members that the device asked in two days all lacked them when they answered. It asked only four a day, and counted itself | Each answer that leaves the hole starts a request to the next member, up to 32, which is what a small group costs. Four are still awaited at a time. An incomplete answer does not count against the limit for complete offers. Repeating an answer when its device fills its own hole would not get past members that have pruned |
 | `silent_gap` after an expiry during a link | The own gap grew, but kept the correspondents that it had read before | It reads the recovery record again |
 | `leak` when a held sender left | Its pending leaving made it a former member, which ignores holes in the control lane | Only a sealed leaving does |
 | `stale_state` on a new member | The state's author was removed before it could reveal the state with a no-op | It started an exchange with that member. The [no-op of a former member](membership-faults.md) replaced that |

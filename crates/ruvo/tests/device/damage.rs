@@ -5,7 +5,7 @@ use std::fs;
 use ruvo_client::{Change, ConversationId, FailureReason, OperationId, StateScope};
 
 use crate::fixture::{TestCluster, run_command};
-use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{DELETED, SdkDevice, assert_converged, count_envelopes, run_sync_rounds};
 
 /// Flips a bit in the last occurrence of `bytes` in one of the device's files.
 pub fn damage_file(device: SdkDevice, file_name: &str, bytes: &[u8]) -> SdkDevice {
@@ -56,6 +56,38 @@ fn only_admin_of_a_large_group_gets_its_damaged_message_from_a_member() {
     for device in [&admin].into_iter().chain(&members).chain([&admin]) {
         device.sync_once();
     }
+    assert_converged(&[&admin], group_id, &["pay 100"]);
+}
+
+#[test]
+fn admin_of_a_large_group_asks_four_more_members_when_the_first_four_lack_its_message() {
+    let cluster = TestCluster::start();
+    let admin = SdkDevice::create_account(&cluster);
+    let members = [(); 32].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&members.each_ref().map(|it| it.account_id()))).conversation_id;
+    admin.send(group_id, "pay 100");
+    for member in &members {
+        member.sync_once();
+    }
+    let admin = damage_file(admin, "contents", b"100");
+    let request_from_members = || -> Vec<_> {
+        let old_counts = members.each_ref().map(|member| (member, count_envelopes(&cluster, member)));
+        admin.sync_once();
+        let asked_members = old_counts.into_iter().filter(|&(member, count)| count_envelopes(&cluster, member) > count);
+        asked_members.map(|(member, _)| member).filter(|member| !member.read_texts(group_id).is_empty()).collect()
+    };
+
+    assert!(admin.read_texts(group_id).is_empty());
+    let first_members = request_from_members();
+    for member in &first_members {
+        assert_eq!(member.prune_history(None, u64::MAX).unwrap(), 1);
+        member.sync_once();
+    }
+    let next_members = request_from_members();
+    assert_eq!([first_members.len(), next_members.len()], [4, 4]);
+    assert!(admin.read_texts(group_id).is_empty());
+    next_members[0].sync_once();
+    assert_eq!(request_from_members().len(), 1, "only the supplier gets an envelope: the answer to its request");
     assert_converged(&[&admin], group_id, &["pay 100"]);
 }
 

@@ -19,7 +19,7 @@ const MAX_SMALL_GROUP_MEMBER_COUNT: usize = 32;
 /// The devices that are named for one gap in one day, although they do not offer the whole group.
 const MAX_PARTIAL_SUPPLIER_COUNT: usize = 3;
 
-/// The members of a large group that are asked besides its admins, which may be offline. Each day has others.
+/// The members of a large group that are asked at a time besides its admins, which may be offline. Each day starts with others.
 const DAILY_SUPPLIER_COUNT: usize = 4;
 
 /// A device that supplied only its own operations of a group.
@@ -62,7 +62,8 @@ impl HistorySync {
         Ok(())
     }
 
-    /// Asks some `members` of the group `id` for what is missing since `opened_at`, if it is large.
+    /// Asks some `members` of the group `id` for what is missing since `opened_at`, if it is large. Each one that has
+    /// answered is replaced by the next, until as many were asked as in a small group.
     pub(super) fn name_daily_suppliers(
         &mut self,
         context: &mut Context,
@@ -78,11 +79,23 @@ impl HistorySync {
         let own_index = members.partition_point(|member| member.account_id < context.account_id());
         let first_index = own_index + day * DAILY_SUPPLIER_COUNT;
         let suppliers = context.store.group_suppliers().load(id)?;
-        for member in (first_index..first_index + DAILY_SUPPLIER_COUNT).map(|index| members[index % members.len()]) {
-            for device in resolve_peers(context, member.account_id)?.unwrap_or_default() {
+        let mut awaited_count = 0;
+        for index in first_index..first_index + MAX_SMALL_GROUP_MEMBER_COUNT {
+            let devices = resolve_peers(context, members[index % members.len()].account_id)?;
+            for &device in devices.iter().flatten() {
                 if suppliers.get(&device).is_none_or(|&requested_at| requested_at <= opened_at) {
                     self.name_supplier(context, peers, id, device)?;
                 }
+            }
+            let is_answered = |device| {
+                suppliers
+                    .get(device)
+                    .is_some_and(|&requested_at| requested_at > opened_at && has_answered(peers, device, requested_at))
+            };
+            awaited_count +=
+                usize::from(devices.as_ref().is_none_or(|it| !it.is_empty() && !it.iter().any(is_answered)));
+            if awaited_count == DAILY_SUPPLIER_COUNT {
+                break;
             }
         }
         Ok(())
@@ -120,8 +133,19 @@ impl HistorySync {
                 && !suppliers.contains_key(&offer.device)
                 && !self.blocked_accounts.contains(offer.device.account_id)
         });
+        let is_incomplete = |&(device, &requested_at): &(&DeviceAddress, &u64)| {
+            has_answered(peers, device, requested_at)
+                && !peers[device].reported_gaps.complete_group_ids.contains(&id.to_bytes())
+        };
+        let incomplete_count = suppliers.iter().filter(is_incomplete).count();
         // A hole that the first complete suppliers could not fill is not worth asking thousands.
-        let max_count = |offer: &Offer| MAX_PARTIAL_SUPPLIER_COUNT * (1 + usize::from(offer.is_complete));
+        let max_count = |offer: &Offer| {
+            if offer.is_complete {
+                2 * MAX_PARTIAL_SUPPLIER_COUNT + incomplete_count
+            } else {
+                MAX_PARTIAL_SUPPLIER_COUNT
+            }
+        };
         match offers.iter().max_by_key(|offer| (offer.is_complete, offer.answered_at)) {
             Some(offer) if suppliers.len() < max_count(offer) => self.name_supplier(context, peers, id, offer.device),
             _ => Ok(()),
@@ -149,9 +173,16 @@ pub(super) fn has_supplier_answered(
     id: ConversationId,
     opened_at: u64,
 ) -> Result<bool> {
-    Ok(context.store.group_suppliers().load(id)?.iter().any(|(device, &requested_at)| {
-        requested_at > opened_at && peers.get(device).is_some_and(|peer| peer.answered_at >= requested_at)
-    }))
+    Ok(context
+        .store
+        .group_suppliers()
+        .load(id)?
+        .iter()
+        .any(|(device, &requested_at)| requested_at > opened_at && has_answered(peers, device, requested_at)))
+}
+
+fn has_answered(peers: &Peers, device: &DeviceAddress, requested_at: u64) -> bool {
+    peers.get(device).is_some_and(|peer| peer.answered_at >= requested_at)
 }
 
 /// Returns whose operations a device of `responder` supplies to a device of `requester`, which may ask for all authors.
