@@ -590,3 +590,11 @@ delayed by 2.9 s. The frame arrived at 24.651 s, after the outboxes had been fou
 An operation with an unknown outcome that is first received during a drain is now optional in that round. Another round follows, which
 waits for empty outboxes and requires it. Every other operation is still required in the first round. Waiting for the devices' channels
 to empty would miss a delayed `Submit` between nodes. The directed test fails with the former check, and also if the shard does not forward.
+## A notification whose key follows its message
+
+`notification_shows_the_first_message_of_a_new_contact_device_or_group` once got `Silent` under load. It took the mailbox's last
+envelope for the message. A sender that waits 1 s for a prekey sends the message first, so the last envelope is then the key.
+With `KEY_TIMEOUT` set to 0 the test fails with `Silent` too. It now fetches the sequence that the wake-up names, as an app does, and
+expects the same texts. So does the first assertion of `notification_hides_a_message_that_a_removal_in_the_mailbox_voids`.
+
+That sequence gave `Unavailable`, although the key was in the mailbox. `fetch_notification` now also reads the following headers.

@@ -48,8 +48,8 @@ pub enum Notification {
     Unavailable,
 }
 
-/// Decrypts the last of `envelopes`. Any others are earlier ones of the mailbox. Their headers may hold its key, and their
-/// bodies changes of its group's members.
+/// Decrypts the last of `envelopes`. Any others are earlier ones of the mailbox, or later ones without their bodies.
+/// Their headers may hold its key, and their bodies changes of its group's members.
 ///
 /// It only reads the store, so it works while another process has the device open, and that process later receives the
 /// same envelopes as usual.
@@ -62,6 +62,8 @@ pub fn decrypt_notification(options: impl Into<StoreOptions>, envelopes: &[Envel
 pub(crate) enum Missing {
     /// The device list of this sender.
     DeviceList(AccountId),
+    /// The message's key, which follows it if the sender did not know this device or had no prekey of it in time.
+    Key,
     /// A membership operation of the message's group.
     Membership,
 }
@@ -99,10 +101,11 @@ struct Reader<'a> {
 
 impl Reader<'_> {
     fn read_notification(&mut self, envelopes: &[Envelope]) -> Result<Result<Notification, Missing>> {
-        let Some(operations) = self.decrypt_operations(envelopes)? else {
-            return Ok(match envelopes.last().and_then(parse_sender) {
+        let Some((envelope, earlier_envelopes)) = envelopes.split_last() else { return Ok(Ok(Notification::Silent)) };
+        let Some(operations) = self.decrypt_operations(envelope, envelopes)? else {
+            return Ok(match parse_sender(envelope) {
                 Some(sender) if self.find_sender_keys(sender)?.is_none() => Err(Missing::DeviceList(sender.account_id)),
-                _ => Ok(Notification::Unavailable),
+                _ => Err(Missing::Key),
             });
         };
         let Some(message) = operations.last() else { return Ok(Ok(Notification::Silent)) };
@@ -116,10 +119,10 @@ impl Reader<'_> {
             _ => return Ok(Ok(Notification::Silent)),
         }
         let (mut unapplied, mut unreadable_senders) = (operations.clone(), Vec::new());
-        for length in 1..envelopes.len() {
-            match self.decrypt_operations(&envelopes[..length])? {
+        for envelope in earlier_envelopes {
+            match self.decrypt_operations(envelope, envelopes)? {
                 Some(operations) => unapplied.extend(operations),
-                None => unreadable_senders.extend(parse_sender(&envelopes[length - 1]).map(|sender| sender.account_id)),
+                None => unreadable_senders.extend(parse_sender(envelope).map(|sender| sender.account_id)),
             }
         }
         // Only the device itself verifies a deletion notice.
@@ -141,10 +144,14 @@ impl Reader<'_> {
         })
     }
 
-    /// Returns the sender's own valid operations in the last of `envelopes`, or `None` if its key is missing.
-    fn decrypt_operations(&mut self, envelopes: &[Envelope]) -> Result<Option<Vec<AuthenticOperation>>> {
+    /// Returns the sender's own valid operations in `envelope`, or `None` if neither the store nor `envelopes` have its key.
+    fn decrypt_operations(
+        &mut self,
+        envelope: &Envelope,
+        envelopes: &[Envelope],
+    ) -> Result<Option<Vec<AuthenticOperation>>> {
         let own_account_id = self.local_device.address.account_id;
-        let Some((id, message)) = envelopes.last().and_then(parse_megolm_body) else { return Ok(Some(Vec::new())) };
+        let Some((id, message)) = parse_megolm_body(envelope) else { return Ok(Some(Vec::new())) };
         let known_session =
             self.sessions.remove(&id).map_or_else(|| id.load(&self.store), |session| Ok(Some(session)))?;
         let stored_session = known_session.filter(|session| session.first_index <= message.message_index());

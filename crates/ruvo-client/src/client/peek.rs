@@ -1,6 +1,7 @@
 //! Fetches the envelope that a push wake-up names, beside the process that owns the device.
 
-use ruvo_protocol::wire::{ErrorCode, PeekEnvelope, PeekedEnvelopes, request, response};
+use bytes::Bytes;
+use ruvo_protocol::wire::{Envelope, ErrorCode, PeekEnvelope, PeekedEnvelopes, request, response};
 use ruvo_session::Credentials;
 
 use super::Deadline;
@@ -15,6 +16,8 @@ use crate::{Error, Notification, Result, StoreOptions};
 /// The preceding envelopes in which a group's creation or change of members is sought on a relay of version 0.1.0.
 /// Each takes a connection.
 const MAX_EARLIER_ENVELOPE_COUNT: usize = 4;
+/// The following envelopes in which a message's key is sought. Each takes a connection.
+const MAX_LATER_ENVELOPE_COUNT: usize = 4;
 
 /// Fetches and decrypts the envelope with the `sequence` of a push wake-up. It changes neither the store nor the
 /// mailbox, and works while another process has the device open and connected.
@@ -46,8 +49,9 @@ pub fn fetch_notification(
 
     let (mut peeked, mut list) = (peek_envelope(sequence, 0)?, None);
     let mut earlier_sequences = (1..sequence).rev().take(MAX_EARLIER_ENVELOPE_COUNT);
+    let mut later_headers = Vec::new();
     loop {
-        let result = read_notification(&options, &peeked.envelopes, list.as_ref())?;
+        let result = read_notification(&options, &[&later_headers[..], &peeked.envelopes].concat(), list.as_ref())?;
         let depends_on_members = match &result {
             Ok(Notification::Message { conversation_id, .. }) => conversation_id.is_group(),
             result => matches!(result, Err(Missing::Membership)),
@@ -75,6 +79,12 @@ pub fn fetch_notification(
                     && let Some(sequence) = earlier_sequences.next() =>
             {
                 peeked.envelopes.splice(..0, peek_envelope(sequence, 0)?.envelopes);
+            }
+            Err(Missing::Key) if later_headers.len() < MAX_LATER_ENVELOPE_COUNT => {
+                match peek_envelope(sequence.saturating_add(later_headers.len() as u64 + 1), 0)?.envelopes.pop() {
+                    Some(envelope) => later_headers.push(Envelope { body: Bytes::new(), ..envelope }),
+                    None => return Ok(Notification::Unavailable),
+                }
             }
             Err(_) => return Ok(Notification::Unavailable),
         }

@@ -167,38 +167,74 @@ fn long_token_needs_a_finalized_upgrade() {
 
 /// Returns the text of the notification for the last envelope of the account's only device.
 fn fetch_last_text(cluster: &TestCluster, device: &SdkDevice) -> String {
-    match fetch_notification(&device.directory, count_envelopes(cluster, device), TIMEOUT).unwrap() {
+    fetch_text(device, count_envelopes(cluster, device))
+}
+
+fn fetch_text(device: &SdkDevice, sequence: u64) -> String {
+    match fetch_notification(&device.directory, sequence, TIMEOUT).unwrap() {
         Notification::Message { content, .. } => content.as_text().unwrap().to_owned(),
         notification => format!("{notification:?}"),
     }
 }
 
+/// Sets a push token. Each call of the returned function waits for the next message's wake-up and returns its text. That
+/// message is not the last envelope if its key follows it.
+fn subscribe_to_notifications(gateway: &Gateway, device: &SdkDevice) -> impl FnMut() -> String {
+    device.set_push_token(Some("phone"), TIMEOUT).unwrap();
+    device.disconnect();
+    let mut last_sequence = 0;
+    move || loop {
+        let wake_ups = receive_wake_ups(gateway, 1).into_iter().filter(|wake_up| wake_up["priority"] == "high");
+        let sequence = wake_ups.map(|wake_up| wake_up["sequence"].as_u64().unwrap()).max().unwrap_or(0);
+        if sequence > last_sequence {
+            last_sequence = sequence;
+            return fetch_text(device, sequence);
+        }
+    }
+}
+
+#[test]
+fn notification_shows_a_message_whose_key_follows_it() {
+    let gateway = Gateway::start("http");
+    let cluster = start_cluster(&gateway);
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = friend.open_conversation(&laptop);
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    let mut receive_text = subscribe_to_notifications(&gateway, &phone);
+    // The sender learns of `phone` only from the acknowledgement.
+    friend.send(id, "Hello");
+    assert_eq!(receive_text(), "Hello");
+}
+
 #[test]
 fn notification_shows_the_first_message_of_a_new_contact_device_or_group() {
-    let cluster = TestCluster::start();
+    let gateway = Gateway::start("http");
+    let cluster = start_cluster(&gateway);
     let [phone, friend, stranger] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let mut receive_text = subscribe_to_notifications(&gateway, &phone);
     let id = friend.open_conversation(&phone);
     friend.send(id, "new contact");
-    assert_eq!(fetch_last_text(&cluster, &phone), "new contact");
+    assert_eq!(receive_text(), "new contact");
     phone.sync_once();
 
     let friend_tablet = friend.link_device(&cluster);
     run_sync_rounds(&[&friend_tablet, &friend]);
     friend_tablet.send(id, "new device");
-    assert_eq!(fetch_last_text(&cluster, &phone), "new device");
+    assert_eq!(receive_text(), "new device");
 
     let old_group_id = friend.upload(friend.create_group(&[stranger.account_id()])).conversation_id;
     friend.publish(old_group_id, Change::AddMembers(vec![phone.account_id()]));
     stranger.sync_once();
     stranger.send(old_group_id, "existing group");
-    assert_eq!(fetch_last_text(&cluster, &phone), "existing group");
+    assert_eq!(receive_text(), "existing group");
 
     let group_id = stranger.upload(stranger.create_group(&[phone.account_id()])).conversation_id;
     let title = Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: "River".into() };
     stranger.publish(group_id, title);
     for text in ["1", "2", "3", "4"] {
         stranger.send(group_id, text);
-        assert_eq!(fetch_last_text(&cluster, &phone), text);
+        assert_eq!(receive_text(), text);
     }
     phone.sync_once();
     assert_eq!(phone.read_texts(id), ["new contact", "new device"]);
@@ -207,13 +243,15 @@ fn notification_shows_the_first_message_of_a_new_contact_device_or_group() {
 
 #[test]
 fn notification_hides_a_message_that_a_removal_in_the_mailbox_voids() {
-    let cluster = TestCluster::start();
+    let gateway = Gateway::start("http");
+    let cluster = start_cluster(&gateway);
     let ([admin, removed, phone], group_id) = create_group(&cluster);
+    let mut receive_text = subscribe_to_notifications(&gateway, &phone);
     let tablet = admin.link_device(&cluster);
     run_sync_rounds(&[&tablet, &admin]);
     removed.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
     removed.send(group_id, "before");
-    assert_eq!(fetch_last_text(&cluster, &phone), "before");
+    assert_eq!(receive_text(), "before");
     phone.sync_once();
     tablet.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
     admin.send_all(group_id, &generate_texts("text", 200));
