@@ -53,3 +53,12 @@ A review found that unmodified clients could hide an acknowledged message. A rem
 between the two steps. That member sent a message and left. Its leaving ended the grant, so the buffered confirmation replaced its own cutoff:
 it hid the message and reported a failure, without a gap, while the members displayed it. A device now ignores a buffered confirmation that
 the operations which it has would void. One that lacks the confirmation of the admin's removal still cannot tell.
+
+| Option | Assessment |
+|---|---|
+| An admin confirms only if its mailbox leaves it an admin | Not sufficient. It already applies its mailbox first, but its own removal can be concurrent or lost |
+| A buffered confirmation never narrows the account's own cutoff | Not built. A valid one would then void a message for the members without a failure. The former member has the same operations in both cases |
+| Send the confirmation of the admin's removal as proof | Not built. It can stay buffered too, and can reveal a change that followed the leaving |
+| **An admin confirms a leaving whose only other confirmations are out of force** | Chosen. Cutoffs merge by union, so it needs no merge rule and no field. It repeats the member's own cutoff, so nothing changes for the members |
+
+The message is still hidden, and its failure reported, until that confirmation arrives.

@@ -19,7 +19,7 @@ pub(super) struct UnconfirmedGrant {
     node_index: usize,
     /// The time and the device of the first provisional removal, if its author has yet to confirm it.
     provisional_removal: Option<(u64, DeviceAddress)>,
-    /// For a member grant that lacks only a complete cutoff, the index of its first confirmation.
+    /// For a member grant that needs a further confirmation, the index of its first one.
     confirmation_index: Option<usize>,
     /// Whether its holder has ended it.
     is_given_up: bool,
@@ -187,6 +187,13 @@ impl Membership {
         self.list_deciding_removals(account_id, grant).iter().any(|copy| copy.placement.is_cutoff_complete)
     }
 
+    /// Whether another account's final removal of `grant` is not in force. `account_id` may be unable to tell, and then
+    /// applies its cutoff instead of its own, until an admin's confirmation adds the one that the members apply.
+    fn has_voided_confirmation(&self, account_id: AccountId, grant: &Grant) -> bool {
+        let indexes = grant.removal_indexes.iter().filter(|&&index| !self.current.is_in_force[index]);
+        indexes.map(|&index| &self.nodes[index]).any(|removal| removal.is_final() && removal.author() != account_id)
+    }
+
     /// Returns `None` if `grant` of `account_id` is active or confirmed, or if this device is about to confirm it.
     fn check_confirmation(&self, account_id: AccountId, grant: &Grant) -> Option<UnconfirmedGrant> {
         let &Grant { node_index, role, .. } = grant;
@@ -197,7 +204,8 @@ impl Membership {
             Role::Member => {
                 self.current.is_effective[node_index]
                     && !removals.is_empty()
-                    && !self.has_complete_cutoff(account_id, grant)
+                    && (!self.has_complete_cutoff(account_id, grant)
+                        || others.is_empty() && self.has_voided_confirmation(account_id, grant))
             }
             Role::Admin => {
                 self.current.is_in_force[node_index]

@@ -68,15 +68,17 @@ fn repeated_confirmation_reveals_no_later_removal() {
     assert_eq!(run_maintenance(&mut admin, id, 40), []);
 }
 
-#[test]
-fn buffered_confirmation_of_a_removed_admin_hides_no_message_of_a_member_that_left() {
+/// A removed admin that has not synced removes a member, which concurrently sends a message and leaves. Returns the creator
+/// and that member, which has the first `received_step_count` steps of the admin's removal.
+fn leave_during_stale_removal(received_step_count: usize) -> ([TestDevice; 2], ConversationId) {
     let ([mut creator, mut laptop, mut member], id) = create_group(3);
     let promotion = creator.publish(id, Change::AddAdmins(derive_account_ids([1])), 5);
     laptop.receive(&promotion);
     member.receive(&promotion);
     let earlier_message = member.send_text(id, "earlier", 6);
     laptop.receive([&earlier_message]);
-    member.receive(&creator.publish(id, Change::RemoveMembers(derive_account_ids([1])), 8));
+    let admin_removal = creator.publish(id, Change::RemoveMembers(derive_account_ids([1])), 8);
+    member.receive(&admin_removal[..received_step_count]);
 
     let [removal, confirmation] = create_steps(&mut laptop, id, Change::RemoveMembers(derive_account_ids([2])));
     let (removal, mut phone) = (laptop.seal(removal, 10).operation, TestDevice::new(1, 2));
@@ -88,11 +90,37 @@ fn buffered_confirmation_of_a_removed_admin_hides_no_message_of_a_member_that_le
     let leaving = member.publish(id, Change::RemoveMembers(derive_account_ids([2])), 22);
     creator.receive([&earlier_message, &removal, &add, &confirmation, &message]);
     creator.receive(&leaving);
+    let voided = member.receive([&removal, &confirmation]).voided;
+    assert_eq!(voided.is_empty(), received_step_count == admin_removal.len());
+    ([creator, member], id)
+}
 
-    assert_eq!(member.receive([&removal, &confirmation]).voided, []);
+#[test]
+fn buffered_confirmation_of_a_removed_admin_hides_no_message_of_a_member_that_left() {
+    let ([mut creator, mut member], id) = leave_during_stale_removal(2);
     assert_texts(&mut member, id, &["earlier", "concurrent"]);
     member.sync_from(&mut creator);
     for device in [&mut creator, &mut member] {
         assert_texts(device, id, &["earlier", "concurrent"]);
+    }
+}
+
+#[test]
+fn admin_corrects_a_voided_confirmation_for_a_member_that_left() {
+    for received_step_count in 0..2 {
+        let ([mut creator, mut member], id) = leave_during_stale_removal(received_step_count);
+        creator.publish(id, Change::AddMembers(derive_account_ids([4])), 25);
+        let mut second_device = link_device(&member, 2);
+        for sealed in seal_confirmations(&mut creator, id, 30) {
+            if sealed.recipients.readers.contains(&member.account_id()) {
+                member.receive([&sealed.operation]);
+            }
+        }
+        second_device.sync_from(&mut creator);
+        for device in [&mut creator, &mut member, &mut second_device] {
+            assert_texts(device, id, &["earlier", "concurrent"]);
+        }
+        assert!(!list_members(&mut second_device, id).contains(&4), "a later add must not be served");
+        assert_eq!(run_maintenance(&mut creator, id, 40), []);
     }
 }
