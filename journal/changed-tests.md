@@ -598,3 +598,18 @@ With `KEY_TIMEOUT` set to 0 the test fails with `Silent` too. It now fetches the
 expects the same texts. So does the first assertion of `notification_hides_a_message_that_a_removal_in_the_mailbox_voids`.
 
 That sequence gave `Unavailable`, although the key was in the mailbox. `fetch_notification` now also reads the following headers.
+
+## Review of two changes of the reference model, the reissue's exemption and the next shard
+
+A model that wrote none of these changes reviewed them.
+
+| Change | Verdict |
+|---|---|
+| The reference model in `a33aa08` | As strict: devices must still equal it exactly, and 3 model tests fail without the engine's new rule. It repeats that rule, so it is no evidence that the sender's order holds |
+| The reference model in `3395898` | As strict: 1 model test fails without the engine's new rule. It compares a device with its own operations, so it cannot find a former member that disagrees with the members |
+| `8cfac45` | Stricter than its parent: `is_durable` is equivalent, and the exemption gains a condition. It is still wider than before `09e2492`, because `Missing` is sampled at the last hold, so a first copy that returns later still excuses a hold |
+| `next_shard_*` in `f53c724` | As strict: both old cases remain, with `split_version` 0. Neither version tests the comparison of generations |
+
+Two cases of `find_next_shard` after a forked row were found by reading, and not run. A covered row from version 0.1.0 has no
+`split_version`, so it is now always skipped, even if the parent's next version created it. And a fork's own later split can also have
+the parent's version plus 1, which the test's last assertion cannot tell from the parent's.
