@@ -216,8 +216,11 @@ fn find_next_shard(map: &ClusterMap, shard_id: ShardId) -> Option<(ShardId, u64)
     let mut rows = rows.filter(|row| row.parent_version.is_none()).peekable();
     // The later rows in the shard's range are from that child's fork too, unless the shard's next version creates them.
     let has_fork = rows.peek().is_some_and(|row| is_from_fork(row));
-    rows.find(|row| !has_fork || !is_covered(row) || row.split_version == parent.version() + 1)
-        .map(|row| (row.shard_id, row.first_hash))
+    let can_be_child = |row: &ShardInfo| match row.split_version {
+        0 => !is_from_fork(row),
+        split_version => split_version == parent.version() + 1,
+    };
+    rows.find(|row| !has_fork || !is_covered(row) || can_be_child(row)).map(|row| (row.shard_id, row.first_hash))
 }
 
 fn build_shard_confirmation(map: &ClusterMap, shard: &ShardInfo) -> Confirmation {
@@ -255,7 +258,9 @@ mod tests {
             let expected_row = &map.shards[expected_index];
             assert_eq!(find_next_shard(&map, ShardId(0)), Some((expected_row.shard_id, expected_row.first_hash)));
         }
-        map.shards[2].split_version = 2;
-        assert_eq!(find_next_shard(&map, ShardId(0)), Some((map.shards[2].shard_id, map.shards[2].first_hash)));
+        for split_version in [2, 0] {
+            map.shards[2].split_version = split_version;
+            assert_eq!(find_next_shard(&map, ShardId(0)), Some((map.shards[2].shard_id, map.shards[2].first_hash)));
+        }
     }
 }
