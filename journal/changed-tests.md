@@ -613,3 +613,8 @@ A model that wrote none of these changes reviewed them.
 Two cases of `find_next_shard` after a forked row were found by reading, and not run. A covered row from version 0.1.0 has no
 `split_version`, so it is now always skipped, even if the parent's next version created it. And a fork's own later split can also have
 the parent's version plus 1, which the test's last assertion cannot tell from the parent's.
+## The idle delay after a refused connection
+
+`idle_device_backs_off_with_the_outage_until_something_waits` expected a whole idle delay after each connection that failed at once, which was
+[the bug](device-session.md#removed-nodes-in-an-idle-devices-addresses). Its connections now fail after `connect_timeout`, with the same assertions.
+`idle_device_shares_one_delay_among_addresses_that_refuse_connections` has lower and upper bounds for those that fail at once.

@@ -59,6 +59,23 @@ idle device can return that much later, and 2 envelopes of that run were still u
 Turning off Linux's quick acknowledgements on both ends cut a login and logout from 17 to 19 packets to 15 to 17, counted
 on loopback. I had expected 12.
 
+## Removed nodes in an idle device's addresses
+
+In seed 27,101,248 at `f53c724`, an idle device restarted during a power loss of all nodes, and had not logged in 33 s later.
+Four consecutive configured addresses were those of removed nodes. Each refused connection cost a whole idle delay, which counted
+as outage and lengthened the next: 2.0, 3.3, 5.0, 6.5 and over 14 s. The wait was exponential in the number of such addresses.
+
+| Option | Result |
+|---|---|
+| Call `connect` in the simulator once the cluster is ready | Rejected on paper: it hides a delay that real devices have |
+| One idle delay per pass over the addresses, after any failure | Rejected on paper: it multiplies the attempts at overloaded nodes |
+| Divide the delay by the number of addresses, only after a quick failure before `Challenge` | Chosen. Up to 8 such attempts lengthen the outage by a factor of at most 2.6, not 256, apart from the ordinary backoff |
+
+The cost: a device without a network, or behind a proxy without backends, tries up to 8 times as often, every 7.5 to 15 s in a long outage.
+A removed node whose address is silent still costs a whole delay, because a device cannot tell it from an overloaded one.
+
+The fix changes that seed's trace before the device exists, so the replay applied it to that device only. It logged in 3.5 s after its restart.
+
 ## Resuming after an outage
 
 After an outage of 27 s, waiting sends completed 2 to 16 s after the cluster was healthy (`new-user-trial.md`). There were

@@ -22,6 +22,8 @@ const EXPECTED_FAILURE_COUNT: u32 = 2;
 const MAX_ROUND_RETRY_COUNT: u32 = 3;
 /// Added to the retry count of a login's `leader_wait_ms`, which thus starts at 0.8 to 1.6 s and outlasts an election.
 const LEADER_WAIT_RETRY_COUNT: u32 = 5;
+/// Bounds the attempts that share one idle delay, and thus the attempt rate of a device without a network.
+const MAX_IDLE_ATTEMPT_COUNT: usize = 8;
 
 impl Session {
     /// Handles one binary WebSocket message of the current connection.
@@ -166,10 +168,9 @@ impl Session {
                 if self.failure_count == 0 {
                     self.outage_start = now;
                 }
-                let outage = now.saturating_duration_since(self.outage_start).min(self.config.options.max_idle_backoff);
                 // The first failures are one round over the replicas, of which some may only be silent.
                 let idle_delay = if self.failure_count > EXPECTED_FAILURE_COUNT && !self.is_following_redirect {
-                    self.backoff.draw_idle_delay(outage)
+                    self.draw_idle_delay(&reason, now)
                 } else {
                     Duration::ZERO
                 };
@@ -233,6 +234,22 @@ impl Session {
             }
             _ => self.backoff.draw_delay(retry_count, 0),
         }
+    }
+
+    /// Returns the reconnect delay of an idle device. Connections that fail within `connect_timeout` without reaching a
+    /// relay share one delay among the known addresses. Otherwise each removed node would nearly double the outage.
+    fn draw_idle_delay(&mut self, reason: &DisconnectReason, now: Instant) -> Duration {
+        let options = &self.config.options;
+        let attempt_count = match (reason, &self.state) {
+            (DisconnectReason::Transport(_), State::AwaitingChallenge(timer))
+                if now < timer.start + options.connect_timeout =>
+            {
+                (self.addresses.replicas().len() + self.config.addresses.len()).clamp(1, MAX_IDLE_ATTEMPT_COUNT)
+            }
+            _ => 1,
+        };
+        let outage = now.saturating_duration_since(self.outage_start).min(options.max_idle_backoff);
+        self.backoff.draw_idle_delay(outage) / attempt_count as u32
     }
 
     /// Returns how long a replica without a leader may hold the next login. The first replicas that a device tries hold

@@ -1,13 +1,14 @@
 //! Failure detection, address selection and backoff.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
 use ruvo_protocol::wire::{Error, ErrorCode, Pong, SendAck};
-use ruvo_session::{Action, DisconnectReason, Event, Session, SessionOptions};
+use ruvo_session::{Action, DisconnectReason, Event, Session, SessionConfig, SessionOptions};
 
-use crate::fixture::{Fixture, build_redirect, build_welcome};
+use crate::fixture::{Fixture, build_config, build_redirect, build_welcome};
 
 #[test]
 fn waiting_device_leaves_a_silent_node_within_a_second() {
@@ -122,13 +123,44 @@ fn idle_device_backs_off_with_the_outage_until_something_waits() {
         let mut fixture = Fixture::start_logged_in(true);
         let mut delay = Duration::ZERO;
         for _ in 0..40 {
+            fixture.now += SessionOptions::default().connect_timeout;
             fixture.lose_connection();
             delay = fixture.wait_for_connect().1;
         }
         assert!((Duration::from_secs(60)..=Duration::from_secs(120)).contains(&delay), "delay is {delay:?}");
+        fixture.now += SessionOptions::default().connect_timeout;
         fixture.lose_connection();
         start_waiting(&mut fixture);
         assert!(fixture.wait_for_connect().1 <= Duration::from_secs(4));
+    }
+}
+
+#[test]
+fn idle_device_shares_one_delay_among_addresses_that_refuse_connections() {
+    for (address_count, attempt_count) in [(1, 1), (5, 5), (100, 8)] {
+        let addresses = (0..address_count).map(|index| format!("node-{index}")).collect();
+        let config = SessionConfig { addresses, ..Arc::unwrap_or_clone(build_config()) };
+        let start = Instant::now();
+        let mut fixture = Fixture { session: Session::without_login(Arc::new(config), start, 1), now: start };
+        fixture.session.connect(start);
+        fixture.wait_for_connect();
+        let refuse_connection = |fixture: &mut Fixture| {
+            fixture.lose_connection();
+            fixture.wait_for_connect().1
+        };
+        for (outage_s, expected_range_s) in [(10, 5..=20), (600, 60..=120)] {
+            while fixture.now - start < Duration::from_secs(outage_s) {
+                refuse_connection(&mut fixture);
+            }
+            let delay: Duration = (0..attempt_count).map(|_| refuse_connection(&mut fixture)).sum();
+            assert!(
+                expected_range_s.contains(&delay.as_secs()),
+                "{attempt_count} attempts took {delay:?} with address_count {address_count} and outage_s {outage_s}"
+            );
+        }
+        fixture.receive(Server::Error(Error { code: ErrorCode::Overloaded.into(), ..Error::default() }));
+        let delay = fixture.wait_for_connect().1;
+        assert!(delay >= Duration::from_secs(60), "the delay after Overloaded is {delay:?}");
     }
 }
 
