@@ -70,6 +70,17 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="RuvoShardUnavailable", alertstate="firing", shard="1", severity="critical"}'
             value: 1
+  # Node a stays withdrawn, and node b has returned.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_withdrawn{job="ruvo", instance="a", reason="slow_cpu"}', values: '1x20'}
+      - {series: 'ruvo_withdrawn{job="ruvo", instance="b", reason="slow_disk"}', values: '1x18 0 0'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoNodeWithdrawn", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoNodeWithdrawn", alertstate="firing", instance="a", job="ruvo", reason="slow_cpu", severity="warning"}'
+            value: 1
   # Shard 1 keeps two leaders. Shard 2 has an election between two scrapes.
   - interval: 1m
     input_series:

@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} does not complete its writes"
           runbook: docs/monitoring.md#ruvodiskstalled
+      - alert: RuvoNodeWithdrawn
+        expr: ruvo_withdrawn{job="ruvo"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is withdrawn: {{ $labels.reason }}"
+          runbook: docs/monitoring.md#ruvonodewithdrawn
       - alert: RuvoNodeNotReady
         expr: ruvo_ready{job="ruvo"} == 0
         for: 10m

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use ruvo_controller::{ClusterMap, NodeInfo, ShardInfo};
-use ruvo_node::RecoveryAdvisor;
+use ruvo_node::{NodeStatus, RecoveryAdvisor};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::RelayStatus;
 use ruvo_replication::{ReplicaCondition, ReplicaStatus};
@@ -180,13 +180,15 @@ impl ClusterSurvey {
     fn list_unready_replicas(&self, shard: &ShardInfo) -> Vec<NodeId> {
         let commit_index = self.find_leader(shard).map_or(0, |leader| leader.commit_index);
         let is_ready = |&node_id: &NodeId| {
-            self.find_status(node_id)
-                .is_some_and(|status| !status.is_shutting_down && status.describe_disk_fault().is_none())
-                && self.find_replica(shard, node_id).is_some_and(|replica| {
-                    replica.is_current
-                        && replica.leader.is_some()
-                        && replica.last_index + MAX_LAG_ENTRY_COUNT >= commit_index
-                })
+            self.find_status(node_id).is_some_and(|status| {
+                !status.is_shutting_down
+                    && status.describe_disk_fault().is_none()
+                    && status.node.withdrawal_reason.is_none()
+            }) && self.find_replica(shard, node_id).is_some_and(|replica| {
+                replica.is_current
+                    && replica.leader.is_some()
+                    && replica.last_index + MAX_LAG_ENTRY_COUNT >= commit_index
+            })
         };
         shard.list_nodes().filter(|node_id| !is_ready(node_id)).collect()
     }
@@ -230,6 +232,7 @@ impl ClusterSurvey {
             (Some(status), _) if status.is_shutting_down => "is shutting down",
             (Some(status), _) if status.node.is_disk_low => "has a full disk",
             (Some(status), _) if status.disk_stall.is_some() => "has a stalled disk",
+            (Some(status), _) if status.node.withdrawal_reason.is_some() => "is withdrawn",
             (_, Some(replica)) if replica.leader.is_none() => "has no leader",
             _ => "is catching up",
         };
@@ -247,8 +250,19 @@ impl ClusterSurvey {
             (expires_soon, "the certificate expires within 14 days"),
         ];
         let problem = problems.into_iter().find(|&(applies, _)| applies).map(|(_, description)| description.to_owned());
-        describe_conflict(&status.node, advisor).or_else(|| status.describe_unreadiness()).or(problem)
+        describe_conflict(&status.node, advisor)
+            .or_else(|| status.describe_unreadiness())
+            .or_else(|| describe_withdrawal(&status.node))
+            .or(problem)
     }
+}
+
+fn describe_withdrawal(node: &NodeStatus) -> Option<String> {
+    let reason = node.withdrawal_reason?;
+    Some(match node.shards.iter().filter(|shard| !shard.is_withdrawn).count() {
+        0 => format!("withdrawn ({reason})"),
+        needed_count => format!("withdrawn ({reason}), but quorums need {needed_count} of its replicas"),
+    })
 }
 
 fn group_problems<Id>(descriptions: impl IntoIterator<Item = (Id, String)>) -> Vec<Problem<Id>> {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, Message, Outbox};
@@ -31,6 +31,8 @@ pub struct NodeReport {
     pub silent_peers: Vec<NodeId>,
     /// Whether its disk is too full for further replicas.
     pub is_disk_low: bool,
+    /// Why it is unfit to serve, if it is.
+    pub withdrawal_reason: Option<WithdrawalReason>,
 }
 
 /// The state of one Raft group, from its leader.
@@ -147,6 +149,7 @@ pub fn compute_report_period(map: &ClusterMap) -> Duration {
 impl NodeReport {
     fn is_similar(&self, other: &Self) -> bool {
         (&self.silent_peers, self.is_disk_low) == (&other.silent_peers, other.is_disk_low)
+            && self.withdrawal_reason == other.withdrawal_reason
             && self.shards.len() == other.shards.len()
             && self.shards.iter().zip(&other.shards).all(|(left, right)| left.is_similar(right))
     }

@@ -1,6 +1,6 @@
 //! What an operator can inspect.
 
-use ruvo_protocol::{DeviceId, DeviceIndex, HashRange, NodeId, ShardId};
+use ruvo_protocol::{DeviceId, DeviceIndex, HashRange, NodeId, ShardId, WithdrawalReason};
 use ruvo_replication::{RecoveryWaitReason, ReplicaStatus};
 use ruvo_shard::format::AccountState;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub struct NodeStatus {
     pub connection_count: usize,
     /// Whether the node's shards refuse sends because its disk is almost full.
     pub is_disk_low: bool,
+    /// Why the node is unfit to serve, if it is.
+    pub withdrawal_reason: Option<WithdrawalReason>,
     /// The followers of its shards that have not answered its heartbeats for a second.
     pub silent_followers: Vec<NodeId>,
     /// Its other followers.
@@ -63,6 +65,9 @@ pub struct ShardStatus {
     /// Whether the node's map does not list it. If that lasts, it is from another history or ahead of the map.
     #[serde(default)]
     pub is_unlisted: bool,
+    /// Whether its node is unfit and its shard has a quorum without it, so that it neither leads nor serves devices.
+    #[serde(default)]
+    pub is_withdrawn: bool,
     /// Whether it has a committed split to apply or to write, and so the data of that child.
     pub is_splitting: bool,
     /// Random. It changes when the shard may have lost data. That of the controller is 0 until then.

@@ -34,6 +34,8 @@ pub const FALLBACK_ROUTE_HOLD_TIME: Duration = convert_raft_ticks(5);
 /// A pair of nodes tries its preferred hop again after this long.
 pub const FALLBACK_ROUTE_LIFETIME: Duration = convert_raft_ticks(100);
 pub const ROUTE_SWEEP_INTERVAL: Duration = convert_raft_ticks(10);
+/// A withdrawn node is no intermediate node for this long after its last notice, which it repeats at each sweep.
+pub const WITHDRAWN_HOP_LIFETIME: Duration = ROUTE_SWEEP_INTERVAL.saturating_mul(10);
 
 // A local replica that is unavailable.
 

@@ -11,6 +11,7 @@ pub mod limits;
 mod schema;
 mod signatures;
 mod time;
+mod withdrawal;
 
 pub use address::{build_node_name, format_proxied_address, parse_device_address, parse_node_name};
 pub use client_config::ClientConfig;
@@ -23,6 +24,7 @@ pub use ids::{
 pub use schema::Schema;
 pub use signatures::{TokenError, build_login_text, format_time, verify_signature};
 pub use time::Now;
+pub use withdrawal::WithdrawalReason;
 
 /// The messages of the `.proto` files.
 #[allow(missing_docs, clippy::large_enum_variant)]

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::Histogram;
+use rustix::time::{ClockId, clock_gettime};
 use ruvo_node::{Effect, JobResult, Node, ShardStatus};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_push::Dispatcher;
@@ -57,6 +58,7 @@ impl EventLoop {
     pub fn run(&mut self) -> Result<(), RelayError> {
         let mut events = TransportEvents::default();
         let mut now = Now::read_system_clocks();
+        let mut cpu_time = read_thread_cpu_time();
         loop {
             self.node.start_append(now)?;
             self.execute_effects();
@@ -75,6 +77,10 @@ impl EventLoop {
                 self.transport.devices.wait_for_writes();
                 return Ok(());
             }
+            let probe_deadline = self.node.find_cpu_probe_deadline();
+            while probe_deadline.is_some_and(|deadline| Instant::now() < deadline) {
+                std::hint::spin_loop();
+            }
             let node_deadline = self.node.poll_timeout();
             let deadline = handover_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
             let pause_end = self.transport.end_round(Some(deadline));
@@ -86,6 +92,8 @@ impl EventLoop {
             self.handle_inputs(&mut events, now);
             // After the inputs, so that a stall of this process is not taken for the silence of a peer.
             if self.node.poll_timeout() <= now.instant {
+                let previous_cpu_time = std::mem::replace(&mut cpu_time, read_thread_cpu_time());
+                self.node.record_cpu_time(cpu_time.saturating_sub(previous_cpu_time));
                 self.node.handle_timeout(now);
             }
         }
@@ -256,4 +264,8 @@ impl EventLoop {
         }
         peers.flush();
     }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use rand_chacha::ChaCha8Rng;
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 use ruvo_storage::{Job, JobQueue, Storage, StorageError, WriteBatch};
 
 use crate::event::Completion;
+use crate::fitness::Fitness;
 use crate::garbage::GarbageCollector;
 use crate::peers::Peers;
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::StateId;
+use crate::wal_latency::WalLatency;
 use crate::wal_writer::WalWriter;
 use crate::{Configuration, Counters, Event, JobResult, Options};
 
@@ -31,7 +33,9 @@ pub(crate) struct Context {
     /// A leader has just proved that this disk lacks an entry that it acknowledged.
     pub is_disk_behind: bool,
     pub peers: Peers,
+    pub fitness: Fitness,
     pub wal_writer: WalWriter,
+    pub wal_latency: WalLatency,
     pub garbage: GarbageCollector,
     pub outputs: VecDeque<Output>,
     pub counters: Counters,
@@ -117,6 +121,19 @@ impl Context {
     pub fn allocate_state_id(&mut self) -> StateId {
         self.last_state_id += 1;
         self.last_state_id
+    }
+
+    pub fn get_withdrawal_reason(&self, node: NodeId) -> Option<WithdrawalReason> {
+        if node == self.node_id { self.fitness.reason() } else { self.peers.get_withdrawal_reason(node) }
+    }
+
+    /// Whether `node` is unfit by its own verdict, which all of its peers share.
+    pub fn reports_unfitness(&self, node: NodeId) -> bool {
+        self.get_withdrawal_reason(node).is_some_and(|reason| reason != WithdrawalReason::Unresponsive)
+    }
+
+    pub fn is_fit(&self, node: NodeId) -> bool {
+        self.get_withdrawal_reason(node).is_none()
     }
 
     /// Whether the disk is too far behind for more entries.

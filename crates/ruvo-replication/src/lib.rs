@@ -10,6 +10,7 @@ mod context;
 mod disk_claim;
 mod error;
 mod event;
+mod fitness;
 mod garbage;
 mod log;
 mod message;
@@ -25,6 +26,7 @@ mod salvage;
 mod startup;
 mod state;
 mod status;
+mod wal_latency;
 mod wal_record;
 mod wal_writer;
 

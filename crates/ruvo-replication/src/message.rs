@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use prost::{Message, Oneof};
+use ruvo_protocol::WithdrawalReason;
 
 use crate::position::MAX_NUMBER;
 use crate::record::Checkpoint;
@@ -15,6 +16,22 @@ pub(crate) struct PeerMessage {
     pub wall_time_ms: u64,
     #[prost(message, repeated, tag = "2")]
     pub messages: Vec<ShardMessage>,
+    /// `None` from earlier releases.
+    #[prost(message, optional, tag = "3")]
+    pub fitness: Option<FitnessReport>,
+}
+
+/// What a node has measured about itself.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct FitnessReport {
+    #[prost(enumeration = "WithdrawalReason", optional, tag = "1")]
+    pub withdrawal_reason: Option<i32>,
+    /// The mean time per tick for which its event loop stalls.
+    #[prost(uint32, tag = "2")]
+    pub cpu_delay_ms: u32,
+    /// The mean latency of its WAL appends.
+    #[prost(uint32, tag = "3")]
+    pub disk_delay_ms: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -156,13 +173,19 @@ pub(crate) struct Heartbeat {
     /// The message's term minus that of the entry at `commit_index`. `None` if that is compacted, and from earlier releases.
     #[prost(uint64, optional, tag = "4")]
     pub commit_term_distance: Option<u64>,
+    /// The current voters on fit nodes are no quorum, so no replica is withdrawn.
+    #[prost(bool, tag = "5")]
+    pub lacks_fit_quorum: bool,
+    /// The IDs of the followers that the leader finds unresponsive.
+    #[prost(uint32, repeated, tag = "6")]
+    pub unresponsive_nodes: Vec<u32>,
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct HeartbeatResponse {
     #[prost(bytes = "bytes", tag = "1")]
     pub read_context: Bytes,
-    /// The follower is current, is not shutting down, and its disk keeps up.
+    /// The follower is current, is neither shutting down nor withdrawn, and its disk keeps up.
     #[prost(bool, tag = "2")]
     pub can_lead: bool,
     #[prost(bool, tag = "3")]

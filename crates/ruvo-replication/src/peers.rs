@@ -1,12 +1,12 @@
-//! The other nodes that share a shard with this one: their pending messages and their clocks.
+//! The other nodes that share a shard with this one: their pending messages, their clocks and their fitness.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use prost::Message;
-use ruvo_protocol::{NodeId, Now};
+use ruvo_protocol::{NodeId, Now, WithdrawalReason};
 
-use crate::message::{Body, PeerMessage, ShardMessage};
+use crate::message::{Body, FitnessReport, PeerMessage, ShardMessage};
 use crate::peer_clock::PeerClock;
 use crate::replica::LEASE_TICKS;
 use crate::{Event, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES};
@@ -21,6 +21,8 @@ pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// The peers that get a message in the next flush.
     due_nodes: Vec<NodeId>,
+    /// Part of each message.
+    own_fitness: FitnessReport,
 }
 
 #[derive(Default)]
@@ -39,8 +41,20 @@ struct Peer {
     /// When the last message arrived.
     last_contact: Option<Instant>,
     clock: PeerClock,
+    /// From its last message, and the ticks since that.
+    fitness: Option<FitnessReport>,
+    fitness_age_ticks: usize,
+    /// It fell silent as a leader, and counts as unresponsive for this many more ticks unless it sends anything.
+    remaining_suspicion_ticks: usize,
     /// When its connection closed, until that has been checked again.
     disconnection: Option<Instant>,
+}
+
+impl Peer {
+    /// A reason of a later release becomes the default one.
+    fn get_reported_reason(&self) -> Option<WithdrawalReason> {
+        self.fitness?.withdrawal_reason.map(|reason| reason.try_into().unwrap_or_default())
+    }
 }
 
 impl Peers {
@@ -103,6 +117,8 @@ impl Peers {
             // Each leader is about to queue a newer one.
             peer.messages.retain(|message| peer.is_due || !matches!(message.body, Some(Body::Heartbeat(_))));
             peer.idle_ticks = peer.idle_ticks.saturating_add(1);
+            peer.fitness_age_ticks += 1;
+            peer.remaining_suspicion_ticks = peer.remaining_suspicion_ticks.saturating_sub(1);
             let is_due = peer.idle_ticks >= HEARTBEAT_TICKS && !peer.messages.is_empty();
             if is_due && !std::mem::replace(&mut peer.is_due, true) {
                 self.due_nodes.push(node);
@@ -118,12 +134,45 @@ impl Peers {
         followers.map(|(&node, peer)| (node, peer.unanswered_ticks))
     }
 
+    /// Sets the report in later messages. If its reason has changed, the next flush sends it to every peer.
+    pub fn set_own_fitness(&mut self, report: FitnessReport) {
+        if std::mem::replace(&mut self.own_fitness, report).withdrawal_reason != report.withdrawal_reason {
+            Vec::from_iter(self.list_nodes()).into_iter().for_each(|node| self.mark_due(node));
+        }
+    }
+
+    /// Returns the reason in `report`, if the previous report of `node` had another.
+    pub fn record_fitness(&mut self, node: NodeId, report: Option<FitnessReport>) -> Option<WithdrawalReason> {
+        let peer = self.peers.get_mut(&node)?;
+        let previous_reason = peer.get_reported_reason();
+        (peer.fitness, peer.fitness_age_ticks, peer.remaining_suspicion_ticks) = (report, 0, 0);
+        peer.get_reported_reason().filter(|&reason| Some(reason) != previous_reason)
+    }
+
+    /// Makes the leader `node` unresponsive, until the heartbeats of its successor can show that.
+    pub fn record_silent_leader(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.remaining_suspicion_ticks = 2 * LEASE_TICKS;
+        }
+    }
+
+    pub fn get_withdrawal_reason(&self, node: NodeId) -> Option<WithdrawalReason> {
+        let peer = self.peers.get(&node)?;
+        let is_unresponsive = peer.remaining_suspicion_ticks > 0 || peer.unanswered_ticks as usize >= LEASE_TICKS;
+        peer.get_reported_reason().or(is_unresponsive.then_some(WithdrawalReason::Unresponsive))
+    }
+
+    pub fn list_recent_fitness_reports(&self) -> impl Iterator<Item = FitnessReport> {
+        self.peers.values().filter(|peer| peer.fitness_age_ticks <= LEASE_TICKS).filter_map(|peer| peer.fitness)
+    }
+
     /// Encodes the messages of the peers that are due.
     pub fn flush(&mut self, wall_time_ms: u64, mut emit: impl FnMut(Event)) {
         for node in self.due_nodes.drain(..) {
             let peer = self.peers.get_mut(&node).expect("due_nodes lists only peers");
             (peer.is_due, peer.idle_ticks) = (false, 0);
-            let mut combined = PeerMessage { wall_time_ms, messages: Vec::with_capacity(peer.messages.len()) };
+            let messages = Vec::with_capacity(peer.messages.len());
+            let mut combined = PeerMessage { wall_time_ms, messages, fitness: Some(self.own_fitness) };
             let mut combined_bytes = 0;
             for message in peer.messages.drain(..) {
                 let message_bytes = message.encoded_len();

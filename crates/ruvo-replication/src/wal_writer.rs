@@ -54,6 +54,10 @@ impl WalWriter {
         self.durable_sequence
     }
 
+    pub fn is_appending(&self) -> bool {
+        self.running_append.is_some()
+    }
+
     pub fn unwritten_bytes(&self) -> u64 {
         self.dirty_bytes + self.running_append.as_ref().map_or(0, |append| append.entry_bytes)
     }

@@ -56,6 +56,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             leader_count: 0,
             connection_count: 10,
             is_disk_low: false,
+            withdrawal_reason: None,
             is_map_unconfirmed: false,
             silent_followers: Vec::new(),
             responsive_followers: Vec::new(),
@@ -91,6 +92,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
         range: None,
         configuration_version: 0,
         is_unlisted: false,
+        is_withdrawn: false,
         is_splitting: false,
         epoch: 0,
         outbox_operation_count: 0,
@@ -212,6 +214,18 @@ fn replica_on_a_stalled_or_full_disk_does_not_count() {
     let mut survey = build_survey(3);
     get_status(&mut survey, 0).node.is_disk_low = true;
     assert_eq!(describe_blockers(&survey, &[1]), ["node 0 has a full disk"]);
+    assert!(describe_blockers(&survey, &[0]).is_empty());
+}
+
+#[test]
+fn withdrawn_node_degrades_the_cluster_and_blocks_other_restarts() {
+    let mut survey = build_survey(3);
+    let node = &mut get_status(&mut survey, 0).node;
+    node.withdrawal_reason = Some(ruvo_protocol::WithdrawalReason::SlowCpu);
+    node.shards.iter_mut().for_each(|shard| shard.is_withdrawn = true);
+    let health = survey.assess_health();
+    assert_eq!((health.state, &*health.node_problems[0].description), (HealthState::Degraded, "withdrawn (slow_cpu)"));
+    assert_eq!(describe_blockers(&survey, &[1]), ["node 0 is withdrawn"]);
     assert!(describe_blockers(&survey, &[0]).is_empty());
 }
 

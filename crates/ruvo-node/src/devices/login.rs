@@ -110,6 +110,7 @@ impl DevicesView<'_> {
                     && self.context.replication.replica_status(*shard_id).is_current
             };
             has_capacity
+                && !self.is_login_refused_by_withdrawal(*shard_id, &login)
                 && (replica.is_available() || awaits_election())
                 && (replica.is_leader() || login.redirect_count > 0)
         };

@@ -18,6 +18,7 @@ mod sends;
 mod shutdown;
 mod timeouts;
 mod traces;
+mod withdrawal;
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -36,6 +37,7 @@ use self::requests::Requests;
 use self::shutdown::Drain;
 use self::traces::Traces;
 pub use self::traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
+use self::withdrawal::Withdrawals;
 use crate::context::Context;
 use crate::control::Control;
 use crate::effect::ConnectionId;
@@ -63,6 +65,7 @@ pub struct Devices {
     traces: Traces,
     is_shutting_down: bool,
     drain: Option<Drain>,
+    withdrawals: Withdrawals,
 }
 
 /// The operations on [`Devices`] that need the lower layers.
@@ -93,6 +96,7 @@ impl Devices {
             traces: Traces::new(),
             is_shutting_down: false,
             drain: None,
+            withdrawals: Withdrawals::default(),
         }
     }
 

@@ -28,6 +28,13 @@ impl DevicesView<'_> {
         self.redirect_to_route(connection_id, self.shards.get_replica(shard_id).get_route_key(), avoids_self);
     }
 
+    /// Does nothing if the connection has closed.
+    pub(super) fn redirect_to_other_replica(&mut self, connection_id: ConnectionId) {
+        if let Some(shard_id) = self.state.connections.by_id.get(&connection_id).and_then(|it| it.get_shard_id()) {
+            self.redirect_connection(connection_id, shard_id, true);
+        }
+    }
+
     /// Ends every connection that relies on this replica's state.
     pub fn redirect_shard_connections(&mut self, shard_id: ShardId) {
         self.shards.take_read_waiters(shard_id);
@@ -51,11 +58,18 @@ impl DevicesView<'_> {
     }
 
     /// Returns the shard's replicas in the order for one device to try. The leader is first. The others are shuffled, so
-    /// that a failed node's devices spread over all of them.
+    /// that a failed node's devices spread over all of them. A withdrawn replica is last, and itself shuffles the leader too.
     pub(super) fn order_replicas(&mut self, key: RouteKey) -> Vec<NodeId> {
         let (leader, mut followers) = self.routes.list_replicas(key, &self.context.cluster_map);
         followers.shuffle(&mut self.context.rng);
-        leader.into_iter().chain(followers).collect()
+        let mut replicas = Vec::from_iter(leader.into_iter().chain(followers));
+        if let Some(shard_id) = self.shards.find_local_shard(key.0) {
+            if self.is_replica_withdrawn(shard_id) {
+                replicas.shuffle(&mut self.context.rng);
+            }
+            replicas.sort_by_key(|&node_id| self.context.replication.is_withdrawn(shard_id, node_id));
+        }
+        replicas
     }
 
     pub(super) fn list_device_addresses(&self, node_ids: &[NodeId]) -> Vec<String> {

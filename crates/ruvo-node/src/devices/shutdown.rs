@@ -46,9 +46,7 @@ impl DevicesView<'_> {
         });
         let remaining_count = drain.connection_ids.len().saturating_sub(drain.redirects_per_tick);
         for connection_id in drain.connection_ids.drain(remaining_count..) {
-            if let Some(shard_id) = self.state.connections.by_id.get(&connection_id).and_then(|it| it.get_shard_id()) {
-                self.redirect_connection(connection_id, shard_id, true);
-            }
+            self.redirect_to_other_replica(connection_id);
         }
         self.state.drain = Some(drain);
     }

@@ -7,7 +7,7 @@ mod peers;
 mod replica_events;
 mod round;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -39,6 +39,9 @@ pub struct Node {
     /// The first error outside `flush`, which the next `flush` returns.
     failure: Option<StorageError>,
     next_tick_at: Instant,
+    /// When timers last ran, and the CPU time that the runtime has reported since.
+    last_timeout_at: Instant,
+    cpu_time: Duration,
     /// An empty buffer, kept for its capacity.
     shard_events: Vec<ShardEvent>,
 }
@@ -82,6 +85,8 @@ impl Node {
             context,
             failure: None,
             next_tick_at: now.instant,
+            last_timeout_at: now.instant,
+            cpu_time: Duration::ZERO,
             shard_events: Vec::new(),
         };
         node.reconcile_with_map();

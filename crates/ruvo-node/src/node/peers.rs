@@ -92,6 +92,7 @@ impl Node {
                     self.handle_routed_message(origin, source, kind);
                 }
             }
+            Kind::HopWithdrawal(_) => self.routing().handle_hop_withdrawal(source),
             Kind::Unreachable(unreachable) => self.routing().handle_unreachable(source, NodeId(unreachable.node_id)),
             Kind::Probe(_) | Kind::ClockReading(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) => {}
             Kind::Removal(_) => self.control().handle_removal(),

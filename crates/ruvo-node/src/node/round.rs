@@ -1,6 +1,6 @@
 //! The order of the steps in a round and in a tick.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ruvo_protocol::Now;
 use ruvo_storage::StorageError;
@@ -9,6 +9,9 @@ use super::{Node, check_feature_version};
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::error::NodeError;
 use crate::timing::TICK_INTERVAL;
+
+/// The period of the timer whose delays a CPU probe measures.
+const CPU_PROBE_ROUND_TIME: Duration = Duration::from_millis(5);
 
 impl Node {
     /// Handles the result of an [`Effect::RunJob`].
@@ -29,9 +32,23 @@ impl Node {
         }
     }
 
+    /// Adds `cpu_time` to what the node's thread has used. Call it before [`Self::handle_timeout`], which otherwise
+    /// takes a long round for a stall.
+    pub fn record_cpu_time(&mut self, cpu_time: Duration) {
+        self.cpu_time += cpu_time;
+    }
+
+    /// Returns until when the runtime must keep the node's thread busy after this round, so that a CPU quota stalls it.
+    pub fn find_cpu_probe_deadline(&self) -> Option<Instant> {
+        self.context.replication.is_probing_cpu().then(|| self.last_timeout_at + CPU_PROBE_ROUND_TIME)
+    }
+
     /// Runs the timers that are due. It may be called early.
     pub fn handle_timeout(&mut self, now: Now) {
         self.context.now = now;
+        let due_at = self.find_timer_deadline().max(std::mem::replace(&mut self.last_timeout_at, now.instant));
+        let timer_delay = now.instant.saturating_duration_since(due_at);
+        self.context.replication.record_timer_delay(timer_delay, std::mem::take(&mut self.cpu_time));
         self.context.replication.handle_timeout(now);
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
@@ -45,11 +62,12 @@ impl Node {
             || self.control.is_reconciliation_due(&self.context.cluster_map)
             || self.shards.can_start_read_check()
             || !self.context.output.local_messages.is_empty();
-        if has_work {
-            return self.context.now.instant;
-        }
+        if has_work { self.context.now.instant } else { self.find_timer_deadline() }
+    }
+
+    fn find_timer_deadline(&self) -> Instant {
         let deadline = self.next_tick_at.min(self.context.replication.poll_timeout());
-        [self.shards.find_submission_deadline(), self.context.output.batch_deadline]
+        [self.shards.find_submission_deadline(), self.context.output.batch_deadline, self.find_cpu_probe_deadline()]
             .into_iter()
             .flatten()
             .fold(deadline, Instant::min)
@@ -169,6 +187,7 @@ impl Node {
         self.devices().check_requests();
         self.shards.reset_query_usage();
         self.devices().redirect_from_unavailable_replicas();
+        self.devices().redirect_from_withdrawn_replicas();
         self.devices().release_held_logins();
         self.devices().advance_migrations();
         self.shards().submit_time_entries();

@@ -4,7 +4,9 @@ mod grid;
 mod paths;
 mod relaying;
 mod router;
+mod withdrawal;
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use ruvo_controller::ClusterMap;
@@ -27,6 +29,8 @@ const MIN_GRID_NODE_COUNT: usize = 200;
 pub struct Routes {
     router: Router,
     paths: Paths,
+    /// The nodes that were told that this node is withdrawn as an intermediate node.
+    notified_node_ids: BTreeSet<NodeId>,
     next_sweep_at: Instant,
 }
 
@@ -38,7 +42,12 @@ pub struct RoutingView<'a> {
 
 impl Routes {
     pub fn new(context: &Context) -> Self {
-        Self { router: Router::default(), paths: Paths::new(context.node_id), next_sweep_at: context.now.instant }
+        Self {
+            router: Router::default(),
+            paths: Paths::new(context.node_id),
+            notified_node_ids: BTreeSet::new(),
+            next_sweep_at: context.now.instant,
+        }
     }
 
     pub fn as_view<'a>(&'a mut self, context: &'a mut Context) -> RoutingView<'a> {
@@ -106,11 +115,13 @@ impl RoutingView<'_> {
         }
     }
 
-    /// Drops the expired paths and routes, if a sweep is due. It keeps the routes for which `is_local` is true.
+    /// If a sweep is due, repeats the notices of a withdrawal, and drops the expired paths and routes. It keeps the
+    /// routes for which `is_local` is true.
     pub fn remove_expired_routes(&mut self, is_local: impl Fn(RouteKey) -> bool) {
         let now = self.context.now.instant;
         if now >= self.state.next_sweep_at {
             self.state.next_sweep_at = now + ROUTE_SWEEP_INTERVAL;
+            self.repeat_withdrawal_notices();
             self.state.paths.remove_expired(now);
             self.state.router.remove_expired(&self.context.cluster_map, now, is_local);
         }

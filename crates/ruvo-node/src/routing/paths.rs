@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ruvo_protocol::NodeId;
 
 use super::grid::Grid;
-use crate::timing::{FALLBACK_ROUTE_HOLD_TIME, FALLBACK_ROUTE_LIFETIME};
+use crate::timing::{FALLBACK_ROUTE_HOLD_TIME, FALLBACK_ROUTE_LIFETIME, WITHDRAWN_HOP_LIFETIME};
 
 /// The least time between two attempts to open a link that is down.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,6 +26,8 @@ pub struct Paths {
     direct_peers: BTreeSet<NodeId>,
     /// The peers whose link failed and has not been opened since, each with the earliest time of its next probe.
     down_links: BTreeMap<NodeId, Instant>,
+    /// The nodes that have asked to be no intermediate node, each with the expiry of that request.
+    withdrawn_hops: BTreeMap<NodeId, Instant>,
     /// By destination.
     fallback_routes: BTreeMap<NodeId, FallbackRoute>,
     /// The links that are down and that a message should try to open.
@@ -46,8 +48,8 @@ impl FallbackRoute {
 
 impl Paths {
     pub fn new(node_id: NodeId) -> Self {
-        let (grid, direct_peers, down_links, fallback_routes, due_probes) = Default::default();
-        Self { node_id, grid, direct_peers, down_links, fallback_routes, due_probes }
+        let (grid, direct_peers, down_links, withdrawn_hops, fallback_routes, due_probes) = Default::default();
+        Self { node_id, grid, direct_peers, down_links, withdrawn_hops, fallback_routes, due_probes }
     }
 
     pub fn set_topology(&mut self, grid: Option<Grid>, direct_peers: BTreeSet<NodeId>) {
@@ -97,7 +99,10 @@ impl Paths {
     /// hop toward it. The first message of an `origin` that was silent does so at once.
     pub fn record_arrival(&mut self, origin: NodeId, hop: NodeId, was_silent: bool, now: Instant) -> bool {
         let is_held = |route: &FallbackRoute| !was_silent && now < route.since + FALLBACK_ROUTE_HOLD_TIME;
-        let is_changed = self.select_hop(origin, now) != hop && !self.fallback_routes.get(&origin).is_some_and(is_held);
+        let is_avoided = !was_silent && hop != origin && self.withdrawn_hops.contains_key(&hop);
+        let is_changed = self.select_hop(origin, now) != hop
+            && !is_avoided
+            && !self.fallback_routes.get(&origin).is_some_and(is_held);
         if is_changed {
             self.fallback_routes.insert(origin, FallbackRoute::new(hop, now));
         } else if hop != origin
@@ -111,6 +116,14 @@ impl Paths {
         is_changed
     }
 
+    /// Makes later messages take other hops. A destination that is then silent can still be reached through `hop`.
+    pub fn record_withdrawn_hop(&mut self, hop: NodeId, now: Instant) {
+        // Without a grid, a hop is in use only because the direct link has failed.
+        if self.grid.is_some() && self.withdrawn_hops.insert(hop, now + WITHDRAWN_HOP_LIFETIME).is_none() {
+            self.fallback_routes.retain(|&destination, route| route.hop != hop || destination == hop);
+        }
+    }
+
     pub fn handle_link_up(&mut self, peer: NodeId) {
         self.down_links.remove(&peer);
     }
@@ -121,13 +134,16 @@ impl Paths {
 
     pub fn remove_expired(&mut self, now: Instant) {
         self.fallback_routes.retain(|_, route| now < route.expires_at);
+        self.withdrawn_hops.retain(|_, &mut expires_at| now < expires_at);
         self.down_links.retain(|_, &mut probe_at| now < probe_at + DOWN_LINK_LIFETIME);
     }
 
     /// Returns `None` if `destination` is reached directly, except on a fallback route.
     fn list_hops(&self, destination: NodeId) -> Option<impl Iterator<Item = NodeId> + use<>> {
         let grid = self.grid.as_ref().filter(|_| destination != self.node_id && !self.is_direct_peer(destination))?;
-        Some(grid.list_hops(self.node_id, destination))
+        let is_usable = |hop: &NodeId| *hop == destination || !self.withdrawn_hops.contains_key(hop);
+        let mut hops = grid.list_hops(self.node_id, destination).filter(is_usable);
+        Some([hops.next(), hops.next(), hops.next()].into_iter().flatten())
     }
 }
 
@@ -167,6 +183,18 @@ mod tests {
             assert_eq!(paths.select_hop(DESTINATION, now), hops[(index + 1) % 3]);
         }
         paths.remove_expired(now + FALLBACK_ROUTE_LIFETIME);
+        assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
+    }
+
+    #[test]
+    fn withdrawn_hop_is_avoided_until_its_notice_expires() {
+        let ((mut paths, hops), now) = (build_paths(), Instant::now());
+        [hops[0], DESTINATION].into_iter().for_each(|hop| paths.record_withdrawn_hop(hop, now));
+        assert!(!paths.record_arrival(DESTINATION, hops[0], false, now));
+        assert_eq!(paths.select_hop(DESTINATION, now), hops[1]);
+        paths.record_withdrawn_hop(hops[1], now);
+        assert_eq!(paths.select_hop(DESTINATION, now), DESTINATION);
+        paths.remove_expired(now + WITHDRAWN_HOP_LIFETIME);
         assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
     }
 

@@ -43,6 +43,7 @@ impl RoutingView<'_> {
                 && self.state.paths.check_link(destination, self.context.now.instant)
             {
                 self.context.counters.relayed_message_count += 1;
+                [origin, destination].into_iter().for_each(|node_id| self.announce_withdrawal(node_id));
                 self.send_on_link(destination, Kind::Relayed(relayed));
             } else {
                 self.send_on_link(origin, Kind::Unreachable(Unreachable { node_id: destination.0 }));
@@ -92,6 +93,7 @@ pub fn is_routed(kind: &Kind) -> bool {
             | Kind::Relayed(_)
             | Kind::Unreachable(_)
             | Kind::Probe(_)
+            | Kind::HopWithdrawal(_)
             | Kind::BootstrapConflict(_)
             | Kind::Removal(_)
             | Kind::StaleRecovery(_)

@@ -8,6 +8,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_node::ShardStatus;
+use ruvo_protocol::WithdrawalReason;
 
 use crate::admin::RelayStatus;
 
@@ -92,6 +93,12 @@ fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
     for (name, help, value) in gauges.into_iter().chain(disk_space) {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
+    let withdrawn = Family::<[(&str, String); 1], Gauge>::default();
+    for reason in (WithdrawalReason::SlowDisk.into()..).map_while(|number: i32| WithdrawalReason::try_from(number).ok())
+    {
+        withdrawn.get_or_create(&[("reason", reason.to_string())]).set((node.withdrawal_reason == Some(reason)).into());
+    }
+    registry.register("withdrawn", "1 if the node is unfit to serve for this reason", withdrawn);
     let led_ranges = node.shards.iter().filter(|shard| shard.replica.is_leader).filter_map(|shard| shard.range);
     let led_hash_count = led_ranges.fold(0.0, |count, range| count + (range.last - range.first) as f64);
     let help = "The share of all account hashes that it leads. The cluster's sum is 1";
@@ -143,6 +150,7 @@ fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus], is_di
     register("shard_available", "1 if this replica is current, has a leader and makes entries durable", &|shard| {
         (shard.is_available() && !is_disk_stalled).into()
     });
+    register("shard_withdrawn", "1 if the shard continues without this replica", &|shard| shard.is_withdrawn.into());
     register("shard_quorum", "The replicas that the shard needs", &|shard| shard.voters.len() as i64 / 2 + 1);
     register("shard_waiting", "1 if its recovery waits for another node or an operator", &|shard| {
         (shard.replica.waiting_for.is_some() || shard.replica.recovery_wait_reason.is_some()).into()

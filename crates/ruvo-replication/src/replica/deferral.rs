@@ -1,4 +1,5 @@
-//! At low rates, a leader sends at once only to the followers that complete a quorum.
+//! At low rates, a leader sends at once only to the followers that complete a quorum. At any rate, it leaves out a
+//! withdrawn follower.
 //!
 //! The messages for the others wait for the next packet to their node, or until the quorum is late. Packets, not bytes,
 //! are the cost of a small shard. `journal/sparse-traffic.md` has the measurements.
@@ -105,6 +106,9 @@ impl Replica {
 
     fn select_deferred_followers(&self, context: &Context) -> Vec<NodeId> {
         let Some(leadership) = &self.leadership else { return Vec::new() };
+        let withdrawn_followers = leadership.followers.iter().filter_map(|(&node, follower)| {
+            (!follower.needs_commit_notification && self.is_withdrawn(node, context)).then_some(node)
+        });
         let request_count = leadership.deferral.request_counts.into_iter().fold(0, u32::max);
         // Then this leader is not part of its own quorum.
         let is_disk_behind = self.raft.persisted_index() < self.commit_index();
@@ -112,9 +116,10 @@ impl Replica {
             || self.is_changing_members()
             || is_disk_behind
         {
-            return Vec::new();
+            return withdrawn_followers.collect();
         }
-        let mut followers = Vec::from_iter(self.list_other_members().filter(|&node| self.is_healthy(node)));
+        let is_eligible = |&node: &NodeId| self.is_healthy(node) && !self.is_withdrawn(node, context);
+        let mut followers = Vec::from_iter(self.list_other_members().filter(is_eligible));
         // A follower with devices gets every entry at once anyway.
         followers.sort_by_key(|node| {
             let follower = &leadership.followers[node];
@@ -128,6 +133,6 @@ impl Replica {
                 && progress.matched >= self.log().base().index
                 && self.log().count_bytes_after(progress.matched) < MAX_DEFERRED_BYTES
         };
-        followers.into_iter().skip(quorum - 1).filter(can_wait).collect()
+        followers.into_iter().skip(quorum - 1).filter(can_wait).chain(withdrawn_followers).collect()
     }
 }

@@ -51,7 +51,7 @@ impl Replica {
         }
         self.raft.increment_election_ticks();
         // Candidates start in order of preference, so that they rarely split the vote.
-        let stagger_ticks = self.find_rank(self.leader()) + context.random.random_range(0..JITTER_TICKS);
+        let stagger_ticks = self.find_rank(self.leader(), context) + context.random.random_range(0..JITTER_TICKS);
         let timeout_ticks = if self.election_timer.is_leader_missing {
             let exponent = self.election_timer.leaderless_term_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
             (RETRY_TICKS + stagger_ticks) << exponent
@@ -59,6 +59,7 @@ impl Replica {
             LEASE_TICKS + 1 + stagger_ticks
         };
         if self.raft.election_ticks() >= timeout_ticks {
+            self.leader().into_iter().for_each(|leader| context.peers.record_silent_leader(leader));
             self.run_transition(Transition::ForgetLeader, context);
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
             if !self.can_campaign() && self.raft.election_ticks() >= LEASE_TICKS {
@@ -70,6 +71,7 @@ impl Replica {
     }
 
     pub(super) fn handle_unreachable_leader(&mut self, leader: NodeId, context: &mut Context) {
+        context.peers.record_silent_leader(leader);
         self.run_transition(Transition::ForgetLeader, context);
         self.raft.reset_election_ticks();
         self.campaign_if_first_candidate(Some(leader), context);
@@ -77,7 +79,7 @@ impl Replica {
 
     /// Campaigns without a timeout if this is the most preferred replica other than `excluded_node`.
     pub fn campaign_if_first_candidate(&mut self, excluded_node: Option<NodeId>, context: &mut Context) {
-        if self.find_rank(excluded_node) == 0 {
+        if self.find_rank(excluded_node, context) == 0 {
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
     }
@@ -189,8 +191,9 @@ impl Replica {
         self.membership.active.list_voters().take_while(|&node| node != self.node_id())
     }
 
-    /// The number of replicas, other than `excluded_node`, that are preferred to this one.
-    fn find_rank(&self, excluded_node: Option<NodeId>) -> usize {
-        self.list_preferred_voters().filter(|&node| Some(node) != excluded_node).count()
+    /// The number of replicas, other than `excluded_node`, that are preferred to this one. Fit nodes precede unfit ones.
+    fn find_rank(&self, excluded_node: Option<NodeId>, context: &Context) -> usize {
+        let voters = self.membership.active.list_voters().filter(|&node| !context.reports_unfitness(node));
+        voters.take_while(|&node| node != self.node_id()).filter(|&node| Some(node) != excluded_node).count()
     }
 }

@@ -54,6 +54,9 @@ impl Replica {
                 return;
             }
             self.replicated_index = heartbeat.replicated_index;
+            self.lacks_fit_quorum = heartbeat.lacks_fit_quorum;
+            self.unresponsive_nodes = heartbeat.unresponsive_nodes;
+            self.unresponsive_nodes.retain(|&id| id != context.node_id.0);
         }
         let message = Message {
             commit: heartbeat.commit_index,
@@ -66,7 +69,10 @@ impl Replica {
     pub(super) fn build_heartbeat_response(&self, read_context: Bytes, context: &Context) -> Body {
         Body::HeartbeatResponse(HeartbeatResponse {
             read_context,
-            can_lead: self.is_current() && !context.is_shutting_down && !context.is_wal_overloaded(),
+            can_lead: self.is_current()
+                && !context.is_shutting_down
+                && !context.is_wal_overloaded()
+                && !self.is_withdrawn(self.node_id(), context),
             needs_commit_notification: self.needs_commit_notification,
         })
     }

@@ -37,6 +37,8 @@ pub(super) struct Leadership {
     isolated_ticks: usize,
     /// The consecutive ticks in which this node's WAL was overloaded.
     overloaded_ticks: u32,
+    /// The consecutive ticks in which the current voters on fit nodes were no quorum.
+    pub unfit_quorum_ticks: u32,
     /// The consecutive ticks with a joint configuration.
     joint_ticks: u32,
 }
@@ -71,6 +73,10 @@ impl Follower {
         self.silent_ticks <= MAX_SILENT_TICKS
     }
 
+    pub fn can_take_over(&self) -> bool {
+        self.can_lead && self.is_responsive()
+    }
+
     pub fn is_catching_up(&self) -> bool {
         self.stable_ticks == 0 && self.is_responsive()
     }
@@ -95,8 +101,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Starts a transfer from a learner to any voter that has its log, to any current replica at shutdown, to any stable one if this node's disk cannot keep up, or
-    /// else to a stable one that is preferred.
+    /// Starts a transfer from a learner to any voter that has its log, to any current replica at a shutdown or a
+    /// withdrawal, to any stable one if this node's disk cannot keep up, or else to a stable, fit one that is preferred.
     pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|_| !self.raft.is_transferring_leadership()) else {
             return;
@@ -107,7 +113,11 @@ impl Replica {
             let has_log = |node| self.raft.get_progress(node).matched == self.log().last_index();
             list_candidates().find(|&(node, follower)| follower.is_responsive() && has_log(node))
         } else if context.is_shutting_down {
-            let candidates = list_candidates().filter(|(_, follower)| follower.can_lead && follower.is_responsive());
+            let candidates = list_candidates().filter(|(_, follower)| follower.can_take_over());
+            candidates.min_by_key(|(_, follower)| follower.stable_ticks == 0)
+        } else if self.is_withdrawn(self.node_id(), context) {
+            let candidates =
+                list_candidates().filter(|&(node, follower)| follower.can_take_over() && context.is_fit(node));
             candidates.min_by_key(|(_, follower)| follower.stable_ticks == 0)
         } else if leadership.overloaded_ticks >= STABLE_TICKS {
             list_candidates().find(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
@@ -115,8 +125,9 @@ impl Replica {
             // A new leader would start the snapshot again, or delay the change of voters.
             None
         } else {
-            list_candidates()
-                .find(|&(node, follower)| follower.stable_ticks >= STABLE_TICKS && self.is_preferred_to_self(node))
+            list_candidates().find(|&(node, follower)| {
+                follower.stable_ticks >= STABLE_TICKS && self.is_preferred_to_self(node) && context.is_fit(node)
+            })
         };
         if let Some((node, _)) = successor {
             self.transfer_leadership(node, context);
@@ -181,7 +192,7 @@ impl Replica {
         for (&node, follower) in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
             let matched_index = self.raft.get_progress(node).matched;
-            let is_stable = follower.can_lead && follower.is_responsive() && matched_index >= follower.required_index;
+            let is_stable = follower.can_take_over() && matched_index >= follower.required_index;
             let sent_index = if follower.is_deferred { follower.requested_index.max(matched_index) } else { u64::MAX };
             follower.required_index = follower.required_index.max(commit_index.min(sent_index));
             follower.is_rebuilding &= !is_stable && follower.silent_ticks < IDLE_TIMEOUT_TICKS;
@@ -208,6 +219,7 @@ impl Replica {
             return self.step_down(self.raft.term(), context);
         }
         self.replicated_index = self.raft.find_replicated_index();
+        self.update_withdrawals(context);
         self.run_transition(Transition::Tick, context);
         self.notify_deferred_followers(context);
         self.tick_outgoing_snapshots(context);

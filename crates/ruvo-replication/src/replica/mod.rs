@@ -19,6 +19,7 @@ mod snapshot_receiver;
 mod snapshot_sender;
 mod split;
 mod survey;
+mod withdrawal;
 
 use std::collections::VecDeque;
 
@@ -86,6 +87,10 @@ pub(crate) struct Replica {
 
     election_timer: ElectionTimer,
     leadership: Option<Leadership>,
+    /// According to the last leader, the current voters on fit nodes are no quorum.
+    lacks_fit_quorum: bool,
+    /// The IDs of the other members that the last leader found unresponsive.
+    unresponsive_nodes: Vec<u32>,
     needs_commit_notification: bool,
     /// The term and `can_lead` of the last heartbeat response.
     reported_can_lead: (u64, bool),
@@ -132,6 +137,8 @@ impl Replica {
             commit_wait: (0, 0),
             election_timer: ElectionTimer::default(),
             leadership: None,
+            lacks_fit_quorum: false,
+            unresponsive_nodes: Vec::new(),
             needs_commit_notification: false,
             reported_can_lead: (0, false),
             reads: ReadQueue::default(),

@@ -267,7 +267,7 @@ impl Replica {
     }
 
     /// Writes the hard state, without holding any message.
-    pub(super) fn schedule_write(&mut self, context: &mut Context) {
+    pub fn schedule_write(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.persistence.is_dirty, true) {
             context.wal_writer.add_dirty_shard(self.shard);
         }

@@ -59,6 +59,8 @@ impl Replica {
                 commit_index: message.commit,
                 replicated_index: self.replicated_index,
                 read_context: message.context,
+                lacks_fit_quorum: self.lacks_fit_quorum,
+                unresponsive_nodes: self.unresponsive_nodes.clone(),
                 commit_term_distance: (self.log().base().index.max(1)..=self.log().last_index())
                     .contains(&message.commit)
                     .then(|| message.term - self.log().get_position(message.commit).term),

@@ -2,6 +2,7 @@
 
 mod lifecycle;
 mod recovery;
+mod withdrawal;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use prost::Message;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId, Now, ShardId};
+use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId, Now, ShardId, WithdrawalReason};
 use ruvo_storage::Storage;
 
 use crate::context::{Budgets, Context, Output, ShardClaim};
@@ -40,6 +41,8 @@ pub struct Replication {
     next_tick: Instant,
     /// The time of the last flush, if it left committed entries unapplied.
     unfinished_flush: Option<Instant>,
+    /// The first of the consecutive ticks at which a replica did not apply entries.
+    apply_paused_since: Option<Instant>,
 }
 
 impl Replication {
@@ -79,6 +82,8 @@ impl Replication {
             feature_version: FEATURE_VERSION,
             is_disk_behind: false,
             peers: Peers::default(),
+            fitness: Default::default(),
+            wal_latency: Default::default(),
             wal_writer: WalWriter::new(storage.wal.clone()),
             storage,
             garbage: Default::default(),
@@ -103,6 +108,7 @@ impl Replication {
             context,
             next_tick,
             unfinished_flush: Some(now.instant),
+            apply_paused_since: None,
         };
         for (shard, replica) in stored.replicas {
             replication.open_replica(shard, replica, Replica::start_restart_check);
@@ -114,11 +120,12 @@ impl Replication {
     /// Handles the `message` of an [`Event::SendToPeer`] on the authenticated node `from`.
     pub fn handle_peer_message(&mut self, from: NodeId, message: Bytes, now: Now) -> Result<(), PeerMessageError> {
         self.context.wall_time_ms = now.wall_time_ms;
-        let PeerMessage { wall_time_ms, mut messages } = PeerMessage::decode(message)?;
+        let PeerMessage { wall_time_ms, mut messages, fitness } = PeerMessage::decode(message)?;
         if from == self.context.node_id {
             return Err(PeerMessageError::OwnMessage { node: from });
         }
         self.context.peers.record_contact(from, wall_time_ms, now);
+        let new_reason = self.context.peers.record_fitness(from, fitness);
         // raft-rs probes a follower with an empty append if its heartbeat response precedes its acknowledgement.
         messages.sort_by_key(|message| matches!(message.body, Some(Body::HeartbeatResponse(_))));
         let has_append = messages.iter().any(|message| matches!(message.body, Some(Body::Append(_))));
@@ -132,6 +139,9 @@ impl Replication {
             }
         }
         self.recover_if_disk_is_behind();
+        if new_reason == Some(WithdrawalReason::SlowCpu) {
+            self.update_shared_replicas(from, |replica, context| replica.handle_stalling_peer(from, context));
+        }
         if !has_append {
             self.context.peers.answer_if_due_soon(from);
         }
@@ -151,10 +161,11 @@ impl Replication {
     }
 
     /// Handles the result of an [`Event::RunJob`]. Results of one ordered queue must arrive in order.
-    pub fn handle_job_result(&mut self, result: JobResult, _now: Now) {
+    pub fn handle_job_result(&mut self, result: JobResult, now: Now) {
         match result.0 {
             Completion::WalAppended(position) => {
                 self.context.counters.wal_append_count += 1;
+                self.context.wal_latency.record_completion(now.instant);
                 let (updates, mut cursor) = self.context.wal_writer.finish_append(position);
                 for update in updates {
                     let locations = Vec::from_iter(update.entries.iter().map(|entry| cursor.locate_next(entry)));
@@ -191,6 +202,7 @@ impl Replication {
         budgets.retained_entry_count = self.replicas.values().map(Replica::entry_count).sum();
         self.context.wall_time_ms = now.wall_time_ms;
         self.context.peers.tick();
+        self.tick_fitness(now.instant);
         self.update_all_replicas(Replica::tick);
         for node in self.context.peers.take_late_disconnections(now, self.context.options.tick_interval) {
             self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
@@ -293,6 +305,9 @@ impl Replication {
         self.start_append();
         self.send_messages(now);
         let context = &mut self.context;
+        if context.wal_writer.is_appending() {
+            context.wal_latency.record_running_append(now.instant);
+        }
         context.outputs.make_contiguous()[output_count..].rotate_left(applied_output_count);
         let deletion = context.garbage.start_batch(&context.storage.store, context.options.snapshot_chunk_bytes);
         context.run_job(deletion);

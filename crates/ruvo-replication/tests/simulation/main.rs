@@ -15,3 +15,4 @@ mod process;
 mod random_faults;
 mod scenarios;
 mod splits;
+mod withdrawal;

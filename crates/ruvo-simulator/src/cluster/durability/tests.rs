@@ -31,6 +31,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         range: Some(range),
         configuration_version,
         is_unlisted: false,
+        is_withdrawn: false,
         is_splitting: false,
         epoch: 1,
         outbox_operation_count: 0,

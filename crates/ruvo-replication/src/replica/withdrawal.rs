@@ -1,0 +1,43 @@
+//! Whether a shard continues without its replica on an unfit node.
+
+use ruvo_protocol::{NodeId, WithdrawalReason};
+
+use super::Replica;
+use crate::context::Context;
+use crate::peers::HEARTBEAT_TICKS;
+
+impl Replica {
+    /// Whether `node` is unfit, and the voters on fit nodes form a quorum. Only a leader judges silence, since a
+    /// follower may itself be cut off.
+    pub fn is_withdrawn(&self, node: NodeId, context: &Context) -> bool {
+        let is_fit = |node: NodeId| !context.reports_unfitness(node) && !self.unresponsive_nodes.contains(&node.0);
+        !is_fit(node) && !self.lacks_fit_quorum && self.membership.active.is_quorum(is_fit)
+    }
+
+    /// Updates the verdicts in this leader's heartbeats. If they have changed, this tick's heartbeats do not wait.
+    pub(super) fn update_withdrawals(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let has_fit_quorum = self.membership.active.is_quorum(|node| {
+            context.is_fit(node) && leadership.followers.get(&node).is_none_or(|follower| follower.can_take_over())
+        });
+        leadership.unfit_quorum_ticks =
+            if has_fit_quorum { 0 } else { leadership.unfit_quorum_ticks.saturating_add(1) };
+        // The followers of a new leader take that long to answer its first heartbeat.
+        let lacks_fit_quorum =
+            !has_fit_quorum && (self.lacks_fit_quorum || leadership.unfit_quorum_ticks > HEARTBEAT_TICKS);
+        let is_unresponsive =
+            |node: &&NodeId| context.get_withdrawal_reason(**node) == Some(WithdrawalReason::Unresponsive);
+        let unresponsive_nodes = Vec::from_iter(leadership.followers.keys().filter(is_unresponsive).map(|node| node.0));
+        if lacks_fit_quorum != self.lacks_fit_quorum || unresponsive_nodes != self.unresponsive_nodes {
+            (self.lacks_fit_quorum, self.unresponsive_nodes) = (lacks_fit_quorum, unresponsive_nodes);
+            leadership.followers.keys().for_each(|&node| context.peers.mark_due(node));
+        }
+    }
+
+    /// Elects another leader if `node` leads, since each step of a transfer can take that node seconds.
+    pub fn handle_stalling_peer(&mut self, node: NodeId, context: &mut Context) {
+        if self.leader() == Some(node) && self.is_withdrawn(node, context) {
+            self.handle_unreachable_leader(node, context);
+        }
+    }
+}

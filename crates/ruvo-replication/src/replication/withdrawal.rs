@@ -1,0 +1,54 @@
+//! The fitness of this node and of its peers.
+
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
+
+use super::Replication;
+use crate::wal_latency::LatencyBounds;
+
+impl Replication {
+    /// Returns why `node`, which is this node or one of its peers, is unfit to serve.
+    pub fn get_withdrawal_reason(&self, node: NodeId) -> Option<WithdrawalReason> {
+        self.context.get_withdrawal_reason(node)
+    }
+
+    /// Whether `node` is unfit, and `shard` has a quorum without it. It is false for a shard without a local replica.
+    pub fn is_withdrawn(&self, shard: ShardId, node: NodeId) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.is_withdrawn(node, &self.context))
+    }
+
+    /// Makes this node unfit for a `reason` that the caller has measured, until a call with `None`.
+    pub fn set_external_withdrawal_reason(&mut self, reason: Option<WithdrawalReason>) {
+        self.context.fitness.external_reason = reason;
+        self.context.peers.set_own_fitness(self.context.fitness.build_report());
+    }
+
+    /// Records that a timer of the event loop ran `timer_delay` late, and that the loop has used `cpu_time` since the
+    /// last call. A delay that the CPU time does not explain is a stall.
+    pub fn record_timer_delay(&mut self, timer_delay: Duration, cpu_time: Duration) {
+        self.context.fitness.record_timer_delay(timer_delay, cpu_time);
+    }
+
+    /// Whether the event loop must stay busy, to show that it would not stall under load.
+    pub fn is_probing_cpu(&self) -> bool {
+        self.context.fitness.is_probing_cpu()
+    }
+
+    pub(super) fn tick_fitness(&mut self, now: Instant) {
+        let Self { replicas, context, apply_paused_since, .. } = self;
+        // A store that stops applying delays devices as a blocked WAL does.
+        let is_apply_paused = replicas.values().any(|replica| replica.is_apply_paused);
+        *apply_paused_since = is_apply_paused.then(|| apply_paused_since.unwrap_or(now));
+        let store_delay = apply_paused_since.map(|since| LatencyBounds { min: now - since, max: now - since });
+        let disk_delay = context.wal_latency.take_sample(now).max(store_delay);
+        context.fitness.tick(disk_delay, &Vec::from_iter(context.peers.list_recent_fitness_reports()), now);
+        context.peers.set_own_fitness(context.fitness.build_report());
+        if context.fitness.is_withdrawn_for(WithdrawalReason::SlowDisk)
+            && let Some(replica) = replicas.values_mut().next()
+        {
+            // An idle disk would seem healthy.
+            replica.schedule_write(context);
+        }
+    }
+}
