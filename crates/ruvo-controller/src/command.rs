@@ -62,6 +62,8 @@ pub enum CommandError {
     TooFewNodes { active_count: usize },
     #[error("shard {shard_id} is moving or splitting; try again when it has finished")]
     ShardBusy { shard_id: ShardId },
+    #[error("shard {shard_id} has a backlog for an unavailable shard; try again when that has drained")]
+    LargeBacklog { shard_id: ShardId },
     #[error("shard {shard_id} owns a single hash, and cannot be split")]
     ShardTooNarrow { shard_id: ShardId },
     #[error(

@@ -99,6 +99,11 @@ impl Controller {
     /// Makes the change that `command` requests, unless the map already has it.
     pub fn handle_command(&mut self, command: &Command) -> Result<(), CommandError> {
         if let Some(mut delta) = command.build_delta(&self.map)? {
+            if let &Command::SplitShard { shard_id, .. } = command
+                && self.shard_reports.get(&shard_id).is_some_and(|report| report.has_large_backlog)
+            {
+                return Err(CommandError::LargeBacklog { shard_id });
+            }
             let feature_version = delta.feature_version;
             let is_old = |node: &&NodeInfo| self.liveness.get_feature_version(node.node_id) < Some(feature_version);
             if feature_version > self.map.feature_version

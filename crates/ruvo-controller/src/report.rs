@@ -48,6 +48,9 @@ pub struct ShardReport {
     pub load: Option<u64>,
     /// An estimate of its size on one disk.
     pub stored_bytes: u64,
+    /// Whether so much waits for unavailable shards that it would postpone a split, which in turn would delay its repairs.
+    #[serde(default)]
+    pub has_large_backlog: bool,
 }
 
 /// One version of a Raft group's range and members.
@@ -159,6 +162,7 @@ impl ShardReport {
     fn is_similar(&self, other: &Self) -> bool {
         let is_close = |left: u64, right: u64, min_difference| left.abs_diff(right) <= (left / 5).max(min_difference);
         (self.shard_id, self.configuration.version) == (other.shard_id, other.configuration.version)
+            && self.has_large_backlog == other.has_large_backlog
             && self.load.is_some() == other.load.is_some()
             && is_close(self.load.unwrap_or(0), other.load.unwrap_or(0), MIN_LOAD)
             && is_close(self.stored_bytes, other.stored_bytes, MIN_STORED_BYTES)

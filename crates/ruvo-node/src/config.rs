@@ -1,6 +1,6 @@
 //! A node's settings.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::time::Duration;
 
 use ruvo_controller::ClusterMap;
@@ -43,6 +43,16 @@ pub struct NodeOptions {
     /// The free disk space below which the node's shards refuse sends, or a fifth of the disk if that is less. Below
     /// half of it, they also refuse forwards.
     pub min_free_disk_bytes: u64,
+    /// The size of a shard's operations for stalled destinations at which they move from memory to backlogs in the store.
+    pub backlog_start_bytes: u64,
+    /// The size of the later operations at which they become a page of their backlog.
+    pub backlog_page_bytes: u64,
+    /// The budget of the backlogs, of which each replica has an equal share. They also leave as much usable disk space
+    /// as they take. Each of their operations counts as at least 512 bytes, and takes 8 in its sender's cached account.
+    pub max_backlog_bytes: u64,
+    /// The rate at which the node's shards receive backlogs, besides their live traffic. A body and 512 more bytes count
+    /// once per recipient account.
+    pub backlog_bytes_per_second: NonZeroU64,
     /// A node that shuts down redirects 1,000 devices per second, or more if that would take longer than this.
     #[serde(with = "humantime_serde")]
     pub max_drain_duration: Duration,
@@ -90,6 +100,10 @@ impl Default for NodeOptions {
             page_bytes: 128 << 10,
             send_burst_count: 4_096,
             min_free_disk_bytes: 2 << 30,
+            backlog_start_bytes: 4 << 20,
+            backlog_page_bytes: 64 << 10,
+            max_backlog_bytes: 16 << 30,
+            backlog_bytes_per_second: NonZeroU64::new(32 << 20).expect("the rate is not 0"),
             max_drain_duration: Duration::from_secs(30),
             first_start_delay: IgnoredSetting,
             routing: Routing::Auto,

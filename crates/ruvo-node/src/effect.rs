@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use ruvo_protocol::wire::MailboxSenders;
-use ruvo_protocol::{AccountId, DeviceAddress, NodeId};
-use ruvo_shard::{Page, Peek, WakeUp};
+use ruvo_protocol::{AccountId, DeviceAddress, NodeId, ShardId};
+use ruvo_shard::{BacklogPages, Page, Peek, WakeUp};
 use ruvo_storage::Job;
 
 /// A device connection. The runtime chooses the number and never reuses it.
@@ -40,6 +40,7 @@ pub(crate) enum JobOutput {
     Page { connection_id: ConnectionId, page: Page },
     PeekPage { pending: Box<PendingPeek>, page: Page },
     MailboxSenders { source: QuerySource, senders: MailboxSenders },
+    BacklogPages { shard_id: ShardId, read_id: u64, pages: BacklogPages },
     MapStored,
     BootstrapIdStored(u64),
 }

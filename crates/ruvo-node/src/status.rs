@@ -72,10 +72,13 @@ pub struct ShardStatus {
     pub is_splitting: bool,
     /// Random. It changes when the shard may have lost data. That of the controller is 0 until then.
     pub epoch: u64,
-    /// The operations that wait for other shards.
+    /// The operations that wait for other shards. One counts again for each backlog that has a part of it.
     pub outbox_operation_count: usize,
     /// The position of the oldest of them. It stays the same while a destination is stuck.
     pub oldest_outbox_position: Option<u64>,
+    /// The size of those that wait in the store, as it counts toward the budget.
+    #[serde(default)]
+    pub backlog_bytes: u64,
     /// The accounts with a device connected to this replica.
     pub connected_account_count: usize,
     /// The memory of changes that are not yet in the store.

@@ -29,6 +29,9 @@ pub const LEADER_HINT_LIFETIME: Duration = RAFT_LEASE.saturating_mul(2);
 /// A stream without progress starts again after this long, although its destination's leader is unchanged.
 pub const MIN_STREAM_RETRY_TIMEOUT: Duration = convert_raft_ticks(10);
 pub const MAX_STREAM_RETRY_TIMEOUT: Duration = MIN_STREAM_RETRY_TIMEOUT.saturating_mul(4);
+/// A queue of the outbox without progress for this many ticks has stalled. It stops counting for admission, and may move
+/// to a backlog.
+pub const QUEUE_STALL_TICK_COUNT: u32 = (MIN_STREAM_RETRY_TIMEOUT.as_millis() / TICK_INTERVAL.as_millis()) as u32;
 /// After a change of a pair's hop, messages that were already in flight on the old one do not change it back.
 pub const FALLBACK_ROUTE_HOLD_TIME: Duration = convert_raft_ticks(5);
 /// A pair of nodes tries its preferred hop again after this long.

@@ -18,6 +18,8 @@ pub const MAX_FRAME_MESSAGE_COUNT: usize = 1 << 17;
 pub const MAX_LOGIN_FRAME_BYTES: usize = 4 << 10;
 /// How far a send's `send_sequence` may exceed its `confirmed_sequence`.
 pub const SEND_WINDOW: u64 = 1_024;
+/// The same for a device that accepts partial `SendAck`s, so that a send to an unavailable shard blocks no later ones.
+pub const EXTENDED_SEND_WINDOW: u64 = 1 << 19;
 /// The unanswered requests of one connection.
 pub const MAX_PENDING_REQUEST_COUNT: usize = 256;
 /// The active devices of one account.

@@ -183,6 +183,8 @@ impl RelayConfig {
         check_range("node.max_checkpoint_interval", node.max_checkpoint_interval, millis(10)..=seconds(86_400))?;
         check_range("node.peer_batch_delay", node.peer_batch_delay, millis(0)..=seconds(1))?;
         check_range("node.page_bytes", node.page_bytes, 1..=1 << 20)?;
+        check_range("node.backlog_start_bytes", node.backlog_start_bytes, 1..=4 << 20)?;
+        check_range("node.backlog_page_bytes", node.backlog_page_bytes, 1..=512 << 10)?;
         check_range("node.send_burst_count", node.send_burst_count, 1..=1 << 24)?;
         check_range("storage.block_cache_bytes", storage.block_cache_bytes, 64 << 10..=1 << 40)?;
         check_range("storage.memtable_bytes", storage.memtable_bytes, 4 << 10..=1 << 30)?;

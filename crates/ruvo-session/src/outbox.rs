@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use prost::Message;
-use ruvo_protocol::limits::{MAX_SEND_BYTES, SEND_WINDOW};
+use ruvo_protocol::limits::{EXTENDED_SEND_WINDOW, MAX_SEND_BYTES, SEND_WINDOW};
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Error, Retransmit, Send, SendAck};
 
@@ -13,7 +13,7 @@ use crate::frame::FrameBuilder;
 use crate::timing::Backoff;
 
 /// The incomplete sends of one session.
-pub const MAX_QUEUED_SEND_COUNT: usize = 1 << 20;
+pub const MAX_QUEUED_SEND_COUNT: usize = 2 * EXTENDED_SEND_WINDOW as usize;
 /// Further sends wait while this many bytes are transmitted and not accepted.
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 /// After a refusal, at least this many sends are transmitted at a time.
@@ -40,6 +40,8 @@ pub(crate) struct Outbox {
     /// The sends after `completed_sequence`.
     entries: VecDeque<Entry>,
     confirmed_sequence: u64,
+    /// How far the last node lets a send exceed `confirmed_sequence`.
+    send_window: u64,
     accepted_sequence: u64,
     /// At least `accepted_sequence`.
     transmitted_sequence: u64,
@@ -69,6 +71,7 @@ impl Outbox {
             completed_send_id: confirmed_send_id,
             entries: VecDeque::new(),
             confirmed_sequence,
+            send_window: SEND_WINDOW,
             accepted_sequence: confirmed_sequence,
             transmitted_sequence: confirmed_sequence,
             in_flight_bytes: 0,
@@ -93,6 +96,15 @@ impl Outbox {
 
     pub fn last_send_id(&self) -> u64 {
         self.entries.back().map_or(self.completed_send_id, |entry| entry.send.send_id)
+    }
+
+    pub fn send_window(&self) -> u64 {
+        self.send_window
+    }
+
+    /// Adopts the `send_window` of a `Welcome`.
+    pub fn set_send_window(&mut self, send_window: u64) {
+        self.send_window = send_window.clamp(SEND_WINDOW, EXTENDED_SEND_WINDOW);
     }
 
     pub fn retry_at(&self) -> Option<Instant> {
@@ -158,8 +170,12 @@ impl Outbox {
 
         ack.results.sort_by_key(|result| result.send_sequence);
         let mut results = ack.results.into_iter().peekable();
-        for entry in self.entries.range_mut(..accepted_count) {
-            let send_sequence = entry.send.send_sequence;
+        // Only a send whose acceptance is known has an earlier state.
+        let omitted_sequence = ack.omitted_sequence.min(self.accepted_sequence).max(self.completed_sequence);
+        let omitted_sequences = self.completed_sequence + 1..=omitted_sequence;
+        ack.completed_sequences.retain(|sequence| omitted_sequences.contains(sequence));
+        for send_sequence in ack.completed_sequences.into_iter().chain(omitted_sequence + 1..=ack.accepted_sequence) {
+            let entry = &mut self.entries[(send_sequence - self.completed_sequence - 1) as usize];
             if send_sequence > self.accepted_sequence {
                 entry.send = Send { send_sequence, send_id: entry.send.send_id, ..Send::default() };
                 if send_sequence <= self.transmitted_sequence {
@@ -208,7 +224,7 @@ impl Outbox {
     pub fn write_sends(&mut self, frame: &mut FrameBuilder, now: Instant) {
         self.retry_at = self.retry_at.filter(|&retry_at| retry_at > now);
         while self.retry_at.is_none()
-            && self.transmitted_sequence < self.confirmed_sequence + SEND_WINDOW
+            && self.transmitted_sequence < self.confirmed_sequence + self.send_window
             && self.transmitted_sequence < self.accepted_sequence + self.congestion_window
             && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             && let Some(entry) = self.entries.get((self.transmitted_sequence - self.completed_sequence) as usize)

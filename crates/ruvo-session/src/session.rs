@@ -205,7 +205,7 @@ impl Session {
         self.queue_send(send).map(|()| self.outbox.last_sequence())
     }
 
-    /// Declares that the outcome of every send through `sequence` is stored. Only `SEND_WINDOW` further sends are
+    /// Declares that the outcome of every send through `sequence` is stored. Only [`Self::send_window`] further sends are
     /// transmitted.
     ///
     /// # Panics
@@ -291,6 +291,11 @@ impl Session {
     /// Every send through this sequence is known to complete without further action by the device.
     pub fn accepted_sequence(&self) -> u64 {
         self.outbox.accepted_sequence()
+    }
+
+    /// How many sends may follow the last confirmed one, according to the last login.
+    pub fn send_window(&self) -> u64 {
+        self.outbox.send_window()
     }
 
     /// The sequence of the last queued send.

@@ -13,6 +13,9 @@ use crate::format::{AccountRecord, AccountState, DeviceRecord, MailboxRecord, Se
 use crate::mailbox::{LoggedOperation, Mailbox, Tail};
 use crate::recipients::RecipientView;
 
+/// The capacity that a device's list of pending sends keeps when it becomes empty.
+const KEPT_PENDING_CAPACITY: usize = 32;
+
 /// What sends and deliveries need to know of an account.
 #[derive(Default)]
 pub struct Account {
@@ -24,6 +27,7 @@ pub struct Account {
     /// Ascending.
     pub(crate) blocked_account_ids: Vec<AccountId>,
     pub(crate) state_change_id: u64,
+    pub(crate) backlog_bytes: u64,
 }
 
 /// An active device.
@@ -74,6 +78,11 @@ impl Account {
     /// The ID of the operator's last change of [`Self::state`], or 0.
     pub fn state_change_id(&self) -> u64 {
         self.state_change_id
+    }
+
+    /// The size of its operations in the shard's backlogs.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
     }
 
     /// The number of accounts that it blocks.
@@ -133,6 +142,7 @@ impl Account {
         Ok(Self {
             device_list_version: record.device_list_version,
             outbox_bytes: record.outbox_bytes,
+            backlog_bytes: record.backlog_bytes,
             devices,
             blocked_account_ids,
             is_suspended: record.is_suspended,
@@ -151,6 +161,7 @@ impl Account {
         let record = AccountRecord {
             device_list_version: self.device_list_version,
             outbox_bytes: self.outbox_bytes,
+            backlog_bytes: self.backlog_bytes,
             devices,
             blocked_account_ids: self.blocked_account_ids.iter().map(|account_id| account_id.to_bytes()).collect(),
             is_suspended: self.is_suspended,
@@ -161,18 +172,48 @@ impl Account {
 }
 
 impl SendState {
-    /// Builds a `SendAck` with the results of the complete sends that `includes_result` selects by sequence.
-    pub fn build_ack(&self, includes_result: impl Fn(u64) -> bool) -> SendAck {
-        let is_reported = |result: &&SendResult| {
-            includes_result(result.send_sequence)
-                && self.pending_sequences.binary_search(&result.send_sequence).is_err()
-        };
+    /// Builds a `SendAck` with the pending sends above `omitted_sequence`, and with the results of the complete sends
+    /// that `includes_result` selects by sequence.
+    pub fn build_ack(&self, omitted_sequence: u64, includes_result: impl Fn(u64) -> bool) -> SendAck {
+        let is_reported = |it: &&SendResult| includes_result(it.send_sequence) && !self.is_pending(it.send_sequence);
+        let omitted_count = self.pending_sequences.partition_point(|&sequence| sequence <= omitted_sequence);
+        let mut pending_sequences = self.pending_sequences[omitted_count..].to_vec();
+        pending_sequences.dedup();
         SendAck {
             accepted_sequence: self.accepted_sequence,
             accepted_send_id: self.accepted_send_id,
-            pending_sequences: self.pending_sequences.clone(),
+            pending_sequences,
             results: self.results.iter().filter(is_reported).cloned().collect(),
+            omitted_sequence,
+            completed_sequences: Vec::new(),
         }
+    }
+
+    /// Whether the send with `send_sequence` is accepted, and waits for another shard.
+    pub fn is_pending(&self, send_sequence: u64) -> bool {
+        self.pending_sequences.binary_search(&send_sequence).is_ok()
+    }
+
+    /// Returns the number of sends that are accepted, and wait for another shard.
+    pub fn count_pending_sends(&self) -> usize {
+        self.pending_sequences.chunk_by(u64::eq).count()
+    }
+
+    /// Records that a pending send has one more part, which completes by itself.
+    pub(crate) fn add_pending_part(&mut self, send_sequence: u64) {
+        if let Ok(index) = self.pending_sequences.binary_search(&send_sequence) {
+            self.pending_sequences.insert(index, send_sequence);
+        }
+    }
+
+    /// Records that one part of a pending send is complete, and returns whether it was the last.
+    pub(crate) fn complete_pending_part(&mut self, send_sequence: u64) -> bool {
+        let Ok(index) = self.pending_sequences.binary_search(&send_sequence) else { return false };
+        self.pending_sequences.remove(index);
+        if self.pending_sequences.is_empty() {
+            self.pending_sequences.shrink_to(KEPT_PENDING_CAPACITY);
+        }
+        !self.is_pending(send_sequence)
     }
 
     /// Returns the result of the send with `send_sequence`, which is created if there is none.

@@ -12,6 +12,7 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
 use crate::account::AccountCapture;
+use crate::backlog::split_backlogs;
 use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
 use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
 use crate::envelope_log::EnvelopeLog;
@@ -39,7 +40,9 @@ pub struct CheckpointProgress {
 /// The blocking part of a checkpoint, which runs outside the event loop.
 pub struct CheckpointWrite {
     range: HashRange,
-    pub(crate) shard: ShardRecord,
+    /// The hashes that the checkpoint gives to a child.
+    pub(crate) child_range: Option<HashRange>,
+    shard: ShardRecord,
     accounts: Vec<(AccountId, AccountRecord)>,
     chunks: Vec<(DeviceAddress, ChunkChanges)>,
     envelope_log: EnvelopeLog,
@@ -78,6 +81,7 @@ impl Shard {
         self.checkpoint.account_ids = self.accounts.begin_checkpoint();
         let (progress, shard_keys) = self.outbox.begin_checkpoint(self.range);
         let history = self.history_position().map(|_| self.history.clone());
+        let (backlogs, last_backlog_id) = self.outbox.backlogs.to_records();
         let shard = ShardRecord {
             format_version: if history.is_some() { FORMAT_VERSION } else { UNBRANCHED_FORMAT_VERSION },
             epoch: self.epoch,
@@ -86,11 +90,14 @@ impl Shard {
             destination_positions: self.destination_positions.clone(),
             last_position: self.outbox.last_position(),
             progress,
+            backlogs,
+            last_backlog_id,
             destination_parts: self.destination_parts.to_records(),
             retention: Some(self.retention.clone()),
         };
         self.checkpoint.captured = Some(CheckpointWrite {
             range: self.range,
+            child_range: None,
             shard,
             accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
             chunks: Vec::new(),
@@ -140,12 +147,19 @@ impl Shard {
 
 impl CheckpointWrite {
     /// Writes the checkpoint on top of `state`. The caller commits `writer` atomically with the applied index.
-    pub fn write(self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
+    pub fn write(mut self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
         // Reclamation sees only the previous checkpoint, so it comes first and the changes below override it.
         if let Some(retention) = &self.shard.retention {
             let has_record_backlog = reclaim_records(state, writer, self.range, retention.get_earliest_time_ms())?;
             let has_chunk_backlog = sweep_chunks(state, writer, self.range, retention, MAX_STEP_COST)?;
             self.has_reclamation_backlog.store(has_record_backlog || has_chunk_backlog, Ordering::Relaxed);
+        }
+        if let Some(child_range) = self.child_range {
+            let ranges = [self.range, child_range];
+            let backlogs =
+                split_backlogs(&mut self.shard.backlogs, ranges, state, &self.records, &mut self.shard_keys)?;
+            let child = ShardRecord { backlogs, ..self.shard.clone() };
+            writer.put(&Table::Shard.build_shard_key(child_range, &[]), child.encode_to_vec());
         }
         writer.put(&Table::Shard.build_shard_key(self.range, &[]), self.shard.encode_to_vec());
         for (account_id, record) in self.accounts {

@@ -18,10 +18,19 @@ use crate::sends::{check_recipient, find_sends};
 use crate::shard::{Shard, ShardEvent};
 use crate::watermarks::{Admission, ItemStatus};
 
+/// The fields of a batch that depend on its queue or its page of a backlog.
+pub struct BatchContent {
+    pub destination_range: HashRange,
+    pub previous_position: u64,
+    pub last_position: u64,
+    pub items: Vec<ForwardItem>,
+    pub backlog_cost: Option<u64>,
+}
+
 impl Shard {
     /// Builds the batch that follows `sent_position` in the queue that starts at `first_hash`, if it has more items.
     /// The batch ends with its branch, or with the item that reaches `max_bytes`. Its `ForwardAck` goes to
-    /// `source_node_id`.
+    /// `source_node_id`. While `first_hash` has a backlog, the batch is the next of its loaded pages instead.
     pub fn build_forward_batch(
         &self,
         first_hash: u64,
@@ -30,10 +39,31 @@ impl Shard {
         source_node_id: NodeId,
     ) -> Option<ForwardBatch> {
         let progress = self.outbox.find_progress(first_hash)?;
-        let previous_position = sent_position.max(progress);
+        let content = match self.outbox.backlogs.find_backlog(first_hash) {
+            Some(backlog) => backlog.select_items(first_hash, sent_position, self.outbox.destinations()),
+            None => self.select_queued_items(first_hash, sent_position.max(progress), max_bytes),
+        };
+        let BatchContent { destination_range, previous_position, last_position, items, backlog_cost } = content?;
+        let header = BatchHeader {
+            source_range: Some(self.range.into()),
+            destination_range: Some(destination_range.into()),
+            source_epoch: self.epoch,
+            previous_position,
+            last_position,
+            source_node_id: source_node_id.0,
+            branch_id: self.history.find_outbox_branch(last_position).0,
+            backlog_cost,
+        };
+        let previous_branch_id =
+            if previous_position > progress { self.history.find_outbox_branch(previous_position).0 } else { 0 };
+        let destination_position = self.destination_positions.get(&first_hash).copied();
+        Some(ForwardBatch { header: Some(header), progress, items, previous_branch_id, destination_position })
+    }
+
+    fn select_queued_items(&self, first_hash: u64, previous_position: u64, max_bytes: usize) -> Option<BatchContent> {
         let (destination_range, queued_items) = self.outbox.iterate_queue(first_hash, previous_position)?;
         let mut queued_items = queued_items.peekable();
-        let (branch_id, end_position) = self.history.find_outbox_branch(queued_items.peek()?.position);
+        let (_, end_position) = self.history.find_outbox_branch(queued_items.peek()?.position);
         let mut items = Vec::new();
         let mut batch_bytes = 0;
         for item in queued_items.take_while(|item| item.position <= end_position) {
@@ -43,19 +73,8 @@ impl Shard {
                 break;
             }
         }
-        let header = BatchHeader {
-            source_range: Some(self.range.into()),
-            destination_range: Some(destination_range.into()),
-            source_epoch: self.epoch,
-            previous_position,
-            last_position: items.last()?.position,
-            source_node_id: source_node_id.0,
-            branch_id,
-        };
-        let previous_branch_id =
-            if previous_position > progress { self.history.find_outbox_branch(previous_position).0 } else { 0 };
-        let destination_position = self.destination_positions.get(&first_hash).copied();
-        Some(ForwardBatch { header: Some(header), progress, items, previous_branch_id, destination_position })
+        let last_position = items.last()?.position;
+        Some(BatchContent { destination_range, previous_position, last_position, items, backlog_cost: None })
     }
 
     pub(crate) fn apply_forward(&mut self, batch: &ForwardBatch) -> Result<(), StorageError> {
@@ -91,23 +110,36 @@ impl Shard {
         }
         let position = self.history_position().filter(|_| header.branch_id != 0);
         let destination_position = position.map(|_| DestinationPosition { epoch: self.epoch, position });
-        let ack = ForwardAck { header: Some(header), results, destination_position, reused_position: None };
+        let ack = ForwardAck { header: Some(header), results, destination_position, ..ForwardAck::default() };
         self.events.push(ShardEvent::ForwardApplied(ack));
         Ok(())
     }
 
-    pub(crate) fn record_progress(&mut self, ack: &ForwardAck) -> Result<(), StorageError> {
-        let Some(header) = ack.header.filter(|header| header.source_epoch == self.epoch) else { return Ok(()) };
-        let Some((source_range, destination_range)) = header.parse_ranges() else { return Ok(()) };
-        if !source_range.contains_range(self.range) || header.last_position > self.outbox.last_position() {
-            return Ok(());
-        }
+    /// Returns the header and the destination range of `ack`, if it answers a batch of this shard's present history.
+    pub(crate) fn validate_answer(&self, ack: &ForwardAck) -> Option<(BatchHeader, HashRange)> {
+        let header = ack.header.filter(|header| header.source_epoch == self.epoch)?;
+        let (source_range, destination_range) = header.parse_ranges()?;
+        // A page from before a split has operations of the other half too.
+        let is_own = if header.backlog_cost.is_some() {
+            source_range == self.range
+        } else {
+            source_range.contains_range(self.range)
+        };
         // The answer to a batch that a rollback has lost says nothing about the operations that replaced it.
-        if self.history.find_outbox_branch(header.last_position).0 != header.branch_id {
-            return Ok(());
-        }
+        let is_current = header.last_position <= self.outbox.last_position()
+            && self.history.find_outbox_branch(header.last_position).0 == header.branch_id;
+        (is_own && is_current).then_some((header, destination_range))
+    }
+
+    pub(crate) fn record_progress(&mut self, ack: &ForwardAck) -> Result<(), StorageError> {
+        let Some((header, destination_range)) = self.validate_answer(ack) else { return Ok(()) };
         if let Some(ReusedPosition { position, recipient_hash }) = ack.reused_position {
-            if self.outbox.find_operation(position).is_some() && self.outbox.is_pending(position, recipient_hash) {
+            let is_pending = if header.backlog_cost.is_some() {
+                self.outbox.backlogs.find_backlog(recipient_hash).is_some_and(|backlog| backlog.progress() < position)
+            } else {
+                self.outbox.find_operation(position).is_some() && self.outbox.is_pending(position, recipient_hash)
+            };
+            if is_pending {
                 self.start_epoch_after_rollback();
             }
             return Ok(());
@@ -189,12 +221,9 @@ impl Shard {
         let (device, send_sequence) = (parse_sender(operation), operation.send_sequence);
         let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
         account.outbox_bytes -= operation.size;
-        if let Some(sends) = find_sends(account, device, operation.incarnation)
-            && let Ok(index) = sends.pending_sequences.binary_search(&send_sequence)
-        {
-            sends.pending_sequences.remove(index);
-            let has_result = sends.find_result(send_sequence).is_ok();
-            self.events.push(ShardEvent::SendCompleted { device, send_sequence, has_result });
+        let sends = find_sends(account, device, operation.incarnation);
+        if sends.is_some_and(|sends| sends.complete_pending_part(send_sequence)) {
+            self.events.push(ShardEvent::SendCompleted { device, send_sequence });
         }
         Ok(())
     }

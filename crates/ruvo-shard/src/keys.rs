@@ -38,6 +38,8 @@ pub enum Table {
     Reindex = 13,
     /// Account: `AccountLogRecord`.
     AccountLog = 14,
+    /// Shard, backlog ID, page number: `BacklogPage`.
+    Backlog = 15,
 }
 
 impl Table {
@@ -80,6 +82,10 @@ pub fn parse_chunk_device(key: &[u8]) -> DeviceAddress {
     let (account_id, rest) = key[1..].split_first_chunk().expect("a chunk key has an account ID");
     let device_index = u32::from_be_bytes(*rest.first_chunk().expect("a chunk key has a device index"));
     DeviceAddress { account_id: AccountId(*account_id), device_index: DeviceIndex(device_index) }
+}
+
+pub fn build_backlog_key(shard: HashRange, backlog_id: u64, page_number: u64) -> Vec<u8> {
+    Table::Backlog.build_shard_key(shard, &[&backlog_id.to_be_bytes(), &page_number.to_be_bytes()])
 }
 
 pub fn build_record_expiry_key(shard: HashRange, expires_at_ms: u64, record_key: &[u8]) -> Vec<u8> {

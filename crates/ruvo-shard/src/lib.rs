@@ -10,6 +10,7 @@ mod account_log;
 mod account_settings;
 mod account_state;
 mod authorization;
+mod backlog;
 mod checkpoint;
 mod chunk;
 mod chunk_sweep;
@@ -43,6 +44,7 @@ pub use account_state::ACCOUNT_STATE_FEATURE_VERSION;
 pub use authorization::{
     build_revoked_error, build_superseded_error, build_unknown_account_error, derive_recovery_incarnation,
 };
+pub use backlog::{Backlog, BacklogPages, BacklogRead, Backlogs};
 pub use checkpoint::CheckpointWrite;
 pub use envelope_log::EnvelopeView;
 pub use history::PositionStatus;
@@ -50,7 +52,7 @@ pub use identity::LoginKeys;
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
 pub use mailbox_senders::SenderScan;
-pub use outbox::Outbox;
+pub use outbox::{Outbox, StalledQueue};
 pub use peek::{Peek, PeekStatus};
 pub use recipients::{RecipientView, Recipients};
 pub use repair::repair_state;

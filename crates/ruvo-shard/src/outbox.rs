@@ -1,6 +1,6 @@
 //! Accepted operations that other shards have yet to commit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use prost::Message;
 use ruvo_protocol::{AccountId, DeviceAddress, HashRange};
 use ruvo_storage::StorageError;
 
+use crate::backlog::Backlogs;
 use crate::format::{ForwardItem, OutboxRecord, ProgressRecord};
 use crate::forwards::parse_sender;
 use crate::keys::Table;
@@ -33,6 +34,28 @@ pub struct Outbox {
     completed_stored_positions: Vec<u64>,
     /// The first hash of each queue that was created or received an operation since `take_extended_queues`.
     extended_queues: Vec<u64>,
+    /// The ranges in which a backlog has loaded a page or has ended since then.
+    resumed_ranges: Vec<HashRange>,
+    pub(crate) backlogs: Backlogs,
+}
+
+/// A queue that is not forwarded, or whose destination does not answer.
+#[derive(Clone, Copy)]
+pub struct StalledQueue {
+    /// The hashes of its recipients.
+    pub range: HashRange,
+    /// The size of its operations.
+    pub bytes: u64,
+    /// Whether it waits for the end of a backlog.
+    pub follows_backlog: bool,
+}
+
+/// The part of an operation that has left the queues of one range.
+pub struct SpilledOperation {
+    pub position: u64,
+    pub record: OutboxRecord,
+    /// The size that the whole operation had, unless another queue still has it.
+    pub released_bytes: Option<u64>,
 }
 
 pub struct PendingOperation {
@@ -50,6 +73,8 @@ struct Queue {
     /// The sum of their operations' sizes.
     bytes: u64,
     is_extended: bool,
+    /// The calls of `count_tick` since it was created or an item left it.
+    idle_tick_count: u32,
 }
 
 struct QueueItem {
@@ -59,9 +84,13 @@ struct QueueItem {
 }
 
 impl PendingOperation {
-    fn encode_record(&self) -> Bytes {
+    fn to_record(&self) -> OutboxRecord {
         let Self { incarnation, send_sequence, .. } = *self;
-        OutboxRecord { item: Some(self.item.clone()), incarnation, send_sequence }.encode_to_vec().into()
+        OutboxRecord { item: Some(self.item.clone()), incarnation, send_sequence }
+    }
+
+    fn encode_record(&self) -> Bytes {
+        self.to_record().encode_to_vec().into()
     }
 }
 
@@ -84,6 +113,8 @@ impl Outbox {
             stored_position: last_position,
             completed_stored_positions: Vec::new(),
             extended_queues: Vec::new(),
+            resumed_ranges: Vec::new(),
+            backlogs: Backlogs::default(),
         };
         for record in records {
             let item = record.item.unwrap_or_default();
@@ -107,7 +138,17 @@ impl Outbox {
         Ok(outbox)
     }
 
-    /// The number of operations.
+    /// The operations that wait in the store.
+    pub fn backlogs(&self) -> &Backlogs {
+        &self.backlogs
+    }
+
+    /// Drops the pages that the backlogs have loaded.
+    pub fn unload_backlog_pages(&mut self) {
+        self.backlogs.unload_pages();
+    }
+
+    /// The number of operations in the queues.
     pub fn operation_count(&self) -> usize {
         self.operations.len()
     }
@@ -116,24 +157,45 @@ impl Outbox {
         self.operations.values()
     }
 
-    /// The position of the operation that has waited longest.
+    /// The position of the operation that has waited longest, or a lower bound if that is in a backlog.
     pub fn oldest_position(&self) -> Option<u64> {
-        self.operations.keys().next().copied()
+        self.operations.keys().next().copied().into_iter().chain(self.backlogs.find_oldest_position()).min()
     }
 
-    /// Returns the number of operations at or below `position`.
-    pub fn count_operations_through(&self, position: u64) -> usize {
-        self.operations.range(..=position).count()
+    /// Returns the number of operations in the queues that are at or below `position`, or in a queue that
+    /// [`Self::list_stalled_queues`] selects with `min_tick_count`.
+    pub fn count_delayed_operations(&self, position: u64, min_tick_count: u32) -> usize {
+        let list_later_positions = |stalled: StalledQueue| {
+            let positions = self.queues[&stalled.range.first].items.iter().map(|item| item.position);
+            positions.rev().take_while(move |&later| later > position)
+        };
+        let later_positions = self.list_stalled_queues(min_tick_count).flat_map(list_later_positions);
+        self.operations.range(..=position).count() + BTreeSet::from_iter(later_positions).len()
     }
 
-    /// Whether the send of `device` with `send_sequence` is among the operations. It scans all of them.
+    /// Advances the time by which [`Self::list_stalled_queues`] judges.
+    pub fn count_tick(&mut self) {
+        self.queues.values_mut().for_each(|queue| queue.idle_tick_count = queue.idle_tick_count.saturating_add(1));
+    }
+
+    /// Lists the queues that follow a backlog, or have had no progress for `min_tick_count` ticks.
+    pub fn list_stalled_queues(&self, min_tick_count: u32) -> impl Iterator<Item = StalledQueue> {
+        self.queues.iter().filter_map(move |(&first, queue)| {
+            let range = HashRange { first, last: queue.last_hash };
+            let follows_backlog = self.backlogs.find_overlapping(range).is_some();
+            let stalled = StalledQueue { range, bytes: queue.bytes, follows_backlog };
+            (follows_backlog || queue.idle_tick_count >= min_tick_count).then_some(stalled)
+        })
+    }
+
+    /// Whether the send of `device` with `send_sequence` is in a queue. It scans all operations.
     pub fn contains_send(&self, device: DeviceAddress, send_sequence: u64) -> bool {
         self.operations
             .values()
             .any(|operation| operation.send_sequence == send_sequence && parse_sender(operation) == device)
     }
 
-    /// The size of all operations.
+    /// The size of the operations in the queues.
     pub fn total_bytes(&self) -> u64 {
         self.total_bytes
     }
@@ -143,10 +205,15 @@ impl Outbox {
         self.find_queue(account_id.shard_hash()).map_or(0, |(_, queue)| queue.bytes)
     }
 
-    /// Returns the position before the first item of the queue that starts at `first_hash`, if there is such a queue.
-    /// Its range has committed everything for it through that position.
+    /// Returns the position through which the range that starts at `first_hash` has committed everything for it, if the
+    /// range has something to forward: a loaded page of a backlog, or else a queue that follows no backlog.
     pub fn find_progress(&self, first_hash: u64) -> Option<u64> {
-        self.queues.get(&first_hash).map(Queue::get_progress)
+        if let Some(backlog) = self.backlogs.find_backlog(first_hash) {
+            return backlog.find_progress(first_hash, &self.destinations);
+        }
+        let queue = self.queues.get(&first_hash)?;
+        let range = HashRange { first: first_hash, last: queue.last_hash };
+        self.backlogs.find_overlapping(range).is_none().then(|| queue.get_progress())
     }
 
     /// Returns the first hash of every queue.
@@ -154,13 +221,33 @@ impl Outbox {
         self.queues.keys().copied().collect()
     }
 
-    /// Appends the first hash of each queue that was created or received an operation since the last call.
+    /// Appends the first hash of each queue and each part of a backlog that has more to forward since the last call.
     pub fn take_extended_queues(&mut self, first_hashes: &mut Vec<u64>) {
         for hash in self.extended_queues.drain(..) {
             if self.queues.get_mut(&hash).is_some_and(|queue| std::mem::take(&mut queue.is_extended)) {
                 first_hashes.push(hash);
             }
         }
+        for range in self.resumed_ranges.drain(..) {
+            if let Some(backlog) = self.backlogs.find_backlog(range.first) {
+                first_hashes.extend(backlog.list_parts(&self.destinations).map(|part| part.first));
+                continue;
+            }
+            let queues = self.queues.range_mut(..=range.last).rev();
+            for (&first_hash, queue) in queues.take_while(|(_, queue)| queue.last_hash >= range.first) {
+                queue.idle_tick_count = 0;
+                first_hashes.push(first_hash);
+            }
+        }
+    }
+
+    /// Records that the backlog of `range` has loaded a page or has ended.
+    pub(crate) fn resume_queues(&mut self, range: HashRange) {
+        self.resumed_ranges.push(range);
+    }
+
+    pub(crate) fn destinations(&self) -> &[u64] {
+        &self.destinations
     }
 
     /// Sets the first hashes of the cluster's shards, ascending from 0, and divides the queues that span several.
@@ -231,11 +318,41 @@ impl Outbox {
         last_position: u64,
         completed: &mut Vec<PendingOperation>,
     ) {
+        self.dequeue_items(range, last_position, completed, |_, _| {});
+    }
+
+    /// Empties the queues of `range`, and returns their operations in order of position.
+    pub(crate) fn take_range(&mut self, range: HashRange) -> Vec<SpilledOperation> {
+        let (mut parts, mut released) = (BTreeMap::new(), Vec::new());
+        self.dequeue_items(range, u64::MAX, &mut released, |operation, span| {
+            let (_, recipients) =
+                parts.entry(operation.item.position).or_insert_with(|| (operation.to_record(), Vec::new()));
+            recipients.extend_from_slice(&operation.item.recipients[span]);
+        });
+        let mut released = released.into_iter().peekable();
+        let build_operation = |(position, (record, recipients)): (u64, (OutboxRecord, Vec<u8>))| {
+            let item = record.item.map(|item| ForwardItem { recipients: recipients.into(), ..item });
+            let released_bytes = released.next_if(|it| it.item.position == position).map(|it| it.size);
+            SpilledOperation { position, record: OutboxRecord { item, ..record }, released_bytes }
+        };
+        parts.into_iter().map(build_operation).collect()
+    }
+
+    /// Removes the items through `last_position` from the queues of `range`, and calls `visit` with each one's recipients.
+    /// Appends the operations that are then in no queue to `completed`, in order of position.
+    fn dequeue_items(
+        &mut self,
+        range: HashRange,
+        last_position: u64,
+        completed: &mut Vec<PendingOperation>,
+        mut visit: impl FnMut(&PendingOperation, Range<usize>),
+    ) {
         self.align_queues(range);
         let advance_queue = |_: &u64, queue: &mut Queue| {
-            while let Some(QueueItem { position, .. }) = queue.items.pop_front_if(|item| item.position <= last_position)
-            {
+            while let Some(QueueItem { position, span }) = queue.items.pop_front_if(|it| it.position <= last_position) {
                 let operation = self.operations.get_mut(&position).expect("a queued operation exists");
+                visit(operation, span);
+                queue.idle_tick_count = 0;
                 queue.bytes -= operation.size;
                 operation.queue_count -= 1;
                 if operation.queue_count == 0 {
@@ -312,6 +429,7 @@ impl Outbox {
             items: VecDeque::new(),
             bytes: 0,
             is_extended: false,
+            idle_tick_count: 0,
         });
         queue.items.push_back(item);
         queue.bytes += size;

@@ -64,13 +64,17 @@ impl From<HashRange> for Range {
     }
 }
 
+impl Range {
+    /// Returns `None` if the range is empty.
+    pub(crate) fn parse(self) -> Option<HashRange> {
+        (self.first <= self.last).then_some(HashRange { first: self.first, last: self.last })
+    }
+}
+
 impl crate::format::BatchHeader {
     /// Returns the source and destination ranges, unless one is missing or empty.
     pub fn parse_ranges(&self) -> Option<(HashRange, HashRange)> {
-        let parse_range = |range: Option<Range>| {
-            range.filter(|range| range.first <= range.last).map(|Range { first, last }| HashRange { first, last })
-        };
-        parse_range(self.source_range).zip(parse_range(self.destination_range))
+        self.source_range?.parse().zip(self.destination_range?.parse())
     }
 }
 

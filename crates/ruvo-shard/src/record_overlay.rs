@@ -30,10 +30,12 @@ impl RecordOverlay {
     }
 
     pub fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        match self.changes.get(key).or_else(|| self.checkpoint_changes.get(key)) {
-            Some(value) => Ok(value.clone()),
-            None => self.state.get(key),
-        }
+        self.find_change(key).map_or_else(|| self.state.get(key), Ok)
+    }
+
+    /// Returns the change of `key` that the store may lack, if there is one.
+    pub fn find_change(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.changes.get(key).or_else(|| self.checkpoint_changes.get(key)).cloned()
     }
 
     pub fn get<M: Message + Default>(&self, key: &[u8]) -> Result<Option<M>, StorageError> {

@@ -9,6 +9,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
+use crate::backlog::repair_backlogs;
 use crate::format::{AccountRecord, ChunkHeader, DeviceListRecord, MailboxRecord, OutboxRecord, ShardRecord};
 use crate::forwards::parse_sender;
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
@@ -18,15 +19,40 @@ use crate::outbox::Outbox;
 const ACCOUNT_TABLES: [Table; 6] =
     [Table::Account, Table::DeviceList, Table::Keys, Table::Recovery, Table::OneTimeKeys, Table::AccountLog];
 
+/// What one account has in the outbox and in the backlogs.
+#[derive(Default)]
+struct PendingSends {
+    outbox_bytes: u64,
+    backlog_bytes: u64,
+    /// The device, the incarnation and the send sequence of each operation.
+    parts: Vec<(DeviceIndex, u64, u64)>,
+}
+
 /// Writes the changes after which the shard with `range` can load `state`, and nothing is missing silently.
 ///
 /// Missing envelopes become a marker, like expired ones, so their device gets `ResyncRequired` there. An account without
 /// its device list or keys is removed, as if the state preceded it.
 pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
-    let outbox = repair_outbox(range, state, writer)?;
-    let mut operations = BTreeMap::<_, Vec<_>>::new();
+    let shard_key = Table::Shard.build_shard_key(range, &[]);
+    let mut shard: ShardRecord = state.get(&shard_key)?.map(decode_value).transpose()?.unwrap_or_default();
+    let outbox = repair_outbox(&shard, state, writer)?;
+    let mut pending_sends = BTreeMap::<_, PendingSends>::new();
     for operation in outbox.list_operations() {
-        operations.entry(parse_sender(operation).account_id).or_default().push(operation);
+        let device = parse_sender(operation);
+        let pending = pending_sends.entry(device.account_id).or_default();
+        pending.outbox_bytes += operation.size;
+        pending.parts.push((device.device_index, operation.incarnation, operation.send_sequence));
+    }
+    repair_backlogs(&mut shard.backlogs, range, state, writer, |send| {
+        let origin = send.origin.unwrap_or_default();
+        if let Some(device) = origin.parse_device() {
+            let pending = pending_sends.entry(device.account_id).or_default();
+            pending.backlog_bytes += send.size;
+            pending.parts.push((device.device_index, origin.incarnation, send.send_sequence));
+        }
+    })?;
+    if !shard.backlogs.is_empty() {
+        writer.put(&shard_key, shard.encode_to_vec());
     }
     let (mut account_ids, mut devices) = (BTreeSet::new(), BTreeSet::new());
     scan_table(state, Table::Account, |key, value| {
@@ -34,19 +60,18 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
         if !has_identity(state, account_id, &account)? {
             return Ok(());
         }
-        let operations = operations.get(&account_id).map_or(&[][..], Vec::as_slice);
-        account.outbox_bytes = operations.iter().map(|operation| operation.size).sum();
+        let mut pending = pending_sends.remove(&account_id).unwrap_or_default();
+        pending.parts.sort_unstable();
+        (account.outbox_bytes, account.backlog_bytes) = (pending.outbox_bytes, pending.backlog_bytes);
         for device in &mut account.devices {
             let address = DeviceAddress { account_id, device_index: DeviceIndex(device.device_index) };
             repair_mailbox(state, writer, address, device.mailbox.get_or_insert_default())?;
             // A lost operation would stay pending forever. Its device sends it again in the new epoch.
             let sends = device.sends.get_or_insert_default();
-            sends.pending_sequences.retain(|&sequence| {
-                let pending_send = (device.device_index, sends.incarnation, sequence);
-                operations
-                    .iter()
-                    .any(|it| (it.item.sender_device_index, it.incarnation, it.send_sequence) == pending_send)
+            let parts = pending.parts.iter().filter(|&&(device_index, incarnation, sequence)| {
+                (device_index, incarnation) == (address.device_index, sends.incarnation) && sends.is_pending(sequence)
             });
+            sends.pending_sequences = parts.map(|&(.., sequence)| sequence).collect();
             devices.insert(address);
         }
         writer.put(key, account.encode_to_vec());
@@ -66,20 +91,19 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
 }
 
 /// Deletes the operations that the shard's record does not have as pending, and returns the others.
-fn repair_outbox(range: HashRange, state: &StateReader, writer: &mut StateWriter) -> Result<Outbox, StorageError> {
-    let shard = state.get(&Table::Shard.build_shard_key(range, &[]))?.map(decode_value).transpose()?;
-    let ShardRecord { last_position, progress, .. } = shard.unwrap_or_default();
+fn repair_outbox(shard: &ShardRecord, state: &StateReader, writer: &mut StateWriter) -> Result<Outbox, StorageError> {
+    let (last_position, progress) = (shard.last_position, &shard.progress);
     let mut records = Vec::new();
     scan_table(state, Table::Outbox, |key, value| {
         let record: OutboxRecord = decode_value(value)?;
         let is_known = record.item.as_ref().is_some_and(|item| item.position <= last_position);
-        match Outbox::load(last_position, &progress, vec![record.clone()]) {
+        match Outbox::load(last_position, progress, vec![record.clone()]) {
             Ok(_) if is_known => records.push(record),
             _ => writer.delete(key),
         }
         Ok(())
     })?;
-    Outbox::load(last_position, &progress, records)
+    Outbox::load(last_position, progress, records)
 }
 
 /// Whether the device list and each device's keys are those of `account`.

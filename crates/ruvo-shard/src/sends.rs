@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use prost::Message;
-use ruvo_protocol::limits::{MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES};
+use ruvo_protocol::limits::{
+    MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES, SEND_WINDOW,
+};
 use ruvo_protocol::wire::{Error, ErrorCode, PushPriority, RecipientResult, Send};
 use ruvo_protocol::{AccountId, DeviceAddress};
 use ruvo_storage::StorageError;
@@ -18,12 +20,14 @@ use crate::recipients::{RecipientView, Recipients, encode_recipients};
 use crate::shard::{Shard, ShardEvent, TraceStep, WakeUp};
 
 // These limits decide what a log entry does, so all replicas must have the same values.
-/// A send is refused while its account has this much in the outbox.
+/// A send is refused while its account has this much in the outbox, not counting backlogs.
 const MAX_ACCOUNT_OUTBOX_BYTES: u64 = 4 << 20;
-/// A send is refused while the outbox is this large.
+/// A send is refused while the outbox is this large, not counting backlogs.
 const MAX_OUTBOX_BYTES: u64 = 32 << 20;
 /// A send is refused while its device has not confirmed this many recipients' results.
 const MAX_UNCONFIRMED_RESULT_COUNT: usize = 4 * MAX_RECIPIENT_COUNT;
+/// The same for the sends that have a result. The send window of feature version 1 does not reach it.
+const MAX_UNCONFIRMED_SEND_COUNT: usize = 2 * SEND_WINDOW as usize;
 
 /// An operation with this many recipients in one shard is delivered after those of smaller conversations.
 const MIN_BULK_RECIPIENT_COUNT: usize = 48;
@@ -105,23 +109,28 @@ impl Shard {
         let local_span = Recipients::new(&send.recipients).find_span(self.range);
         let is_forwarded = local_span.len() < send.recipients.len();
         let result_count: usize = sends.results.iter().map(|result| result.recipients.len()).sum();
-        let overload_reason = if result_count >= MAX_UNCONFIRMED_RESULT_COUNT {
-            Some("the device has too many unconfirmed results")
-        } else if is_forwarded && account_outbox_bytes >= MAX_ACCOUNT_OUTBOX_BYTES {
-            Some("the account has too many unacknowledged sends")
-        } else if is_forwarded && self.outbox.total_bytes() >= MAX_OUTBOX_BYTES {
-            Some("the shard's outbox is full")
-        } else {
-            None
-        };
+        let overload_reason =
+            if result_count >= MAX_UNCONFIRMED_RESULT_COUNT || sends.results.len() >= MAX_UNCONFIRMED_SEND_COUNT {
+                Some("the device has too many unconfirmed results")
+            } else if is_forwarded && account_outbox_bytes >= MAX_ACCOUNT_OUTBOX_BYTES {
+                Some("the account has too many unacknowledged sends")
+            } else if is_forwarded && self.outbox.total_bytes() >= MAX_OUTBOX_BYTES {
+                Some("the shard's outbox is full")
+            } else {
+                None
+            };
         if let Some(reason) = overload_reason {
             self.events.push(ShardEvent::SendDeferred { device, reason });
             return Ok(());
         }
         (sends.accepted_sequence, sends.accepted_send_id) = (send.send_sequence, send.send_id);
         if send.trace_id != 0 {
-            let step =
-                TraceStep::Accepted { device, send_sequence: send.send_sequence, is_refused: send.refusal.is_some() };
+            let step = TraceStep::Accepted {
+                device,
+                incarnation: origin.incarnation,
+                send_sequence: send.send_sequence,
+                is_refused: send.refusal.is_some(),
+            };
             self.events.push(ShardEvent::Traced { trace_id: send.trace_id, step });
         }
 
@@ -149,8 +158,7 @@ impl Shard {
         let account = self.accounts.modify(device.account_id)?.expect("the sender's account was found above");
         account.outbox_bytes += outbox_bytes;
         let sends = find_sends(account, device, origin.incarnation).expect("the sender was found above");
-        let has_result = send.refusal.is_some() || !results.is_empty();
-        if has_result {
+        if send.refusal.is_some() || !results.is_empty() {
             let result = sends.ensure_result(send.send_sequence);
             (result.refusal, result.recipients) = (send.refusal, results);
         }
@@ -158,7 +166,7 @@ impl Shard {
         if is_forwarded {
             sends.pending_sequences.push(send.send_sequence);
         } else {
-            self.events.push(ShardEvent::SendCompleted { device, send_sequence: send.send_sequence, has_result });
+            self.events.push(ShardEvent::SendCompleted { device, send_sequence: send.send_sequence });
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::account::Account;
 use crate::account_cache::AccountCache;
+use crate::backlog::Backlogs;
 use crate::checkpoint::CheckpointProgress;
 use crate::destination_parts::DestinationParts;
 use crate::envelope_log::EnvelopeLog;
@@ -56,6 +57,8 @@ pub struct Shard {
     pub(crate) revoked_mailboxes: Vec<(DeviceAddress, Mailbox)>,
     /// Whether anything was applied since the last checkpoint began.
     pub(crate) is_modified: bool,
+    /// Whether the checkpoint of a split has begun.
+    pub(crate) is_splitting: bool,
     pub(crate) checkpoint: CheckpointProgress,
 }
 
@@ -81,7 +84,7 @@ pub enum ShardEvent {
     /// The send consumed its sequence.
     SendAccepted { device: DeviceAddress, send_sequence: u64 },
     /// The send is durable in all of its mailboxes, or was refused permanently.
-    SendCompleted { device: DeviceAddress, send_sequence: u64, has_result: bool },
+    SendCompleted { device: DeviceAddress, send_sequence: u64 },
     /// A send was a retry, or came from another copy of the device.
     SendMismatched { device: DeviceAddress },
     /// The next send was refused for now, and consumed no sequence.
@@ -120,7 +123,7 @@ pub struct WakeUp {
 #[allow(missing_docs)]
 pub enum TraceStep {
     /// The home shard accepted it, or refused it permanently.
-    Accepted { device: DeviceAddress, send_sequence: u64, is_refused: bool },
+    Accepted { device: DeviceAddress, incarnation: u64, send_sequence: u64, is_refused: bool },
     /// It became an envelope.
     Appended { device: DeviceAddress, sequence: u64 },
     /// A recipient has blocked the sender.
@@ -150,6 +153,8 @@ impl Shard {
             },
         )?;
         let outbox_records = outbox_values.into_iter().map(decode_value).collect::<Result<_, _>>()?;
+        let mut outbox = Outbox::load(record.last_position, &record.progress, outbox_records)?;
+        outbox.backlogs = Backlogs::load(&record.backlogs, record.last_backlog_id)?;
         Ok(Self {
             range,
             epoch: record.epoch,
@@ -159,12 +164,13 @@ impl Shard {
             accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
             envelope_log: EnvelopeLog::default(),
             records: RecordOverlay::new(state.clone()),
-            outbox: Outbox::load(record.last_position, &record.progress, outbox_records)?,
+            outbox,
             destination_parts: DestinationParts::load(range, record.destination_parts)?,
             retention: record.retention.unwrap_or(RetentionRecord { period: 1, ..RetentionRecord::default() }),
             events: Vec::new(),
             revoked_mailboxes: Vec::new(),
             is_modified: false,
+            is_splitting: false,
             has_diverged: false,
             checkpoint: CheckpointProgress::default(),
             state,
@@ -191,6 +197,8 @@ impl Shard {
                 Some(Kind::Trim(trim)) => self.trim_mailbox(&trim)?,
                 Some(Kind::ApplyForward(batch)) => self.apply_forward(&batch)?,
                 Some(Kind::RecordProgress(ack)) => self.record_progress(&ack)?,
+                Some(Kind::SpillOutbox(command)) => self.spill_outbox(command)?,
+                Some(Kind::CompleteBacklogPage(command)) => self.complete_backlog_page(&command)?,
                 Some(Kind::AdvanceTime(time)) => self.retention.advance_time(&time),
                 Some(Kind::AdvanceClock(reading)) => self.retention.advance_clock(&reading),
                 Some(Kind::SetAccountState(change)) => self.set_account_state(&change)?,

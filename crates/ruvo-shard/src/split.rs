@@ -4,7 +4,6 @@
 //! records are copied: the child continues the positions and inherits the watermarks, the epoch and the time.
 
 use bytes::Bytes;
-use prost::Message;
 use ruvo_protocol::HashRange;
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
@@ -37,9 +36,9 @@ impl Shard {
     pub fn begin_split_checkpoint(&mut self, child_range: HashRange) {
         self.begin_checkpoint();
         let write = self.checkpoint.captured.as_mut().expect("the checkpoint has begun");
-        let child_record = (Table::Shard.build_shard_key(child_range, &[]), write.shard.encode_to_vec().into());
-        let records = [child_record, build_reindex_record(child_range)];
-        write.shard_keys.extend(records.map(|(key, value)| (key, Some(value))));
+        (write.child_range, self.is_splitting) = (Some(child_range), true);
+        let (reindex_key, reindex_value) = build_reindex_record(child_range);
+        write.shard_keys.insert(reindex_key, Some(reindex_value));
         for (position, record) in self.outbox.encode_operations_of_senders(child_range) {
             write.shard_keys.insert(Table::Outbox.build_number_key(self.range, position), None);
             write.shard_keys.insert(Table::Outbox.build_number_key(child_range, position), Some(record));

@@ -402,6 +402,7 @@ impl Cluster {
 fn add_node_counters(node: &Node, scheduler: &mut Scheduler) {
     let status = node.status();
     scheduler.add_count("relayed_messages", status.counters.relayed_message_count);
+    scheduler.add_count("backlog_pages", status.counters.backlog_page_count);
     let counters = status.replication;
     scheduler.add_count("elections", counters.won_election_count);
     scheduler.add_count("snapshots", counters.installed_snapshot_count);

@@ -278,6 +278,10 @@ impl Scenario {
             max_checkpoint_interval: random.draw_millis(200..=10_000),
             page_bytes: random.draw_size(64..=64 << 10) as usize,
             send_burst_count: random.draw_size(1..=4_096) as usize,
+            backlog_start_bytes: random.draw_size(1..=16 << 10),
+            backlog_page_bytes: random.draw_size(64..=16 << 10),
+            max_backlog_bytes: random.draw_size(64 << 10..=1 << 30),
+            backlog_bytes_per_second: random.draw_size(256 << 10..=32 << 20).try_into().expect("the rate is not 0"),
             ..default_options
         };
         let replication = &mut options.replication;

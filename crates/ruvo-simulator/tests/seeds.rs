@@ -8,6 +8,7 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
     assert_eq!(summary.failures, []);
     for name in [
         "added_voters",
+        "backlog_pages",
         "targeted_faults.AfterCheckpoint",
         "targeted_faults.AfterVoterChange",
         "targeted_faults.AtForwardAck",

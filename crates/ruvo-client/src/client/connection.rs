@@ -295,7 +295,8 @@ impl Worker {
             if !self.session.is_established() {
                 self.session.set_waiting_work(!self.calls.is_empty() || device.has_unacknowledged_operations()?);
             }
-            self.awaited_sequence = device.is_waiting_for_acceptance().then(|| self.session.accepted_sequence() + 1);
+            self.awaited_sequence =
+                device.is_waiting_for_acceptance(&self.session).then(|| self.session.accepted_sequence() + 1);
             *shared.progress.lock() = device.measure_progress()?;
             Ok(device.poll_timeout(Instant::now()))
         });

@@ -113,8 +113,8 @@ impl Device {
     }
 
     /// Whether a step is due when the session's `accepted_sequence` increases, which causes no event.
-    pub fn is_waiting_for_acceptance(&self) -> bool {
-        self.outbox.is_waiting_for_acceptance()
+    pub fn is_waiting_for_acceptance(&self, session: &Session) -> bool {
+        self.outbox.is_waiting_for_acceptance() || !self.uplink_state.has_sync_capacity(session)
     }
 
     /// Whether the outbox has an operation. The session gets those only while it is logged in.

@@ -1,6 +1,7 @@
 //! Everything that the device gives its session: encrypted sends, from their creation to their completion, and requests.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use prost::Message;
 use ruvo_protocol::limits::SEND_WINDOW;
@@ -17,17 +18,21 @@ use crate::wire::OperationBatch;
 use crate::wire::{Body, CipherSuite, MegolmKey, body, device_message};
 use ruvo_history::{MAX_OPERATION_BYTES, Operation};
 
-/// The size of the incomplete sends at which the device stops encrypting.
-const MAX_INCOMPLETE_BYTES: usize = 16 << 20;
+/// The size of the sends that the relay has not accepted at which the device stops encrypting.
+const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
+/// The same for all incomplete sends, including those that wait for an unavailable shard. A new session loads them.
+const MAX_INCOMPLETE_BYTES: usize = 64 << 20;
 /// Sync may fill one part in this many of the window, so that it never delays the user's operations by much.
 const SYNC_WINDOW_DIVISOR: usize = 4;
 
 /// What an [`Uplink`] keeps between the steps of one session.
 #[derive(Default)]
 pub struct UplinkState {
-    /// The sizes of the incomplete sends, by sequence.
-    byte_counts: BTreeMap<u64, usize>,
+    /// Each incomplete send's part of `queued_bytes`, by sequence.
+    byte_ranges: BTreeMap<u64, Range<u64>>,
     total_bytes: usize,
+    /// The size of all sends that the session got.
+    queued_bytes: u64,
     /// The unanswered requests. There is at most one of each kind per account or device.
     purposes: BTreeMap<u64, Purpose>,
     claimed_devices: BTreeSet<DeviceAddress>,
@@ -55,8 +60,16 @@ impl UplinkState {
         self.is_below_limit(session, 1)
     }
 
+    pub fn has_sync_capacity(&self, session: &Session) -> bool {
+        self.is_below_limit(session, SYNC_WINDOW_DIVISOR)
+    }
+
     fn is_below_limit(&self, session: &Session, divisor: usize) -> bool {
-        session.last_sequence() - session.completed_sequence() < SEND_WINDOW / divisor as u64
+        let first_unaccepted = self.byte_ranges.range(session.accepted_sequence() + 1..).next();
+        let unaccepted_bytes = first_unaccepted.map_or(0, |(_, range)| self.queued_bytes - range.start) as usize;
+        session.last_sequence() - session.accepted_sequence() < SEND_WINDOW / divisor as u64
+            && session.last_sequence() - session.completed_sequence() < session.send_window() / divisor as u64
+            && unaccepted_bytes < MAX_UNACCEPTED_BYTES / divisor
             && self.total_bytes < MAX_INCOMPLETE_BYTES / divisor
     }
 }
@@ -83,7 +96,7 @@ impl<'a> Uplink<'a> {
     }
 
     pub fn has_sync_capacity(&self) -> bool {
-        self.state.is_below_limit(self.session, SYNC_WINDOW_DIVISOR)
+        self.state.has_sync_capacity(self.session)
     }
 
     /// Every send through this sequence is complete.
@@ -147,7 +160,8 @@ impl<'a> Uplink<'a> {
 
     /// Releases the capacity of a completed send, and returns whether an earlier one is incomplete.
     pub fn complete_send(&mut self, send_sequence: u64) -> bool {
-        self.state.total_bytes -= self.state.byte_counts.remove(&send_sequence).unwrap_or(0);
+        let byte_range = self.state.byte_ranges.remove(&send_sequence).unwrap_or_default();
+        self.state.total_bytes -= (byte_range.end - byte_range.start) as usize;
         // A caller may be told of the completion.
         self.durability = Durability::Immediate;
         send_sequence > self.session.completed_sequence()
@@ -259,7 +273,9 @@ impl<'a> Uplink<'a> {
 
     fn queue_stored_send(&mut self, send: Send) -> Result<u64> {
         let (send_sequence, byte_count) = (send.send_sequence, send.encoded_len());
-        self.state.byte_counts.insert(send_sequence, byte_count);
+        let start = self.state.queued_bytes;
+        self.state.queued_bytes += byte_count as u64;
+        self.state.byte_ranges.insert(send_sequence, start..self.state.queued_bytes);
         self.state.total_bytes += byte_count;
         self.session.queue_send(send)?;
         Ok(send_sequence)

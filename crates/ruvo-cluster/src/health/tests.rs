@@ -97,6 +97,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
         epoch: 0,
         outbox_operation_count: 0,
         oldest_outbox_position: None,
+        backlog_bytes: 0,
         connected_account_count: 0,
         unstored_bytes: 0,
     }

@@ -37,7 +37,7 @@ pub fn split_shards(layout: &mut Layout) -> bool {
     let mut busy_leaders: BTreeSet<usize> = splitting_groups.map(|group| group.members[0]).collect();
     let mut is_waiting = false;
     for group_index in group_indexes {
-        if !layout.is_healthy(group_index) {
+        if !layout.is_healthy(group_index) || layout.groups[group_index].report.is_some_and(|it| it.has_large_backlog) {
             continue;
         }
         is_waiting = true;

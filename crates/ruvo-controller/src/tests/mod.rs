@@ -34,6 +34,7 @@ struct Model {
     loads: Vec<(u64, u64)>,
     /// The bytes of the whole hash space.
     stored_bytes: u64,
+    has_large_backlogs: bool,
     moved_replica_count: usize,
     /// The shards that have moved. Their new leaders have measured no load.
     moved_shards: BTreeSet<ShardId>,
@@ -51,7 +52,17 @@ impl Model {
             Now { instant: now, wall_time_ms: 0 },
         );
         let (stopped_nodes, loads, moved_shards) = Default::default();
-        Self { map, controller, now, stopped_nodes, loads, stored_bytes: 0, moved_replica_count: 0, moved_shards }
+        Self {
+            map,
+            controller,
+            now,
+            stopped_nodes,
+            loads,
+            stored_bytes: 0,
+            has_large_backlogs: false,
+            moved_replica_count: 0,
+            moved_shards,
+        }
     }
 
     fn run_command(&mut self, command: Command) -> Result<(), CommandError> {
@@ -88,6 +99,7 @@ impl Model {
             self.moved_shards.extend(has_moved.then_some(group.shard_id));
             let range = self.map.find_group_range(group);
             report.shards.push(ShardReport {
+                has_large_backlog: self.has_large_backlogs,
                 shard_id: group.shard_id,
                 configuration: ConfigurationReport {
                     version: group.configuration_version

@@ -179,6 +179,19 @@ fn large_shards_are_split() {
 }
 
 #[test]
+fn shard_with_a_large_backlog_is_split_once_that_has_drained() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    (model.stored_bytes, model.has_large_backlogs) = (6 * 3 * model.map.policy.max_shard_bytes, true);
+    model.run_until_settled();
+    let command = Command::SplitShard { shard_id: ShardId(0), last_hash: model.map.find_range(0).last };
+    assert_eq!(model.run_command(command), Err(CommandError::LargeBacklog { shard_id: ShardId(0) }));
+    assert_eq!(model.map.shards.len(), 6);
+    model.has_large_backlogs = false;
+    model.run_until_settled();
+    assert_eq!(model.map.shards.len(), 6 * 4);
+}
+
+#[test]
 fn hot_accounts_are_separated_and_splitting_ends() {
     let mut model = Model::new(build_map(9, 3, 1));
     let hot_hashes = [1, u64::MAX / 30];

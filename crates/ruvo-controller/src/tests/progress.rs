@@ -29,7 +29,14 @@ fn build_configuration(version: u64, first_hash: u64, last_hash: u64) -> Configu
 
 fn report_parent(map: &mut ClusterMap, version: u64, last_hash: u64, children: Vec<(ShardId, ConfigurationReport)>) {
     let configuration = build_configuration(version, 0, last_hash);
-    let report = ShardReport { shard_id: ShardId(0), configuration, children, load: None, stored_bytes: 0 };
+    let report = ShardReport {
+        shard_id: ShardId(0),
+        configuration,
+        children,
+        load: None,
+        stored_bytes: 0,
+        has_large_backlog: false,
+    };
     let mut delta = MapDelta::start(map);
     record_progress(map, &map.shards[0], &report, &mut delta);
     map.apply_delta(delta);
@@ -58,7 +65,14 @@ fn report_of_the_parent_completes_both_rows_even_if_the_controller_lost_them() {
 fn child_keeps_its_split_version_if_only_it_reports() {
     let (mut map, last_hash) = plan_split();
     let configuration = build_configuration(9, MIDDLE, last_hash);
-    let report = ShardReport { shard_id: CHILD_ID, configuration, children: Vec::new(), load: None, stored_bytes: 0 };
+    let report = ShardReport {
+        shard_id: CHILD_ID,
+        configuration,
+        children: Vec::new(),
+        load: None,
+        stored_bytes: 0,
+        has_large_backlog: false,
+    };
     let mut delta = MapDelta::start(&map);
     record_progress(&map, &map.shards[1], &report, &mut delta);
     map.apply_delta(delta);
@@ -124,7 +138,14 @@ fn parent_that_covers_the_child_of_a_fork_gets_a_new_target() {
     let (mut map, last_hash) = plan_split();
     (map.shards[0].has_started, map.shards[1].parent_version) = (true, None);
     let configuration = ConfigurationReport { met_target_version: Some(0), ..build_configuration(1, 0, last_hash) };
-    let report = ShardReport { shard_id: ShardId(0), configuration, children: Vec::new(), load: None, stored_bytes: 0 };
+    let report = ShardReport {
+        shard_id: ShardId(0),
+        configuration,
+        children: Vec::new(),
+        load: None,
+        stored_bytes: 0,
+        has_large_backlog: false,
+    };
     let mut delta = MapDelta::start(&map);
     record_progress(&map, &map.shards[0], &report, &mut delta);
     map.apply_delta(delta);
@@ -140,7 +161,14 @@ fn targets_outrank_one_that_the_shard_has_met_in_an_abandoned_map() {
         voters: [2, 1, 0].map(NodeId).into(),
         ..build_configuration(1, 0, map.find_range(0).last)
     };
-    let report = ShardReport { shard_id: ShardId(0), configuration, children: Vec::new(), load: None, stored_bytes: 0 };
+    let report = ShardReport {
+        shard_id: ShardId(0),
+        configuration,
+        children: Vec::new(),
+        load: None,
+        stored_bytes: 0,
+        has_large_backlog: false,
+    };
     let mut delta = MapDelta::start(&map);
     record_progress(&map, &map.shards[0], &report, &mut delta);
     map.apply_delta(delta);

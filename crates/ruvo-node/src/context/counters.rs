@@ -11,6 +11,9 @@ pub struct Counters {
     pub migrated_connection_count: u64,
     /// Messages that the node passed on between two others.
     pub relayed_message_count: u64,
+    /// Pages of backlogs that the node read in order to forward them.
+    #[serde(default)]
+    pub backlog_page_count: u64,
     /// Sends that consumed their sequence.
     pub accepted_send_count: u64,
     /// Retryable refusals of sends.

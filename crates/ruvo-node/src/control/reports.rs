@@ -29,12 +29,9 @@ impl ControlView<'_> {
             // The range of a configuration from a lost history would retire the children that the log has.
             if replica.is_leader() && self.context.replication.is_configuration_logged(shard_id) {
                 let stored_bytes = (bytes_per_hash * count_hashes(replica.shard().range())) as u64;
-                shards.push(build_shard_report(
-                    shard_id,
-                    self.context.replication.configuration(shard_id),
-                    load,
-                    stored_bytes,
-                ));
+                let configuration = self.context.replication.configuration(shard_id);
+                let report = build_shard_report(shard_id, configuration, load, stored_bytes);
+                shards.push(ShardReport { has_large_backlog: replica.has_large_backlog(), ..report });
             }
         }
         if self.state.leads_controller() {
@@ -78,5 +75,12 @@ fn build_shard_report(
         }
     };
     let children = configuration.list_children().map(|(child_id, child)| (child_id, describe(&child))).collect();
-    ShardReport { shard_id, configuration: describe(configuration), children, load, stored_bytes }
+    ShardReport {
+        shard_id,
+        configuration: describe(configuration),
+        children,
+        load,
+        stored_bytes,
+        has_large_backlog: false,
+    }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use ruvo_shard::Outbox;
 
-use crate::timing::TARGET_SEND_DELAY;
+use crate::timing::{QUEUE_STALL_TICK_COUNT, TARGET_SEND_DELAY};
 
 /// An older operation waits for an unavailable shard. It stops counting, so that it does not delay sends to others.
 const MAX_COUNTED_AGE: Duration = Duration::from_millis(600);
@@ -36,7 +36,7 @@ pub struct SendLoad {
     pub unaccepted_bytes: usize,
     /// The sends, from any node, that the shard has accepted since the last update.
     pub accepted_count: usize,
-    /// At the last update: the outbox's operations, and those of them beyond [`MAX_COUNTED_AGE`].
+    /// At the last update: the outbox's operations, and those of them beyond [`MAX_COUNTED_AGE`] or in a stalled queue.
     outbox_count: usize,
     overdue_count: usize,
     /// The outbox's last position at each update within [`MAX_COUNTED_AGE`], and at the one before.
@@ -89,7 +89,8 @@ impl SendLoad {
             self.positions.pop_front();
         }
         let overdue_position = self.positions.front().filter(|sample| is_overdue(sample)).map_or(0, |sample| sample.1);
-        self.record_counts(outbox.operation_count(), outbox.count_operations_through(overdue_position), now);
+        let overdue_count = outbox.count_delayed_operations(overdue_position, QUEUE_STALL_TICK_COUNT);
+        self.record_counts(outbox.operation_count(), overdue_count, now);
     }
 
     fn record_counts(&mut self, outbox_count: usize, overdue_count: usize, now: Instant) {

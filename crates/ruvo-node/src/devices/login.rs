@@ -16,7 +16,7 @@ use ruvo_storage::StorageError;
 use super::connection::{ConnectionState, MessageError, Session, build_origin};
 use super::delivery::Delivery;
 use super::requests::{Requester, check_prekey};
-use super::sends::SendTracker;
+use super::sends::{SendTracker, select_send_window};
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
 use crate::shards::ReadWaiter;
@@ -239,7 +239,7 @@ impl DevicesView<'_> {
             }
             welcome.replaced_incarnations = pending.replaced_incarnations.clone();
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
-            welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(|_| true));
+            welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(0, |_| true));
             let keys = shard.read_login_keys(device, incarnation)?;
             pending.verify(&keys.signing_key).and(active_result)?;
             if !has_incarnation && !is_peek_only {
@@ -253,6 +253,8 @@ impl DevicesView<'_> {
         }
 
         let subscribe = pending.login.subscribe.take();
+        let uses_partial_acks = pending.login.accepts_partial_acks && welcome.position.is_some();
+        welcome.send_window = select_send_window(uses_partial_acks);
         connection.state = ConnectionState::LoggedIn(Session {
             shard_id,
             device,
@@ -260,7 +262,10 @@ impl DevicesView<'_> {
             is_peek_only,
             device_list_version: welcome.device_list_version,
             fence,
-            sends: SendTracker::new(welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence)),
+            sends: SendTracker::new(
+                welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence),
+                uses_partial_acks,
+            ),
             delivery: Delivery::new(position),
         });
         let replicas = self.order_replicas(self.shards.get_replica(shard_id).get_route_key());

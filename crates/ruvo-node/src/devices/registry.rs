@@ -62,7 +62,8 @@ impl ShardDevices {
 
 impl Devices {
     pub fn count_connected_accounts(&self, shard_id: ShardId) -> usize {
-        self.registry.get(shard_id).by_account.len()
+        // A replica whose new state failed to load stays detached until the process exits.
+        self.registry.0.get(&shard_id).map_or(0, |devices| devices.by_account.len())
     }
 }
 

@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use prost::Message;
-use ruvo_protocol::limits::SEND_WINDOW;
-use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, server_message};
+use ruvo_protocol::limits::{EXTENDED_SEND_WINDOW, SEND_WINDOW};
+use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, server_message};
 use ruvo_protocol::{DeviceAddress, ShardId};
-use ruvo_shard::format::command;
+use ruvo_shard::format::{SendState, command};
 use ruvo_shard::{Outbox, Recipients, prepare_send};
 use ruvo_storage::StorageError;
 
 use super::DevicesView;
 use super::admission::{MIN_RETRY_DELAY, SendLoad};
+use super::connection::MessageError;
 use super::rate_limits::Usage;
 use crate::effect::ConnectionId;
 use crate::peer_wire::DiskLevel;
@@ -21,8 +22,10 @@ use crate::timing::{ELECTION_TIMEOUT, RETRANSMIT_TIMEOUT, STALL_TIMEOUT};
 
 /// The submitted sends of one shard that this node waits for.
 const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
-/// A send is refused while this much waits in the outbox for one of its destinations.
+/// A send is refused while this much waits in memory for one of its destinations.
 const MAX_DESTINATION_BYTES: u64 = 8 << 20;
+/// This many accepted sends cause a `SendAck` although none has completed, which frees the device's window.
+const MAX_UNREPORTED_SEND_COUNT: u64 = SEND_WINDOW / 2;
 
 /// One connection's sends.
 pub struct SendTracker {
@@ -34,21 +37,25 @@ pub struct SendTracker {
     /// Sends beyond the next one were in flight when `Retransmit` went out, and are dropped silently.
     awaits_retransmission: bool,
     needs_ack: bool,
-    /// Whether a send was accepted since the last `SendAck`.
-    has_unreported_acceptance: bool,
-    unreported_result_sequences: Vec<u64>,
+    /// Whether a `SendAck` omits the pending sends that the connection has already reported.
+    uses_partial_acks: bool,
+    /// The `accepted_sequence` of the last `SendAck`.
+    reported_sequence: u64,
+    /// The sends through `reported_sequence` that have completed since then.
+    completed_sequences: Vec<u64>,
 }
 
 impl SendTracker {
-    pub fn new(accepted_sequence: u64) -> Self {
+    pub fn new(accepted_sequence: u64, uses_partial_acks: bool) -> Self {
         Self {
             accepted_sequence,
             unaccepted_sizes: VecDeque::new(),
             progressed_at: None,
             awaits_retransmission: false,
             needs_ack: false,
-            has_unreported_acceptance: false,
-            unreported_result_sequences: Vec::new(),
+            uses_partial_acks,
+            reported_sequence: accepted_sequence,
+            completed_sequences: Vec::new(),
         }
     }
 
@@ -65,12 +72,22 @@ impl SendTracker {
         load.unaccepted_count -= count;
     }
 
-    fn schedule_ack(&mut self, result_sequence: Option<u64>) {
+    fn schedule_ack(&mut self, completed_sequence: Option<u64>) {
         self.needs_ack = true;
-        self.unreported_result_sequences.extend(result_sequence);
-        // A device that never reads gets no `SendAck`. The shard has discarded the results below the window.
-        if self.unreported_result_sequences.len() as u64 > 2 * SEND_WINDOW {
-            self.unreported_result_sequences.retain(|&sequence| sequence + SEND_WINDOW >= self.accepted_sequence);
+        self.completed_sequences.extend(completed_sequence.filter(|&sequence| sequence <= self.reported_sequence));
+    }
+
+    /// Builds the next `SendAck`, with the results of the sends that it is the first to show as complete.
+    fn build_ack(&mut self, sends: &SendState) -> SendAck {
+        let reported_sequence = std::mem::replace(&mut self.reported_sequence, sends.accepted_sequence);
+        let mut completed_sequences = std::mem::take(&mut self.completed_sequences);
+        completed_sequences.sort_unstable();
+        let is_new = |sequence| sequence > reported_sequence || completed_sequences.binary_search(&sequence).is_ok();
+        if self.uses_partial_acks && sends.pending_sequences.first().is_some_and(|&first| first <= reported_sequence) {
+            let ack = sends.build_ack(reported_sequence, is_new);
+            SendAck { completed_sequences, ..ack }
+        } else {
+            sends.build_ack(0, is_new)
         }
     }
 
@@ -85,13 +102,13 @@ impl SendTracker {
 }
 
 impl DevicesView<'_> {
-    pub(super) fn handle_send(&mut self, connection_id: ConnectionId, mut send: Send) -> Result<(), Error> {
-        if send.send_sequence.saturating_sub(send.confirmed_sequence) > SEND_WINDOW {
-            let message =
-                format!("send_sequence {} is over {SEND_WINDOW} above confirmed_sequence", send.send_sequence);
-            return Err(Error::new(ErrorCode::LimitExceeded, message));
-        }
+    pub(super) fn handle_send(&mut self, connection_id: ConnectionId, mut send: Send) -> Result<(), MessageError> {
         let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(()) };
+        let window = select_send_window(session.sends.uses_partial_acks);
+        if send.send_sequence.saturating_sub(send.confirmed_sequence) > window {
+            let message = format!("send_sequence {} is over {window} above confirmed_sequence", send.send_sequence);
+            return Err(Error::new(ErrorCode::LimitExceeded, message).into());
+        }
         let (shard_id, device, origin) = (session.shard_id, session.device, session.build_origin());
         let tracker = &mut session.sends;
         if send.send_sequence <= tracker.accepted_sequence {
@@ -116,8 +133,16 @@ impl DevicesView<'_> {
         }
         let command = prepare_send(origin, send);
         let size = command.encoded_len();
+        let budget_refusal = self.shards.find_backlog_refusal(
+            shard_id,
+            device.account_id,
+            Recipients::new(&command.recipients),
+            self.context.options.max_backlog_bytes,
+        )?;
         let (replica, load) = (self.shards.get_replica(shard_id), &mut self.state.registry.get_mut(shard_id).send_load);
-        let admission = if self.shards.get_shard_disk_level(shard_id) == DiskLevel::Normal {
+        let admission = if let Some(refusal) = budget_refusal {
+            Err(refusal)
+        } else if self.shards.get_shard_disk_level(shard_id) == DiskLevel::Normal {
             let recipients = Recipients::new(&command.recipients);
             admit_send(load, replica.shard().outbox(), recipients, unaccepted_count, self.context.now.instant).and_then(
                 |()| {
@@ -159,9 +184,11 @@ impl DevicesView<'_> {
         let tracker = &mut session.sends;
         tracker.release_through(send_sequence, &mut devices.send_load);
         tracker.accepted_sequence = send_sequence;
-        tracker.has_unreported_acceptance = true;
         tracker.progressed_at = tracker.progressed_at.map(|_| self.context.now.instant);
         self.context.counters.accepted_send_count += 1;
+        if tracker.uses_partial_acks && send_sequence >= tracker.reported_sequence + MAX_UNREPORTED_SEND_COUNT {
+            self.schedule_send_ack(shard_id, device, None);
+        }
     }
 
     pub fn handle_send_deferred(&mut self, shard_id: ShardId, device: DeviceAddress, reason: &str) {
@@ -171,12 +198,12 @@ impl DevicesView<'_> {
         }
     }
 
-    /// Makes the device's next frame include a `SendAck`, with the result of `result_sequence` if one is given.
-    pub fn schedule_send_ack(&mut self, shard_id: ShardId, device: DeviceAddress, result_sequence: Option<u64>) {
+    /// Makes the device's next frame include a `SendAck`, which reports `completed_sequence` if one is given.
+    pub fn schedule_send_ack(&mut self, shard_id: ShardId, device: DeviceAddress, completed_sequence: Option<u64>) {
         let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
         self.state.connections.schedule_write(connection_id);
         if let Some(session) = self.state.connections.get_session(connection_id) {
-            session.sends.schedule_ack(result_sequence);
+            session.sends.schedule_ack(completed_sequence);
         }
     }
 
@@ -184,7 +211,7 @@ impl DevicesView<'_> {
     /// `SendAck` otherwise, and the device would wait for that before it confirms a removal.
     pub(super) fn report_accepted_sends(&mut self, connection_id: ConnectionId) {
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
-        if session.sends.has_unreported_acceptance {
+        if session.sends.accepted_sequence > session.sends.reported_sequence {
             session.sends.schedule_ack(None);
             self.state.connections.schedule_write(connection_id);
         }
@@ -195,10 +222,8 @@ impl DevicesView<'_> {
         if !std::mem::take(&mut session.sends.needs_ack) {
             return Ok(());
         }
-        session.sends.has_unreported_acceptance = false;
         let device = session.load_device(self.shards)?;
-        let result_sequences = std::mem::take(&mut session.sends.unreported_result_sequences);
-        let ack = device.sends.build_ack(|sequence| result_sequences.contains(&sequence));
+        let ack = session.sends.build_ack(&device.sends);
         self.context.output.write_device_message(connection_id, server_message::Kind::SendAck(ack));
         Ok(())
     }
@@ -246,6 +271,11 @@ impl DevicesView<'_> {
                 .update_window(self.shards.get_replica(shard_id).shard().outbox(), self.context.now.instant);
         }
     }
+}
+
+/// Returns how far a connection's `send_sequence` may exceed its `confirmed_sequence`.
+pub fn select_send_window(uses_partial_acks: bool) -> u64 {
+    if uses_partial_acks { EXTENDED_SEND_WINDOW } else { SEND_WINDOW }
 }
 
 /// Refuses a send for now, before it costs a log entry. Its connection already has `unaccepted_count` sends.

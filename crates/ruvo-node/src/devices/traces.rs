@@ -83,9 +83,12 @@ impl DevicesView<'_> {
         let mut entries = Vec::new();
         for TraceRecord { wall_time_ms, step, .. } in records {
             let event = match step {
-                TraceStep::Accepted { device, send_sequence, is_refused } => {
-                    let stage =
-                        if is_refused { Some(SendStage::Refused) } else { self.find_send_stage(device, send_sequence) };
+                TraceStep::Accepted { device, incarnation, send_sequence, is_refused } => {
+                    let stage = if is_refused {
+                        Some(SendStage::Refused)
+                    } else {
+                        self.find_send_stage(device, incarnation, send_sequence)?
+                    };
                     TraceEvent::Accepted { device, send_sequence, stage }
                 }
                 TraceStep::Appended { device, sequence } => {
@@ -116,9 +119,24 @@ impl DevicesView<'_> {
         });
     }
 
-    fn find_send_stage(&self, device: DeviceAddress, send_sequence: u64) -> Option<SendStage> {
-        let outbox = self.shards.get_replica(self.find_home_shard(device)?).shard().outbox();
-        Some(if outbox.contains_send(device, send_sequence) { SendStage::Forwarding } else { SendStage::Complete })
+    fn find_send_stage(
+        &mut self,
+        device: DeviceAddress,
+        incarnation: u64,
+        send_sequence: u64,
+    ) -> Result<Option<SendStage>, StorageError> {
+        let Some(shard_id) = self.find_home_shard(device) else { return Ok(None) };
+        let shard = self.shards.get_shard_mut(shard_id);
+        if shard.outbox().contains_send(device, send_sequence) {
+            return Ok(Some(SendStage::Forwarding));
+        }
+        let Some(account) = shard.load_account(device.account_id)?.filter(|it| it.backlog_bytes() > 0) else {
+            return Ok(Some(SendStage::Complete));
+        };
+        // Only the send's own incarnation knows whether it is in a backlog.
+        let sends = account.find_device(device.device_index).map(|device| &device.sends);
+        let sends = sends.filter(|sends| sends.incarnation == incarnation);
+        Ok(sends.map(|sends| if sends.is_pending(send_sequence) { SendStage::Forwarding } else { SendStage::Complete }))
     }
 
     fn find_envelope_state(

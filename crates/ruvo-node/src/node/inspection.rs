@@ -24,11 +24,14 @@ impl Node {
             epoch,
             outbox_operation_count: 0,
             oldest_outbox_position: None,
+            backlog_bytes: 0,
             connected_account_count: 0,
             unstored_bytes: 0,
         };
         let shards = self.shards.list_replicas().map(|(shard_id, replica)| ShardStatus {
-            outbox_operation_count: replica.shard().outbox().operation_count(),
+            outbox_operation_count: replica.shard().outbox().operation_count()
+                + replica.shard().outbox().backlogs().count_operations() as usize,
+            backlog_bytes: replica.shard().outbox().backlogs().count_bytes(),
             oldest_outbox_position: replica.shard().outbox().oldest_position(),
             is_splitting: replica.is_splitting() || self.context.replication.has_unapplied_split(shard_id),
             connected_account_count: self.devices.count_connected_accounts(shard_id),
@@ -89,7 +92,7 @@ impl Node {
             expired_count: 0,
             waiting_count: device.mailbox.last_sequence() - device.mailbox.trimmed_sequence(),
             accepted_send_sequence: device.sends.accepted_sequence,
-            pending_send_count: device.sends.pending_sequences.len(),
+            pending_send_count: device.sends.count_pending_sends(),
             has_push_token: device.push_token.is_some(),
         });
         let mut status = AccountStatus {

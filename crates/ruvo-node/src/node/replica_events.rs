@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ruvo_controller::CONTROLLER_SHARD_ID;
-use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_protocol::{HashRange, ShardId};
 use ruvo_replication::{Event, StateReader};
 use ruvo_shard::ShardEvent;
 use ruvo_storage::StorageError;
@@ -87,8 +87,8 @@ impl Node {
                 ShardEvent::SendAccepted { device, send_sequence } => {
                     self.devices().handle_send_accepted(shard_id, device, send_sequence);
                 }
-                ShardEvent::SendCompleted { device, send_sequence, has_result } => {
-                    self.devices().schedule_send_ack(shard_id, device, has_result.then_some(send_sequence));
+                ShardEvent::SendCompleted { device, send_sequence } => {
+                    self.devices().schedule_send_ack(shard_id, device, Some(send_sequence));
                 }
                 ShardEvent::SendMismatched { device } => self.devices().schedule_send_ack(shard_id, device, None),
                 ShardEvent::SendDeferred { device, reason } => {
@@ -103,10 +103,7 @@ impl Node {
                     tracing::warn!(%shard_id, "another shard proved that this one was rolled back; its devices will resync");
                     self.handle_new_epoch(shard_id);
                 }
-                ShardEvent::ForwardApplied(ack) if is_leader => {
-                    let node_id = NodeId(ack.header.map_or(0, |header| header.source_node_id));
-                    self.routing().send_to_node(node_id, peer_message::Kind::ForwardAck(ack));
-                }
+                ShardEvent::ForwardApplied(ack) if is_leader => self.shards().send_forward_ack(ack),
                 ShardEvent::RequestCompleted { node_id, response } if is_leader => {
                     self.routing().send_to_node(node_id, peer_message::Kind::Response(response));
                 }

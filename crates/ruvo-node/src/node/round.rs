@@ -26,6 +26,9 @@ impl Node {
             Ok(JobResult(JobOutput::MailboxSenders { source, senders })) => {
                 self.shards().complete_sender_scan(source, senders)
             }
+            Ok(JobResult(JobOutput::BacklogPages { shard_id, read_id, pages })) => {
+                self.shards().handle_backlog_pages(shard_id, read_id, pages)
+            }
             Ok(JobResult(JobOutput::MapStored)) => {}
             Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
             Err(error) => self.record_failure(Err(error)),
@@ -183,6 +186,7 @@ impl Node {
         self.devices().check_sending_connections();
         self.shards().sweep_routes();
         self.shards().check_streams();
+        self.shards().check_backlogs();
         self.shards().send_due_position_check();
         self.devices().check_requests();
         self.shards.reset_query_usage();

@@ -36,6 +36,7 @@ impl Shards {
 impl ShardsView<'_> {
     pub fn handle_disk_space(&mut self, available_bytes: u64, total_bytes: u64) {
         let min_free_bytes = self.context.options.min_free_disk_bytes.min(total_bytes / 5);
+        self.state.usable_disk_bytes = available_bytes.saturating_sub(min_free_bytes);
         let level = if available_bytes < min_free_bytes / 2 {
             DiskLevel::Full
         } else if available_bytes < min_free_bytes {

@@ -8,6 +8,7 @@ use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use ruvo_shard::format::{ForwardAck, command};
 
 use super::{Shards, ShardsView};
+use crate::peer_wire::peer_message;
 use crate::routing::RouteKey;
 use crate::timing::{MAX_STALL_TIMEOUT, MAX_STREAM_RETRY_TIMEOUT, MIN_STREAM_RETRY_TIMEOUT, STALL_TIMEOUT};
 
@@ -67,6 +68,8 @@ impl ShardsView<'_> {
     pub fn reset_streams(&mut self, shard_id: ShardId) {
         let replica = self.state.get_replica_mut(shard_id);
         replica.streams.clear();
+        replica.backlog_readers.clear();
+        replica.shard.outbox_mut().unload_backlog_pages();
         if replica.is_forwarding() {
             for first_hash in replica.shard.outbox().list_waiting_queues() {
                 self.send_batches(shard_id, first_hash);
@@ -94,11 +97,25 @@ impl ShardsView<'_> {
         rewound.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
     }
 
+    /// Sends the answer to a batch that a local shard has applied.
+    pub fn send_forward_ack(&mut self, mut ack: ForwardAck) {
+        let header = ack.header.unwrap_or_default();
+        if let Some(cost) = header.backlog_cost {
+            ack.pause_ms = self.schedule_backlog_page(cost);
+        }
+        self.routing().send_to_node(NodeId(header.source_node_id), peer_message::Kind::ForwardAck(ack));
+    }
+
     /// Submits a destination's answer to the log of its source.
     pub fn handle_forward_ack(&mut self, ack: ForwardAck) {
         let Some(header) = ack.header else { return };
         let Some((source_range, destination_range)) = header.parse_ranges() else { return };
         let (now, mut delay) = (self.context.now.instant, PROGRESS_DELAY);
+        if header.backlog_cost.is_some()
+            && let Some(shard_id) = self.state.find_led_shard(source_range.first)
+        {
+            self.handle_backlog_answer(shard_id, destination_range.first, &ack);
+        }
         if let Some(replica) =
             self.state.find_led_shard(source_range.first).and_then(|id| self.state.replicas.get_mut(&id))
         {
@@ -143,7 +160,7 @@ impl ShardsView<'_> {
         rewound.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
     }
 
-    /// Sends the rest of one queue, if it exists. Admission bounds a queue's size, so a stream needs no window.
+    /// Sends the rest of one queue, or of a backlog's loaded pages. Both are bounded, so a stream needs no window.
     fn send_batches(&mut self, shard_id: ShardId, first_hash: u64) {
         let now = self.context.now.instant;
         let replica = self.state.replicas.get_mut(&shard_id).expect("the source shard is local");

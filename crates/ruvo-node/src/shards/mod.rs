@@ -3,6 +3,8 @@
 //! It knows nothing of connections. Applying an entry returns events, and a read-index check returns its waiters.
 
 mod account_state;
+mod backlog_budget;
+mod backlogs;
 mod checkpoints;
 mod disk;
 mod forwarding;
@@ -27,6 +29,7 @@ use ruvo_protocol::{NodeId, ShardId};
 use ruvo_shard::Shard;
 
 pub use self::account_state::AccountStateChange;
+use self::backlogs::BacklogTraffic;
 pub use self::disk::build_disk_error;
 use self::position_checks::PositionChecks;
 use self::queries::QueryUsage;
@@ -49,6 +52,9 @@ pub struct Shards {
     first_hashes: Arc<[u64]>,
     /// A moving average of the time in which other shards answer a batch.
     forward_answer_time: Duration,
+    backlog_traffic: BacklogTraffic,
+    /// The free space of this node's disk above the level at which it refuses sends.
+    usable_disk_bytes: u64,
     position_checks: PositionChecks,
     submissions: Submissions,
     query_usage: QueryUsage,
@@ -71,6 +77,8 @@ impl Shards {
             peer_retentions: BTreeMap::new(),
             first_hashes: Arc::new([0]),
             forward_answer_time: Duration::ZERO,
+            backlog_traffic: BacklogTraffic::new(context.now.instant),
+            usable_disk_bytes: u64::MAX,
             position_checks: PositionChecks::new(context.now.instant),
             submissions: Submissions::default(),
             query_usage: QueryUsage::default(),

@@ -8,6 +8,7 @@ use ruvo_protocol::NodeId;
 use ruvo_replication::ReplicaStatus;
 use ruvo_shard::Shard;
 
+use super::backlogs::BacklogReaders;
 use super::checkpoints::CheckpointState;
 use super::forwarding::Streams;
 use super::log_writer::LogWriter;
@@ -15,6 +16,9 @@ use super::read_checks::ReadChecks;
 use super::splits::SplitState;
 use crate::routing::RouteKey;
 use crate::timing::FIRST_ELECTION_DELAY;
+
+/// A split has its shard's backlogs in memory, and pauses the shard while it writes them.
+const MAX_SPLIT_BACKLOG_BYTES: u64 = 16 << 20;
 
 /// One shard's replica on this node.
 pub struct Replica {
@@ -30,6 +34,7 @@ pub struct Replica {
     pub(super) split: SplitState,
     pub(super) load_meter: LoadMeter,
     pub(super) streams: Streams,
+    pub(super) backlog_readers: BacklogReaders,
     pub(super) read_checks: ReadChecks,
     pub(super) checkpoint: CheckpointState,
     pub(super) is_checkpoint_required: bool,
@@ -60,6 +65,7 @@ impl Replica {
             split: SplitState::None,
             load_meter: LoadMeter::new(now),
             streams: Streams::new(),
+            backlog_readers: BacklogReaders::new(),
             read_checks,
             checkpoint: CheckpointState::Idle { began_at: now },
             is_checkpoint_required: false,
@@ -102,6 +108,11 @@ impl Replica {
     /// Whether it has a committed split whose checkpoint is not yet written.
     pub fn is_splitting(&self) -> bool {
         self.split.is_applying_paused()
+    }
+
+    /// Whether a split must wait, because its checkpoint would have to rewrite too many pages of backlogs.
+    pub fn has_large_backlog(&self) -> bool {
+        self.shard.outbox().backlogs().count_bytes() > MAX_SPLIT_BACKLOG_BYTES
     }
 
     pub fn has_read_waiters(&self) -> bool {

@@ -56,7 +56,9 @@ impl ShardsView<'_> {
                 _ if child.first_hash <= range.first || child.parent_version != Some(version) => {
                     replica.split = SplitState::None;
                 }
-                SplitState::Scheduled { propose_at } if propose_at <= now && replica.is_leader => {
+                SplitState::Scheduled { propose_at }
+                    if propose_at <= now && replica.is_leader && !replica.has_large_backlog() =>
+                {
                     // A refusal is temporary, or is followed by a new row.
                     _ = self.context.replication.propose_split(shard_id, version, child.shard_id, child.first_hash);
                 }

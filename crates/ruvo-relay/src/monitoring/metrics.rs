@@ -111,6 +111,7 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("logins", "Completed logins", node.login_count),
         ("accepted_sends", "Sends that consumed their sequence", node.accepted_send_count),
         ("refused_sends", "Retryable refusals of sends", node.refused_send_count),
+        ("backlog_pages", "Pages of backlogs that were read to be forwarded", node.backlog_page_count),
         ("rate_limited", "Sends and requests that were refused for a rate limit", node.rate_limited_count),
         ("delivered_envelopes", "Envelopes written to devices", node.delivered_envelope_count),
         ("resyncs_required", "ResyncRequired messages", node.resync_required_count),
@@ -160,6 +161,9 @@ fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus], is_di
     });
     register("shard_outbox_operations", "Accepted sends that wait for other shards", &|shard| {
         shard.outbox_operation_count as i64
+    });
+    register("shard_backlog_bytes", "Accepted sends that wait in the store for stalled shards", &|shard| {
+        shard.backlog_bytes as i64
     });
     register("shard_oldest_outbox_position", "It stays the same while a destination is stuck", &|shard| {
         shard.oldest_outbox_position.unwrap_or(0) as i64

@@ -363,6 +363,7 @@ impl Session {
             position: login.position,
             redirect_count: self.redirect_count,
             is_peek_only: login.is_peek_only,
+            accepts_partial_acks: true,
             leader_wait_ms: leader_wait.as_millis().try_into().unwrap_or(u32::MAX),
             sign_up: login.sign_up.as_deref().cloned(),
             subscribe: self.inbox.start_subscription(&self.config.options),
@@ -392,6 +393,7 @@ impl Session {
             let current_incarnation = self.login.as_ref().map_or(0, |login| login.incarnation);
             return Err(StopReason::RolledBack { current_incarnation }.into());
         }
+        self.outbox.set_send_window(welcome.send_window);
         // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
         let event_index = self.events.len();
         self.outbox.handle_send_ack(send_state, &mut self.events)?;

@@ -5,10 +5,10 @@ use std::time::Duration;
 use ruvo_protocol::limits::{MAX_SEND_BYTES, SEND_WINDOW};
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
-use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, SendResult};
+use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, SendResult, Welcome};
 use ruvo_session::{Event, SendError, StopReason};
 
-use crate::fixture::{Fixture, INCARNATION};
+use crate::fixture::{Fixture, INCARNATION, build_welcome};
 
 fn extract_sends(messages: Vec<Client>) -> Vec<Send> {
     messages
@@ -43,6 +43,40 @@ fn sends_complete_once_and_out_of_order() {
     fixture.log_in(SendAck { pending_sequences: Vec::new(), ..ack });
     assert_eq!(fixture.take_events()[2..], [Event::SendCompleted { send_sequence: 1, result: None }]);
     assert_eq!(extract_sends(fixture.take_messages()), sends[2..]);
+}
+
+#[test]
+fn partial_ack_completes_only_the_omitted_sends_that_it_names() {
+    let (mut fixture, sends) = start_with_sends(5);
+    fixture.receive(Server::SendAck(SendAck { pending_sequences: vec![1, 2, 3], ..accept_through(&sends[2]) }));
+    let result = SendResult { send_sequence: 2, ..SendResult::default() };
+    fixture.receive(Server::SendAck(SendAck {
+        omitted_sequence: 3,
+        completed_sequences: vec![0, 2, 99],
+        pending_sequences: vec![4],
+        results: vec![result.clone()],
+        ..accept_through(&sends[4])
+    }));
+    let expected_events = [(2, Some(Box::new(result))), (5, None)]
+        .map(|(send_sequence, result)| Event::SendCompleted { send_sequence, result });
+    assert_eq!(fixture.take_events(), expected_events);
+
+    fixture.receive(Server::SendAck(accept_through(&sends[4])));
+    assert_eq!((fixture.take_events().len(), fixture.session.completed_sequence()), (3, 5));
+}
+
+#[test]
+fn window_is_that_of_the_last_welcome() {
+    let (mut fixture, sends) = start_with_sends(SEND_WINDOW + 5);
+    let send_state = SendAck { pending_sequences: vec![1], ..accept_through(sends.last().unwrap()) };
+    for (send_window, expected_count) in [(SEND_WINDOW + 3, 3), (0, 0)] {
+        fixture.lose_connection();
+        fixture.wait_for_connect();
+        assert!(fixture.answer_challenge().accepts_partial_acks);
+        let Server::Welcome(welcome) = build_welcome(send_state.clone()) else { panic!("expected Welcome") };
+        fixture.receive(Server::Welcome(Welcome { send_window, ..welcome }));
+        assert_eq!(extract_sends(fixture.take_messages()).len(), expected_count);
+    }
 }
 
 #[test]

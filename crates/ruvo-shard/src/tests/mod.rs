@@ -2,6 +2,7 @@
 
 mod account_log;
 mod account_settings;
+mod backlogs;
 mod clocks;
 mod forwarding;
 mod mailboxes;
@@ -182,6 +183,6 @@ impl TestShard {
     }
 
     fn build_ack(&mut self, account: &TestAccount) -> SendAck {
-        self.shard.load_account(account.id()).unwrap().unwrap().devices[0].sends.build_ack(|_| true)
+        self.shard.load_account(account.id()).unwrap().unwrap().devices[0].sends.build_ack(0, |_| true)
     }
 }

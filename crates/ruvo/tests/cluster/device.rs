@@ -26,6 +26,8 @@ pub struct Device {
     pub received: BTreeMap<AccountId, Vec<u64>>,
     pub resyncs: Vec<ResyncRequired>,
     pub deferrals: Vec<wire::Error>,
+    /// The sends that have completed, in any order.
+    pub completion_count: u64,
     /// Whether a new epoch of the home shard is expected, instead of failing the test.
     pub allows_epoch_change: bool,
     credentials: Credentials,
@@ -170,6 +172,7 @@ impl Device {
             received: BTreeMap::new(),
             resyncs: Vec::new(),
             deferrals: Vec::new(),
+            completion_count: 0,
             allows_epoch_change: false,
             credentials,
             config,
@@ -203,6 +206,7 @@ impl Device {
             }
             Event::SendCompleted { result, .. } => {
                 assert_eq!(result, None);
+                self.completion_count += 1;
                 self.session.confirm_sends(self.session.completed_sequence());
             }
             Event::SendDeferred(error) => self.deferrals.push(error),

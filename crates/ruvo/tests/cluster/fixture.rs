@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use ruvo_cluster::{ClusterOptions, LocalCluster, LocalNode};
+use ruvo_controller::ClusterMap;
 use ruvo_protocol::ShardId;
 use ruvo_relay::admin::NodeStatus;
 use ruvo_session::test_identity::TestAccount;
@@ -134,6 +135,14 @@ pub fn build_preload_library(directory: &Path, source: &str) -> PathBuf {
     command.args(["-shared", "-fPIC", "-Wall", "-Wextra", "-Werror"]).arg(source).arg("-o").arg(&path);
     assert!(command.status().unwrap().success());
     path
+}
+
+/// Returns a cluster whose upgrade is not finalized, and the owner of its directory.
+pub fn start_with_feature_version_1(create_options: impl Fn() -> ClusterOptions) -> (TestCluster, LocalCluster) {
+    let owner = LocalCluster::create_temporary(create_options()).unwrap();
+    let old_map = ClusterMap { feature_version: 1, ..owner.cluster_map().clone() };
+    std::fs::write(owner.directory().join("cluster.toml"), toml::to_string(&old_map).unwrap()).unwrap();
+    (TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap()), owner)
 }
 
 pub fn create_options() -> ClusterOptions {

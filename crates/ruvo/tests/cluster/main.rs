@@ -1,6 +1,7 @@
 //! Real `ruvo relay` processes under faults, observed by devices that speak the protocol, and the operator's commands.
 #![cfg(test)]
 
+mod backlogs;
 mod commands;
 mod conflicts;
 mod deployment;

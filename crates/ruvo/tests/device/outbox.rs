@@ -298,6 +298,27 @@ pub fn create_account_by_availability(
 }
 
 #[test]
+fn thousands_of_messages_to_an_unavailable_shard_delay_no_other_conversation() {
+    let cluster = TestCluster::start_with(|options| options.node_count = 5);
+    let failed_nodes = &cluster.list_replicas(cluster.list_shard_ids()[0])[..2];
+    let create_account = |is_unavailable| create_account_by_availability(&cluster, failed_nodes, is_unavailable);
+    let [sender, friend, absent] = [false, false, true].map(create_account);
+    let [friend_id, absent_id] = [&friend, &absent].map(|peer| sender.open_conversation(peer));
+    failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
+
+    let texts = generate_texts("waiting", 3_000);
+    sender.submit_batch(absent_id, texts.iter().map(|text| Change::Send(Content::from_text(text)))).unwrap();
+    sender.wait_for_acknowledgement(&sender.send_text(friend_id, "first").unwrap(), TIMEOUT).unwrap();
+    let sender = sender.restart();
+    sender.wait_for_acknowledgement(&sender.send_text(friend_id, "second").unwrap(), TIMEOUT).unwrap();
+
+    cluster.start_stopped_nodes();
+    run_sync_rounds(&[&sender, &absent, &friend]);
+    assert_converged(&[&sender, &absent], absent_id, &texts);
+    assert_converged(&[&sender, &friend], friend_id, &["first", "second"]);
+}
+
+#[test]
 fn removal_in_a_group_with_an_unavailable_member_delays_no_direct_message() {
     /// Below the session's `stall_timeout`, after which a new login reports the accepted sends.
     const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(15);

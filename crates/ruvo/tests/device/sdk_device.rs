@@ -9,7 +9,6 @@ use ruvo_client::{
     Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, StateScope, SyncReport,
 };
 use ruvo_cluster::{Administrator, LocalCluster};
-use ruvo_controller::ClusterMap;
 
 use crate::fixture::{TIMEOUT, TestCluster, create_options, wait_for_value, wait_until};
 
@@ -171,10 +170,7 @@ pub fn start_cluster_with_short_retention() -> TestCluster {
 
 /// Returns a cluster with feature version 1, and the owner of its directory.
 pub fn start_unfinalized_cluster() -> (TestCluster, LocalCluster) {
-    let owner = LocalCluster::create_temporary(create_options()).unwrap();
-    let old_map = ClusterMap { feature_version: 1, ..owner.cluster_map().clone() };
-    fs::write(owner.directory().join("cluster.toml"), toml::to_string(&old_map).unwrap()).unwrap();
-    (TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap()), owner)
+    crate::fixture::start_with_feature_version_1(create_options)
 }
 
 /// Waits for as long as an envelope can outlive its sending, which the relay bounds at 5 s beyond the retention period.

@@ -36,6 +36,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         epoch: 1,
         outbox_operation_count: 0,
         oldest_outbox_position: None,
+        backlog_bytes: 0,
         connected_account_count: 0,
         unstored_bytes: 0,
     };
